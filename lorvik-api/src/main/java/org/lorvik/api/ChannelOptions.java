@@ -1,0 +1,47 @@
+package org.lorvik.api;
+
+import java.util.function.DoubleBinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Declares how a channel delivers messages.
+ *
+ * @param direction the edges that {@code sendToNeighbors} uses, or null for a channel without it
+ * @param combiner reduces the messages to one vertex, or null to deliver each message
+ * @param edgeFunction maps (value, edge weight) to the message that a neighbour receives
+ * @param alwaysDense whether most vertices call {@code sendToNeighbors} in every superstep
+ */
+public record ChannelOptions(
+    @Nullable Direction direction,
+    @Nullable Combiner combiner,
+    @Nullable DoubleBinaryOperator edgeFunction,
+    boolean alwaysDense) {
+
+  /** Returns options for a channel that supports every send method. */
+  public static ChannelOptions toNeighbors(Direction direction) {
+    return new ChannelOptions(direction, null, null, false);
+  }
+
+  /** Returns options for a channel that supports only sendMessage and sendAlongEdge. */
+  public static ChannelOptions toVertices() {
+    return new ChannelOptions(null, null, null, false);
+  }
+
+  /** Reduces the messages to a vertex to one value. */
+  public ChannelOptions withCombiner(Combiner newCombiner) {
+    return new ChannelOptions(direction, newCombiner, edgeFunction, alwaysDense);
+  }
+
+  /**
+   * Applies a pure function of (value, edge weight) on each edge of {@code sendToNeighbors}. Needs a
+   * double channel with a combiner. For MIN and MAX, a result equal to the identity sends nothing.
+   */
+  public ChannelOptions withEdgeFunction(DoubleBinaryOperator newEdgeFunction) {
+    return new ChannelOptions(direction, combiner, newEdgeFunction, alwaysDense);
+  }
+
+  /** Skips loading the edge lists that small frontiers use, which saves memory and load time. */
+  public ChannelOptions withAlwaysDense() {
+    return new ChannelOptions(direction, combiner, edgeFunction, true);
+  }
+}

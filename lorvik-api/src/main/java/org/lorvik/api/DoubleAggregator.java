@@ -1,0 +1,4 @@
+package org.lorvik.api;
+
+/** A handle from {@link Schema#addDoubleAggregator}. */
+public record DoubleAggregator(int index) {}

@@ -1,0 +1,32 @@
+package org.lorvik.api;
+
+/** Collects a program's declarations. Valid only during the program's constructor. */
+public interface Schema {
+  /** Adds a value per vertex, initially 0. The first property is the job's output. */
+  DoubleProperty addDoubleProperty(String name);
+
+  /** Adds a value per vertex, initially 0. The first property is the job's output. */
+  LongProperty addLongProperty(String name);
+
+  DoubleChannel addDoubleChannel(String name, ChannelOptions options);
+
+  LongChannel addLongChannel(String name, ChannelOptions options);
+
+  /** Adds a reduction over one superstep, which the master and the next superstep can read. */
+  DoubleAggregator addDoubleAggregator(String name, Combiner combiner);
+
+  /** Adds a reduction over one superstep, which the master and the next superstep can read. */
+  LongAggregator addLongAggregator(String name, Combiner combiner);
+
+  /** Adds a value, initially 0, that the master sets and that persists across supersteps. */
+  DoubleGlobal addDoubleGlobal(String name);
+
+  /** Adds a value, initially 0, that the master sets and that persists across supersteps. */
+  LongGlobal addLongGlobal(String name);
+
+  /** Fails the job before superstep 0 if the graph lacks the vertex, such as a "source". */
+  void requireVertex(long id, String role);
+
+  /** Fails the job before superstep 0 if an edge weight is negative, infinite or NaN. */
+  void requireNonNegativeWeights();
+}

@@ -1,0 +1,64 @@
+package org.lorvik.api;
+
+import java.util.random.RandomGenerator;
+
+/** The current vertex. The engine reuses this object, so it is valid only during one call. */
+public interface Vertex extends SuperstepContext {
+  long getId();
+
+  int getOutDegree();
+
+  /** Returns the weight of out-edge {@code edgeIndex}, which is 1 on an unweighted graph. */
+  double getEdgeWeight(int edgeIndex);
+
+  double getValue(DoubleProperty property);
+
+  long getValue(LongProperty property);
+
+  void setValue(DoubleProperty property, double value);
+
+  void setValue(LongProperty property, long value);
+
+  /** Returns whether the previous superstep sent this vertex a message on the channel. */
+  boolean hasMessage(Channel channel);
+
+  /** Returns the combined message of a channel with a combiner, or the combiner's identity. */
+  double getCombinedMessage(DoubleChannel channel);
+
+  /** Returns the combined message of a channel with a combiner, or the combiner's identity. */
+  long getCombinedMessage(LongChannel channel);
+
+  /** Returns the messages of a channel without a combiner, in a fixed order. */
+  DoubleMessages getMessages(DoubleChannel channel);
+
+  /** Returns the messages of a channel without a combiner, in a fixed order. */
+  LongMessages getMessages(LongChannel channel);
+
+  /** Sends the value along each edge in the channel's direction. */
+  void sendToNeighbors(DoubleChannel channel, double value);
+
+  /** Sends the value along each edge in the channel's direction. */
+  void sendToNeighbors(LongChannel channel, long value);
+
+  /** Sends the value to the target of one out-edge, without the edge function. */
+  void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value);
+
+  /** Sends the value to the target of one out-edge. */
+  void sendAlongEdge(LongChannel channel, int edgeIndex, long value);
+
+  /** Sends the value to any vertex. The job fails if the graph has no such vertex. */
+  void sendMessage(DoubleChannel channel, long targetId, double value);
+
+  /** Sends the value to any vertex. The job fails if the graph has no such vertex. */
+  void sendMessage(LongChannel channel, long targetId, long value);
+
+  void addToAggregate(DoubleAggregator aggregator, double value);
+
+  void addToAggregate(LongAggregator aggregator, long value);
+
+  /** Returns a generator seeded by the job seed, the vertex id and the superstep. */
+  RandomGenerator getRandom();
+
+  /** Skips this vertex until it receives a message. The job ends when all are skipped. */
+  void voteToHalt();
+}

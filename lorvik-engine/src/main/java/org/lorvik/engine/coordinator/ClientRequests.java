@@ -1,0 +1,38 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.WorkerStatus;
+
+/**
+ * What clients can ask of the leader, called on its event thread. A future fails with {@link
+ * NotLeaderException} if the leadership ends first, and the client then retries.
+ */
+public interface ClientRequests {
+  /** Returns the job id once the job is replicated. */
+  CompletableFuture<String> submitJob(JobSpec spec);
+
+  /** Cancels the job, unless it has ended or its output is being published. */
+  CompletableFuture<Void> cancelJob(String jobId);
+
+  /** Moves the worker's partitions away at the next barrier, and assigns it no more work. */
+  CompletableFuture<Void> drainWorker(String workerId);
+
+  /** Returns the jobs in submission order, without their partitions. */
+  List<JobStatus> listJobs();
+
+  Optional<JobStatus> getJobStatus(String jobId);
+
+  /** Returns the job's events from {@code firstIndex}. An event's index is the same everywhere. */
+  List<JobEvent> getJobEvents(String jobId, int firstIndex);
+
+  /** Returns a future that completes when any job next gets an event. */
+  CompletableFuture<Void> awaitNextEvent();
+
+  /** Returns the live workers and the last incarnation of each lost one. */
+  List<WorkerStatus> listWorkers();
+}

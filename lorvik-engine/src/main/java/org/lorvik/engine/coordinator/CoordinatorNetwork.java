@@ -1,0 +1,27 @@
+package org.lorvik.engine.coordinator;
+
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.WorkerInfo;
+
+/** A coordinator's log and connections. No method blocks or calls back before it returns. */
+public interface CoordinatorNetwork {
+  /**
+   * Replicates a command. Commands of one leadership are applied at most once, in order and without
+   * gaps. {@code onApplied} runs on the event thread after this member has applied the command. If
+   * that cannot be ensured, {@link CoordinatorEvents#onLeadershipLost} is called instead.
+   */
+  void proposeCommand(Command command, Runnable onApplied);
+
+  /** Sends in order, or drops the message if the connection is closed. */
+  void sendToWorker(long connectionId, CoordinatorMessage message);
+
+  /** Closes a connection after the messages already sent. */
+  void closeConnection(long connectionId);
+
+  /**
+   * Opens a connection to the worker's port, and runs {@code onRefused} on the event thread if the
+   * worker's host refuses or resets it. A timeout or an unreachable host is not a refusal.
+   */
+  void probeWorker(WorkerInfo worker, Runnable onRefused);
+}

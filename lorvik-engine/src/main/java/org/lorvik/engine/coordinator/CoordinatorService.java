@@ -1,0 +1,19 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The thread-safe entry to a coordinator process, for its HTTP API. */
+public interface CoordinatorService {
+  /** A coordinator as this member last saw it. {@code pid} is 0 if it is unknown. */
+  record MemberStatus(String id, long pid, boolean isLeader, boolean isAlive) {}
+
+  /**
+   * Confirms with a quorum that this member leads, and then runs {@code request} on the event
+   * thread, so that no answer is stale. Otherwise fails with {@link NotLeaderException}.
+   */
+  <T> CompletableFuture<T> callLeader(Function<ClientRequests, CompletableFuture<T>> request);
+
+  List<MemberStatus> listMembers();
+}

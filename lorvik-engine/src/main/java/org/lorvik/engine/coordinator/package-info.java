@@ -1,0 +1,5 @@
+/** The coordinator's protocol logic: a single-threaded state machine without I/O of its own. */
+@NullMarked
+package org.lorvik.engine.coordinator;
+
+import org.jspecify.annotations.NullMarked;

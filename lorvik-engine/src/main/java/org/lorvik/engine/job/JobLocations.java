@@ -1,0 +1,15 @@
+package org.lorvik.engine.job;
+
+/**
+ * Where a job writes before its output is published.
+ *
+ * @param jobDirectory holds temporary files and checkpoints, and is deleted when the job ends
+ * @param stagingDirectory is inside the output location, and is deleted when the job ends
+ */
+public record JobLocations(String jobDirectory, String stagingDirectory) {
+  /** Returns the locations of one job in the cluster's directory in storage. */
+  public static JobLocations forJob(String clusterDirectory, String jobId, String outputLocation) {
+    return new JobLocations(
+        clusterDirectory + "/" + jobId, outputLocation + "/_staging-" + jobId);
+  }
+}

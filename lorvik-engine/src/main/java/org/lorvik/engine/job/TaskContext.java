@@ -1,0 +1,27 @@
+package org.lorvik.engine.job;
+
+import java.util.function.BooleanSupplier;
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.storage.Storage;
+
+/**
+ * The inputs of one attempt of a task or of a planning step.
+ *
+ * @param attemptName unique in the job. Every file that the attempt writes has it in its location.
+ * @param clusterThreadCount how many tasks the cluster runs at once. Stored results must not depend
+ *     on it.
+ * @param taskMemoryBytes the off-heap and heap memory that one task may use on the smallest worker
+ * @param clusterMemoryBytes the sum of the workers' memory limits
+ * @param isCancelled polled by long tasks, which then throw CancellationException
+ */
+public record TaskContext(
+    Storage storage,
+    JobSpec spec,
+    GraphRequirements requirements,
+    JobLocations locations,
+    String attemptName,
+    int clusterThreadCount,
+    long taskMemoryBytes,
+    long clusterMemoryBytes,
+    BooleanSupplier isCancelled) {}

@@ -1,0 +1,67 @@
+package org.lorvik.engine.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.util.concurrent.atomic.AtomicLong;
+import org.lorvik.engine.job.JobFailedException;
+
+/**
+ * Counts and limits the process's off-heap memory. It calls the C allocator because closing a
+ * shared arena stops every thread, and a worker frees thousands of buffers separately.
+ */
+public final class NativeAllocator {
+  /** Every allocation has this many extra bytes, so that codecs can access whole words. */
+  public static final int PADDING_BYTES = 8;
+
+  private static final MethodHandle MALLOC =
+      linkFunction("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE =
+      linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
+  private static volatile long limitBytes = Long.MAX_VALUE;
+
+  private NativeAllocator() {}
+
+  public static long getAllocatedBytes() {
+    return ALLOCATED_BYTES.get();
+  }
+
+  /** Makes allocations beyond {@code newLimitBytes} in total fail their job. */
+  public static void setLimitBytes(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+  }
+
+  static long allocateBytes(long size) {
+    long requiredBytes = ALLOCATED_BYTES.addAndGet(size);
+    long address;
+    try {
+      address = requiredBytes > limitBytes ? 0 : (long) MALLOC.invokeExact(size + PADDING_BYTES);
+    } catch (Throwable throwable) {
+      throw new AssertionError(throwable);
+    }
+    if (address == 0) {
+      ALLOCATED_BYTES.addAndGet(-size);
+      throw new JobFailedException(
+          "not enough memory: a worker requires at least %d bytes, but %d bytes are available"
+              .formatted(requiredBytes, Math.min(limitBytes, requiredBytes - 1)));
+    }
+    return address;
+  }
+
+  static void freeBytes(long address, long size) {
+    try {
+      FREE.invokeExact(address);
+    } catch (Throwable throwable) {
+      throw new AssertionError(throwable);
+    }
+    ALLOCATED_BYTES.addAndGet(-size);
+  }
+
+  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

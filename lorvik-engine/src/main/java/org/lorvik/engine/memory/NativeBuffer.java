@@ -1,0 +1,63 @@
+package org.lorvik.engine.memory;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Uninitialized off-heap bytes with one owner, which must close them after the last access. */
+public final class NativeBuffer implements AutoCloseable {
+  private final long address;
+  private final long capacity;
+  private final @Nullable BufferPool pool;
+  private long size;
+  private boolean closed;
+
+  NativeBuffer(long address, long capacity, long size, @Nullable BufferPool pool) {
+    this.address = address;
+    this.capacity = capacity;
+    this.size = size;
+    this.pool = pool;
+  }
+
+  /** Allocates a long-lived buffer. Short-lived ones come from a {@link BufferPool}. */
+  public static NativeBuffer allocate(long size) {
+    return new NativeBuffer(NativeAllocator.allocateBytes(size), size, size, null);
+  }
+
+  /** Allocates {@code count} longs that equal {@code value}. */
+  public static NativeBuffer allocateLongs(int count, long value) {
+    NativeBuffer buffer = allocate((long) count * Long.BYTES);
+    NativeMemory.fillLongs(buffer.address, count, value);
+    return buffer;
+  }
+
+  public long getAddress() {
+    return address;
+  }
+
+  public long getSize() {
+    return size;
+  }
+
+  /** Reduces the size to the bytes that were written. */
+  public void truncateSize(long newSize) {
+    size = Objects.checkIndex(newSize, size + 1);
+  }
+
+  public MemorySegment getSegment() {
+    return NativeMemory.getSegment(address, size);
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      throw new IllegalStateException("buffer of " + size + " bytes is already closed");
+    }
+    closed = true;
+    if (pool == null) {
+      NativeAllocator.freeBytes(address, capacity);
+    } else {
+      pool.recycleBlock(address, capacity);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package org.lorvik.engine.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Unchecked access to off-heap arrays by base address and element index, in little-endian order.
+ *
+ * <p>Callers use only indexes that the engine computed or that a checksum covers.
+ */
+public final class NativeMemory {
+  // A constant segment lets the JIT compiler remove the liveness and size checks.
+  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private NativeMemory() {}
+
+  public static long getLong(long address, long index) {
+    return ALL.get(JAVA_LONG_UNALIGNED, address + index * Long.BYTES);
+  }
+
+  public static void setLong(long address, long index, long value) {
+    ALL.set(JAVA_LONG_UNALIGNED, address + index * Long.BYTES, value);
+  }
+
+  public static double getDouble(long address, long index) {
+    return ALL.get(JAVA_DOUBLE_UNALIGNED, address + index * Double.BYTES);
+  }
+
+  public static void setDouble(long address, long index, double value) {
+    ALL.set(JAVA_DOUBLE_UNALIGNED, address + index * Double.BYTES, value);
+  }
+
+  public static int getInt(long address, long index) {
+    return ALL.get(JAVA_INT_UNALIGNED, address + index * Integer.BYTES);
+  }
+
+  public static void setInt(long address, long index, int value) {
+    ALL.set(JAVA_INT_UNALIGNED, address + index * Integer.BYTES, value);
+  }
+
+  public static int getUnsignedShort(long address, long index) {
+    return ALL.get(JAVA_CHAR_UNALIGNED, address + index * Character.BYTES);
+  }
+
+  public static byte getByte(long address, long index) {
+    return ALL.get(JAVA_BYTE, address + index);
+  }
+
+  public static void setByte(long address, long index, byte value) {
+    ALL.set(JAVA_BYTE, address + index, value);
+  }
+
+  public static void copyBytes(long source, long target, long byteCount) {
+    MemorySegment.copy(ALL, source, ALL, target, byteCount);
+  }
+
+  /** Sets {@code count} longs from {@code address} to {@code value}. */
+  public static void fillLongs(long address, int count, long value) {
+    for (int index = 0; index < count; index++) {
+      setLong(address, index, value);
+    }
+  }
+
+  public static MemorySegment getSegment(long address, long byteCount) {
+    return ALL.asSlice(address, byteCount);
+  }
+}

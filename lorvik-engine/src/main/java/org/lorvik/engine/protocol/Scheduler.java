@@ -1,0 +1,34 @@
+package org.lorvik.engine.protocol;
+
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/** The clock and threads of one state machine. Callbacks run later, on its single event thread. */
+public interface Scheduler {
+  /** Where background work runs. */
+  enum Lane {
+    /** One operation at a time, in submission order. */
+    COMPUTE,
+    /** One operation at a time, in submission order. */
+    LOG,
+    /** Any number at a time, in any order. */
+    CONCURRENT
+  }
+
+  long getMonotonicNanos();
+
+  long getWallClockMillis();
+
+  default long getMonotonicMillis() {
+    return getMonotonicNanos() / 1_000_000;
+  }
+
+  /** Returns a value that no other process or call is expected to return. */
+  long nextRandomLong();
+
+  void scheduleCallback(long delayMillis, Runnable callback);
+
+  /** Runs {@code work}, which returns a non-null value, and then exactly one of the callbacks. */
+  <T> void submitWork(
+      Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+}

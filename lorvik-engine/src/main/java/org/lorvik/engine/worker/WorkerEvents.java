@@ -1,0 +1,19 @@
+package org.lorvik.engine.worker;
+
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.protocol.Frame;
+
+/** The inputs of a worker's state machine, all called on its event thread. */
+public interface WorkerEvents {
+  /** An authenticated connection to a coordinator is open. A member that does not lead closes it. */
+  void onCoordinatorConnected();
+
+  /** Delivers a message of the current connection, never one of an earlier connection. */
+  void onCoordinatorMessage(CoordinatorMessage message);
+
+  /** Takes ownership of the frame's payload. */
+  void onFrame(Frame frame);
+
+  /** A connection to the peer failed, closed or timed out, so frames may have been lost. */
+  void onPeerUnreachable(long peerIncarnation);
+}

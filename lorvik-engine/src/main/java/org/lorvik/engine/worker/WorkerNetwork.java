@@ -1,0 +1,20 @@
+package org.lorvik.engine.worker;
+
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+
+/** A worker's connections. No method blocks or calls back into the worker before it returns. */
+public interface WorkerNetwork {
+  /** Sends in order on the current coordinator connection, or drops the message without one. */
+  void sendToCoordinator(WorkerMessage message);
+
+  /** Closes the coordinator connection and connects to another member, without a callback. */
+  void reconnectToCoordinator();
+
+  /**
+   * Sends a frame to another worker or to this one, and closes its payload. Thread-safe. Frames may
+   * be reordered. If one may have been lost, {@link WorkerEvents#onPeerUnreachable} follows.
+   */
+  void sendFrame(WorkerInfo peer, Frame frame);
+}

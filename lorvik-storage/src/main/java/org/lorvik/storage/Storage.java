@@ -1,0 +1,57 @@
+package org.lorvik.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Thread-safe access to files by location.
+ *
+ * <p>A location is a scheme followed by literal, unescaped text, such as {@code file:/data/a b},
+ * {@code s3://bucket/key} or {@code hdfs://host:8020/path}, without a trailing slash. A child's
+ * location is {@code parent + "/" + name}. A missing file throws {@link
+ * java.nio.file.NoSuchFileException}, and a read past the end {@link java.io.EOFException}. Every
+ * exception names the location.
+ */
+public interface Storage {
+  Optional<FileStatus> getStatus(String location) throws IOException;
+
+  /** Returns the direct children sorted by name, or an empty list if the directory is missing. */
+  List<FileStatus> listDirectory(String location) throws IOException;
+
+  /** Opens a file for sequential reading from {@code offset}. */
+  InputStream openStream(String location, long offset) throws IOException;
+
+  /** Fills {@code destination} with the file's bytes from {@code offset}. */
+  void readFully(String location, long offset, MemorySegment destination) throws IOException;
+
+  /** Starts a file, creating its parent directories. It appears or is replaced on commit. */
+  StorageOutput createFile(String location, Durability durability) throws IOException;
+
+  /**
+   * Moves the named files durably. Idempotent, also when run concurrently: a file that is already
+   * in {@code targetDirectory} and no longer in {@code sourceDirectory} is skipped.
+   */
+  void moveFiles(String sourceDirectory, String targetDirectory, List<String> names)
+      throws IOException;
+
+  /** Deletes a file or a directory tree. A missing location is not an error. */
+  void deleteRecursively(String location) throws IOException;
+
+  /** Reads a small file. */
+  default byte[] readFile(String location) throws IOException {
+    try (InputStream input = openStream(location, 0)) {
+      return input.readAllBytes();
+    }
+  }
+
+  /** Writes a small file atomically and durably. */
+  default void writeFile(String location, byte[] content) throws IOException {
+    try (StorageOutput output = createFile(location, Durability.DURABLE)) {
+      output.write(content);
+      output.commit();
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package org.lorvik.storage;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+
+/** A file being written. Closing it without {@link #commit} discards it. */
+public abstract class StorageOutput extends OutputStream {
+  /** Appends the segment's bytes. */
+  public abstract void write(MemorySegment source) throws IOException;
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    write(MemorySegment.ofArray(bytes).asSlice(offset, length));
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value});
+  }
+
+  /** Makes the whole file visible atomically, with the requested durability. */
+  public abstract void commit() throws IOException;
+}
