@@ -1,0 +1,5 @@
+/** The coordinators' replicated log, on Apache Ratis. */
+@NullMarked
+package org.lorvik.engine.consensus;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,27 @@
+package org.lorvik.engine.process;
+
+import java.nio.file.Path;
+
+/**
+ * The configuration of a coordinator process.
+ *
+ * @param id this member's id in {@code addresses}
+ * @param dataDirectory a local directory for the Raft log and snapshots
+ * @param storageLocation the cluster's durable storage, which every process can reach
+ */
+public record CoordinatorOptions(
+    String id,
+    ClusterAddresses addresses,
+    String bindHost,
+    Path dataDirectory,
+    String storageLocation,
+    String secret,
+    long heartbeatTimeoutMillis) {
+  public static final long DEFAULT_HEARTBEAT_TIMEOUT_MILLIS = 4000;
+
+  /** Omits the secret. */
+  @Override
+  public String toString() {
+    return "coordinator " + id + " in " + dataDirectory;
+  }
+}

@@ -1,0 +1,129 @@
+package org.lorvik.engine.process;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+
+/**
+ * The configuration of a worker process.
+ *
+ * @param advertisedHost the host at which other processes reach this worker
+ * @param port the listening port, or 0 for any free one
+ * @param dataDirectory a local directory for message logs
+ * @param memoryBytes the limit of off-heap memory
+ * @param logBudgetBytes the limit of the message logs, or 0 for half of the free disk space
+ */
+public record WorkerOptions(
+    String id,
+    ClusterAddresses addresses,
+    String bindHost,
+    String advertisedHost,
+    int port,
+    Path dataDirectory,
+    int threadCount,
+    long memoryBytes,
+    long logBudgetBytes,
+    String secret) {
+  static final String PARENT_PID_KEY = "parent_pid";
+
+  public WorkerOptions {
+    if (threadCount < 1 || memoryBytes < 1 || logBudgetBytes < 0) {
+      throw new IllegalArgumentException(
+          ("thread_count (%d) and memory_bytes (%d) must be positive, and log_budget_bytes (%d)"
+                  + " must not be negative")
+              .formatted(threadCount, memoryBytes, logBudgetBytes));
+    }
+  }
+
+  /** Writes the file that {@link WorkerMain} reads, with mode 600. */
+  public void writeFile(Path file) throws IOException {
+    writeFile(file, 0);
+  }
+
+  /** Also makes the worker exit when the process {@code parentPid} ends, unless that is 0. */
+  public void writeFile(Path file, long parentPid) throws IOException {
+    Properties properties = new Properties();
+    properties.setProperty("id", id);
+    properties.setProperty("bind_host", bindHost);
+    properties.setProperty("advertised_host", advertisedHost);
+    properties.setProperty("port", Integer.toString(port));
+    properties.setProperty("data_directory", dataDirectory.toString());
+    properties.setProperty("thread_count", Integer.toString(threadCount));
+    properties.setProperty("memory_bytes", Long.toString(memoryBytes));
+    properties.setProperty("log_budget_bytes", Long.toString(logBudgetBytes));
+    properties.setProperty("secret", secret);
+    properties.setProperty(PARENT_PID_KEY, Long.toString(parentPid));
+    for (int index = 0; index < addresses.coordinators().size(); index++) {
+      CoordinatorAddress coordinator = addresses.coordinators().get(index);
+      String prefix = getCoordinatorPrefix(index);
+      properties.setProperty(prefix + "id", coordinator.id());
+      properties.setProperty(prefix + "host", coordinator.host());
+      properties.setProperty(prefix + "worker_port", Integer.toString(coordinator.workerPort()));
+      properties.setProperty(prefix + "raft_port", Integer.toString(coordinator.raftPort()));
+      properties.setProperty(prefix + "http_port", Integer.toString(coordinator.httpPort()));
+    }
+    Files.deleteIfExists(file);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      properties.store(writer, null);
+    }
+  }
+
+  static WorkerOptions parseProperties(Properties properties) {
+    List<CoordinatorAddress> coordinators = new ArrayList<>();
+    while (properties.containsKey(getCoordinatorPrefix(coordinators.size()) + "id")) {
+      String prefix = getCoordinatorPrefix(coordinators.size());
+      coordinators.add(
+          new CoordinatorAddress(
+              getText(properties, prefix + "id"),
+              getText(properties, prefix + "host"),
+              Math.toIntExact(getNumber(properties, prefix + "worker_port")),
+              Math.toIntExact(getNumber(properties, prefix + "raft_port")),
+              Math.toIntExact(getNumber(properties, prefix + "http_port"))));
+    }
+    return new WorkerOptions(
+        getText(properties, "id"),
+        new ClusterAddresses(coordinators),
+        getText(properties, "bind_host"),
+        getText(properties, "advertised_host"),
+        Math.toIntExact(getNumber(properties, "port")),
+        Path.of(getText(properties, "data_directory")),
+        Math.toIntExact(getNumber(properties, "thread_count")),
+        getNumber(properties, "memory_bytes"),
+        getNumber(properties, "log_budget_bytes"),
+        getText(properties, "secret"));
+  }
+
+  static long getNumber(Properties properties, String key) {
+    String text = getText(properties, key);
+    try {
+      return Long.parseLong(text.strip());
+    } catch (NumberFormatException exception) {
+      throw new IllegalArgumentException(key + " must be an integer, but is " + text, exception);
+    }
+  }
+
+  private static String getText(Properties properties, String key) {
+    String text = properties.getProperty(key);
+    if (text == null) {
+      throw new IllegalArgumentException("the worker option " + key + " is missing");
+    }
+    return text;
+  }
+
+  private static String getCoordinatorPrefix(int index) {
+    return "coordinator." + index + ".";
+  }
+
+  /** Omits the secret. */
+  @Override
+  public String toString() {
+    return "worker " + id + " in " + dataDirectory;
+  }
+}
