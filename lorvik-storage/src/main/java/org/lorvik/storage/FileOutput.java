@@ -1,0 +1,76 @@
+package org.lorvik.storage;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** Writes a local file under a temporary name and renames it on commit. */
+final class FileOutput extends AtomicOutput {
+  private static final int BUFFER_SIZE = 32 << 10;
+
+  private final Path path;
+  private final Path temporaryPath;
+  private final Durability durability;
+  private final FileChannel channel;
+  private final MemorySegment buffer = MemorySegment.ofArray(new byte[BUFFER_SIZE]);
+  private long bufferedSize;
+
+  FileOutput(String location, Path path, Durability durability) throws IOException {
+    super(location);
+    this.path = path;
+    this.durability = durability;
+    temporaryPath = path.resolveSibling(TemporaryNames.createName());
+    channel =
+        FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+  }
+
+  @Override
+  protected void appendContent(MemorySegment source) throws IOException {
+    if (bufferedSize + source.byteSize() > BUFFER_SIZE) {
+      flushBuffer();
+    }
+    if (source.byteSize() >= BUFFER_SIZE) {
+      writeToChannel(source);
+    } else {
+      MemorySegment.copy(source, 0, buffer, bufferedSize, source.byteSize());
+      bufferedSize += source.byteSize();
+    }
+  }
+
+  @Override
+  protected void publishContent() throws IOException {
+    flushBuffer();
+    if (durability == Durability.DURABLE) {
+      channel.force(false);
+    }
+    channel.close();
+    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    if (durability == Durability.DURABLE) {
+      FileStorage.syncDirectoryAndAncestors(Objects.requireNonNull(path.getParent()));
+    }
+  }
+
+  @Override
+  protected void discardContent() throws IOException {
+    try (channel) {
+      Files.deleteIfExists(temporaryPath);
+    }
+  }
+
+  private void flushBuffer() throws IOException {
+    writeToChannel(buffer.asSlice(0, bufferedSize));
+    bufferedSize = 0;
+  }
+
+  private void writeToChannel(MemorySegment source) throws IOException {
+    long position = 0;
+    while (position < source.byteSize()) {
+      position += channel.write(Segments.sliceBuffer(source, position));
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package org.lorvik.storage;
+
+import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
+import static org.lorvik.storage.StorageExceptions.createMissingFileException;
+import static org.lorvik.storage.StorageExceptions.wrapException;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The {@code file:} scheme: a local or shared POSIX file system. */
+public final class FileStorage implements Storage {
+  private static final String PREFIX = "file:";
+  private static final int MAX_DELETE_ATTEMPTS = 8;
+
+  @Override
+  public Optional<FileStatus> getStatus(String location) throws IOException {
+    try {
+      var attributes = Files.readAttributes(toPath(location), BasicFileAttributes.class);
+      boolean isDirectory = attributes.isDirectory();
+      return Optional.of(
+          new FileStatus(location, isDirectory ? 0 : attributes.size(), isDirectory));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw wrapException("access", location, e);
+    }
+  }
+
+  @Override
+  public List<FileStatus> listDirectory(String location) throws IOException {
+    List<String> names;
+    try {
+      names = listNames(toPath(location));
+    } catch (IOException e) {
+      throw wrapException("list", location, e);
+    }
+    List<FileStatus> children = new ArrayList<>();
+    for (String name : names) {
+      if (!TemporaryNames.isTemporary(name)) {
+        Optional<FileStatus> child = getStatus(location + "/" + name);
+        // Omitting a dangling link would silently drop part of an input.
+        if (child.isEmpty() && Files.isSymbolicLink(toPath(location).resolve(name))) {
+          throw createMissingFileException(location + "/" + name);
+        }
+        child.ifPresent(children::add);
+      }
+    }
+    return children;
+  }
+
+  @Override
+  public InputStream openStream(String location, long offset) throws IOException {
+    FileChannel channel = openChannel(location);
+    try {
+      if (offset > channel.size()) {
+        throw createEndOfFileException(location, offset);
+      }
+      return new LocatedInputStream(location, Channels.newInputStream(channel.position(offset)));
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void readFully(String location, long offset, MemorySegment destination)
+      throws IOException {
+    FileChannel channel = openChannel(location);
+    try (channel) {
+      if (Segments.fillSegment(channel::read, offset, destination)) {
+        return;
+      }
+    } catch (IOException e) {
+      throw wrapException("read", location, e);
+    }
+    throw createEndOfFileException(location, offset + destination.byteSize());
+  }
+
+  @Override
+  public StorageOutput createFile(String location, Durability durability) throws IOException {
+    Path path = toPath(location);
+    try {
+      try {
+        return new FileOutput(location, path, durability);
+      } catch (NoSuchFileException e) {
+        Files.createDirectories(path.getParent());
+        return new FileOutput(location, path, durability);
+      }
+    } catch (IOException e) {
+      throw wrapException("create", location, e);
+    }
+  }
+
+  @Override
+  public void moveFiles(String sourceDirectory, String targetDirectory, List<String> names)
+      throws IOException {
+    Path source = toPath(sourceDirectory);
+    Path target = toPath(targetDirectory);
+    try {
+      Files.createDirectories(target);
+      for (String name : names) {
+        try {
+          Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException e) {
+          if (!Files.exists(target.resolve(name))) {
+            throw createMissingFileException(sourceDirectory + "/" + name);
+          }
+        }
+      }
+      syncDirectoryAndAncestors(target);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw wrapException("move files from " + sourceDirectory + " to", targetDirectory, e);
+    }
+    try {
+      syncDirectory(source);
+    } catch (NoSuchFileException e) {
+      // An earlier move emptied the source directory, and it was deleted since.
+    }
+  }
+
+  @Override
+  public void deleteRecursively(String location) throws IOException {
+    try {
+      deleteTree(toPath(location));
+    } catch (IOException e) {
+      throw wrapException("delete", location, e);
+    }
+  }
+
+  /**
+   * Makes the entries of {@code directory} durable, and the path to it. Any ancestor may have been
+   * created without a sync, by a TEMPORARY file or by another process.
+   */
+  static void syncDirectoryAndAncestors(Path directory) throws IOException {
+    syncDirectory(directory);
+    for (Path path = directory.getParent(); path != null; path = path.getParent()) {
+      // A directory that this user cannot write has no entry that this user created.
+      if (!Files.isWritable(path)) {
+        return;
+      }
+      try {
+        syncDirectory(path);
+      } catch (AccessDeniedException e) {
+        // A write-only directory cannot be opened.
+      }
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  /** Tolerates concurrent deleters and writers, and does not follow symbolic links. */
+  private static void deleteTree(Path path) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        for (String name : listNames(path)) {
+          deleteTree(path.resolve(name));
+        }
+      }
+      try {
+        Files.deleteIfExists(path);
+        return;
+      } catch (DirectoryNotEmptyException e) {
+        if (attempt == MAX_DELETE_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static List<String> listNames(Path directory) throws IOException {
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+      entries.forEach(entry -> names.add(entry.getFileName().toString()));
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (DirectoryIteratorException e) {
+      throw new IOException(e.getCause());
+    }
+    names.sort(null);
+    return names;
+  }
+
+  private static FileChannel openChannel(String location) throws IOException {
+    try {
+      return FileChannel.open(toPath(location));
+    } catch (NoSuchFileException e) {
+      throw createMissingFileException(location);
+    } catch (IOException e) {
+      throw wrapException("open", location, e);
+    }
+  }
+
+  private static Path toPath(String location) {
+    if (!location.startsWith(PREFIX + "/")) {
+      throw new IllegalArgumentException("location " + location + " does not start with file:/");
+    }
+    return Path.of(location.substring(PREFIX.length()));
+  }
+}

@@ -1,0 +1,30 @@
+package org.lorvik.storage;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Adds the location to the exceptions of a backend's stream. */
+public final class LocatedInputStream extends FilterInputStream {
+  private final String location;
+
+  public LocatedInputStream(String location, InputStream input) {
+    super(input);
+    this.location = location;
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] value = new byte[1];
+    return read(value, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(value[0]);
+  }
+
+  @Override
+  public int read(byte[] bytes, int offset, int length) throws IOException {
+    try {
+      return in.read(bytes, offset, length);
+    } catch (IOException e) {
+      throw StorageExceptions.wrapException("read", location, e);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.lorvik.storage;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses locations, whose canonical form {@link Storage} defines. */
+public final class Locations {
+  private static final Pattern SCHEME_AND_REMAINDER =
+      Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*):(/.*)", Pattern.DOTALL);
+
+  private Locations() {}
+
+  /**
+   * Converts a local path or a {@code file:}, {@code s3:}, {@code s3a:} or {@code hdfs:} location
+   * to the canonical form. Relative paths start at the working directory. Percent signs are
+   * literal.
+   *
+   * @throws IllegalArgumentException if {@code userText} is malformed or has another scheme
+   */
+  public static String normalizeLocation(String userText) {
+    if (userText.isEmpty()) {
+      throw new IllegalArgumentException("the location is empty");
+    }
+    Matcher matcher = SCHEME_AND_REMAINDER.matcher(userText);
+    if (!matcher.matches()) {
+      return normalizeLocalPath(userText);
+    }
+    String remainder = matcher.group(2);
+    String authority = remainder.startsWith("//") ? remainder.split("/", -1)[2] : "";
+    String path =
+        remainder.startsWith("//") ? remainder.substring(2 + authority.length()) : remainder;
+    return switch (matcher.group(1).toLowerCase(Locale.ROOT)) {
+      case "file" -> {
+        if (path.isEmpty() || !(authority.isEmpty() || authority.equals("localhost"))) {
+          throw new IllegalArgumentException(
+              "location " + userText + " is not an absolute local path; use file:///path");
+        }
+        yield normalizeLocalPath(path);
+      }
+      case "s3", "s3a" -> {
+        if (authority.isEmpty()) {
+          throw new IllegalArgumentException(
+              "location " + userText + " has no bucket; use s3://bucket/key");
+        }
+        yield "s3://" + authority + normalizeRemotePath(userText, path);
+      }
+      case "hdfs" -> "hdfs://" + authority + normalizeRemotePath(userText, path);
+      default -> throw new IllegalArgumentException(describeUnknownScheme(userText));
+    };
+  }
+
+  /** Returns the text before the first colon, or an empty string if there is no colon. */
+  public static String getScheme(String location) {
+    return location.substring(0, Math.max(0, location.indexOf(':')));
+  }
+
+  /** Returns the bucket or the host and port of a {@code scheme://authority/path} location. */
+  public static String getAuthority(String location) {
+    return location.split("/", 4)[2];
+  }
+
+  /** Returns the path of a {@code scheme://authority/path} location, without a leading slash. */
+  public static String getRelativePath(String location) {
+    String[] components = location.split("/", 4);
+    return components.length == 4 ? components[3] : "";
+  }
+
+  static String describeUnknownScheme(String location) {
+    return "location " + location + " has no supported scheme; use file:, s3: or hdfs:";
+  }
+
+  private static String normalizeLocalPath(String path) {
+    return "file:" + Path.of(path).toAbsolutePath().normalize();
+  }
+
+  private static String normalizeRemotePath(String location, String path) {
+    List<String> names = Arrays.stream(path.split("/")).filter(name -> !name.isEmpty()).toList();
+    if (names.contains(".") || names.contains("..")) {
+      throw new IllegalArgumentException("location " + location + " has a . or .. component");
+    }
+    return names.isEmpty() ? "" : "/" + String.join("/", names);
+  }
+}
