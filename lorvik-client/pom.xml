@@ -9,4 +9,11 @@
   </parent>
   <artifactId>lorvik-client</artifactId>
   <description>Java client of the HTTP API</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,0 +1,77 @@
+package org.lorvik.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A cluster's addresses and credentials, stored as JSON.
+ *
+ * @param storage the location of the cluster's durable storage
+ */
+public record ClusterFile(
+    int formatVersion, String secret, String storage, List<Coordinator> coordinators) {
+  public static final int FORMAT_VERSION = 1;
+
+  /** The file's name inside a cluster directory. */
+  public static final String FILE_NAME = "cluster.json";
+
+  /** One coordinator's listening addresses. */
+  public record Coordinator(String id, String host, int workerPort, int raftPort, int httpPort) {
+    public Coordinator {
+      Objects.requireNonNull(id, "a coordinator has no id");
+      Objects.requireNonNull(host, "a coordinator has no host");
+      for (int port : new int[] {workerPort, raftPort, httpPort}) {
+        if (port < 1 || port > 65535) {
+          throw new IllegalArgumentException(
+              "the ports of coordinator " + id + " must be from 1 to 65535, but one is " + port);
+        }
+      }
+    }
+  }
+
+  public ClusterFile {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "format_version must be " + FORMAT_VERSION + ", but is " + formatVersion);
+    }
+    Objects.requireNonNull(storage, "storage is missing");
+    coordinators = List.copyOf(Objects.requireNonNull(coordinators, "coordinators is missing"));
+    if (Objects.requireNonNull(secret, "secret is missing").isBlank() || coordinators.isEmpty()) {
+      throw new IllegalArgumentException("secret and coordinators must not be empty");
+    }
+  }
+
+  /** Reads a cluster file, or the one inside a cluster directory. */
+  public static ClusterFile readFile(Path path) {
+    Path file = Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
+    try {
+      return Objects.requireNonNull(
+          Json.GSON.fromJson(Files.readString(file), ClusterFile.class), "the file is empty");
+    } catch (NoSuchFileException exception) {
+      throw new LorvikException("no cluster at " + path + ": " + file + " is missing", exception);
+    } catch (IOException exception) {
+      throw new LorvikException("cannot read cluster file " + file + ": " + exception, exception);
+    } catch (RuntimeException exception) {
+      // Gson's message for a failed constructor lists the arguments, which include the secret.
+      Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+      String detail = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+      throw new LorvikException("invalid cluster file " + file + ": " + detail);
+    }
+  }
+
+  /** Returns the HTTP API's bearer token, which does not reveal {@code secret}. */
+  public static String deriveToken(String secret) {
+    return Sha256.computeHex(("lorvik-http:" + secret).getBytes(UTF_8));
+  }
+
+  @Override
+  public String toString() {
+    return "ClusterFile[storage=" + storage + ", coordinators=" + coordinators + "]";
+  }
+}

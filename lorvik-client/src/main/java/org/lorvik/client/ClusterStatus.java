@@ -1,0 +1,25 @@
+package org.lorvik.client;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The processes of a cluster as the leader sees them. */
+public record ClusterStatus(List<Coordinator> coordinators, List<Worker> workers) {
+  /** {@code role} is {@code leader} or {@code follower}. {@code pid} is null if it is unknown. */
+  public record Coordinator(String id, @Nullable Long pid, String role, boolean alive) {}
+
+  /** A live worker, or the last incarnation of a lost one. */
+  public record Worker(
+      String id,
+      long pid,
+      boolean alive,
+      boolean draining,
+      String host,
+      int port,
+      String dataDirectory,
+      int threadCount,
+      long memoryBytes,
+      Map<String, Long> metrics,
+      List<Integer> partitions) {}
+}

@@ -1,0 +1,75 @@
+package org.lorvik.client;
+
+import com.google.gson.JsonObject;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * A job to submit. Submitting one instance twice runs it once, because it keeps its submission key.
+ * Locations are absolute and have a scheme, such as {@code file:/data/edges.txt}.
+ */
+public final class JobRequest {
+  public static final int DEFAULT_CHECKPOINT_INTERVAL = 10;
+
+  private final JsonObject json = new JsonObject();
+
+  private JobRequest(String outputLocation) {
+    json.addProperty("submission_key", UUID.randomUUID().toString());
+    json.addProperty("output_location", outputLocation);
+  }
+
+  /** Runs the vertex program {@code className} on an edge list or an imported graph. */
+  public static JobRequest createRun(
+      String className, String inputLocation, String outputLocation) {
+    return new JobRequest(outputLocation)
+        .setField("run.program.class_name", className)
+        .setField("run.input.location", inputLocation)
+        .setField("run.checkpoint_interval", DEFAULT_CHECKPOINT_INTERVAL)
+        .setField("run.min_workers", 1);
+  }
+
+  /** Converts an edge list to a stored graph. */
+  public static JobRequest createImport(String inputLocation, String outputLocation) {
+    return new JobRequest(outputLocation).setField("import_graph.location", inputLocation);
+  }
+
+  /** Generates a graph of the model {@code web} or {@code rmat}. */
+  public static JobRequest createGenerate(
+      String model, long vertexCount, long edgeCount, String outputLocation) {
+    return new JobRequest(outputLocation)
+        .setField("generate.model", model)
+        .setField("generate.vertex_count", vertexCount)
+        .setField("generate.edge_count", edgeCount);
+  }
+
+  /** Sets the vertex program's parameters. */
+  public JobRequest setParameters(Map<String, String> parameters) {
+    return setField("run.program.parameters", parameters);
+  }
+
+  /** Sets the location of the program's jar, as {@link LorvikClient#uploadJar} returns it. */
+  public JobRequest setJarLocation(String location) {
+    return setField("run.program.jar_location", location);
+  }
+
+  /**
+   * Sets a field of the HTTP API's job specification by its dotted path, such as {@code
+   * run.input.undirected}. The coordinator refuses an unknown field.
+   */
+  public JobRequest setField(String path, Object value) {
+    JsonObject parent = json;
+    String[] names = path.split("\\.", -1);
+    for (int index = 0; index < names.length - 1; index++) {
+      if (!parent.has(names[index])) {
+        parent.add(names[index], new JsonObject());
+      }
+      parent = parent.getAsJsonObject(names[index]);
+    }
+    parent.add(names[names.length - 1], Json.GSON.toJsonTree(value));
+    return this;
+  }
+
+  public String toJson() {
+    return json.toString();
+  }
+}

@@ -1,0 +1,39 @@
+package org.lorvik.client;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job as the leader sees it.
+ *
+ * @param superstep the last completed superstep, or -1 before the first
+ * @param checkpointSuperstep the last committed checkpoint, or null before the first
+ * @param action {@code run}, {@code import} or {@code generate}
+ * @param program the vertex program's class name, for {@code run}
+ * @param stage the running preparation stage, if there is one
+ */
+public record JobStatus(
+    String id,
+    JobState state,
+    @Nullable String reason,
+    int superstep,
+    @Nullable Integer checkpointSuperstep,
+    String action,
+    @Nullable String program,
+    Map<String, String> parameters,
+    String output,
+    long submitTimeMs,
+    long vertexCount,
+    long edgeCount,
+    @Nullable Stage stage,
+    Map<String, String> summary,
+    List<Partition> partitions) {
+
+  /** The progress of a preparation stage, such as parsing the input. */
+  public record Stage(String name, int taskCount, int completedTaskCount) {}
+
+  /** A partition's progress. {@code computeCount} includes redone supersteps. */
+  public record Partition(
+      int id, @Nullable String worker, int completedSuperstep, int computeCount) {}
+}

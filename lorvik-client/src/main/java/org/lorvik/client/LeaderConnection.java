@@ -1,0 +1,188 @@
+package org.lorvik.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.client.ClusterFile.Coordinator;
+
+/** Sends idempotent requests to the current leader, and retries them through a failover. */
+final class LeaderConnection {
+  private static final Duration INITIAL_READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /** Applies while no coordinator has ever accepted a connection: the cluster is not running. */
+  private static final Duration REFUSED_TIMEOUT = Duration.ofSeconds(2);
+
+  /** {@code serverWait} is how long the server may hold the request before it answers. */
+  record Request(String method, String path, byte[] body, Duration serverWait) {
+    static Request create(String method, String path) {
+      return new Request(method, path, new byte[0], Duration.ZERO);
+    }
+  }
+
+  /** {@code status} is an HTTP status, or UNANSWERED with the cause in {@code body}. */
+  private record Response(Coordinator coordinator, int status, String body) {
+    static final int UNANSWERED = -1;
+
+    boolean isFromLeader() {
+      return status > 0
+          && status != HttpURLConnection.HTTP_UNAVAILABLE
+          && status != HttpURLConnection.HTTP_UNAUTHORIZED;
+    }
+
+    String describeFailure() {
+      String cause = status > 0 ? getErrorMessage() : body;
+      return coordinator.id() + " at " + coordinator.host() + ":" + coordinator.httpPort() + ": " + cause;
+    }
+
+    String getErrorMessage() {
+      try {
+        if (JsonParser.parseString(body) instanceof JsonObject json && json.has("error")) {
+          return json.get("error").getAsString();
+        }
+        return "HTTP status " + status;
+      } catch (JsonParseException exception) {
+        return "HTTP status " + status + " from a server that is not a coordinator";
+      }
+    }
+  }
+
+  private final List<Coordinator> coordinators;
+  private final String authorization;
+  private volatile @Nullable Coordinator leader;
+  private volatile boolean hasConnected;
+
+  LeaderConnection(ClusterFile cluster) {
+    this.coordinators = cluster.coordinators();
+    this.authorization = "Bearer " + ClusterFile.deriveToken(cluster.secret());
+    this.leader = coordinators.size() == 1 ? coordinators.getFirst() : null;
+  }
+
+  /** Returns the body of the leader's answer. Throws if there is none within {@code timeout}. */
+  String sendRequest(Request request, Duration timeout) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      // Timeouts grow with the elapsed time, so that a slow leader is eventually awaited.
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      Duration extension = elapsed.dividedBy(2);
+      List<Response> failures = new ArrayList<>();
+      Coordinator target = leader;
+      boolean isProbed = target == null;
+      if (target == null) {
+        target = findLeader(PROBE_TIMEOUT.plus(extension), failures);
+      }
+      if (target != null) {
+        Response response = exchangeRequest(target, request, INITIAL_READ_TIMEOUT.plus(extension));
+        if (response.isFromLeader()) {
+          leader = target;
+          if (response.status() != HttpURLConnection.HTTP_OK) {
+            throw new LorvikException(response.getErrorMessage());
+          }
+          return response.body();
+        }
+        leader = null;
+        failures = List.of(response);
+      }
+      if (isProbed) {
+        checkRetryable(failures, elapsed, timeout);
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void checkRetryable(List<Response> failures, Duration elapsed, Duration timeout) {
+    List<Integer> statuses = failures.stream().map(Response::status).toList();
+    // One 401 may come from another cluster that has taken a dead member's port.
+    boolean isRejected =
+        statuses.contains(HttpURLConnection.HTTP_UNAUTHORIZED)
+            && !statuses.contains(HttpURLConnection.HTTP_UNAVAILABLE);
+    if (isRejected || elapsed.compareTo(timeout) >= 0
+        || (!hasConnected && elapsed.compareTo(REFUSED_TIMEOUT) >= 0)) {
+      String summary;
+      if (isRejected) {
+        summary = "authentication failed: the cluster file's secret is wrong";
+      } else if (statuses.contains(HttpURLConnection.HTTP_UNAVAILABLE)) {
+        summary = "the cluster has no leader; a majority of its coordinators must be running";
+      } else {
+        summary = "no coordinator answers; check that the cluster is running";
+      }
+      throw new LorvikException(
+          failures.stream()
+              .map(Response::describeFailure)
+              .sorted()
+              .collect(Collectors.joining("; ", summary + " (", ")")));
+    }
+  }
+
+  /** Asks all members at once, so that a paused one does not delay the leader's answer. */
+  private @Nullable Coordinator findLeader(Duration timeout, List<Response> failures)
+      throws InterruptedException {
+    BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
+    Request probe = Request.create("GET", "leader");
+    for (Coordinator coordinator : coordinators) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> responses.add(exchangeRequest(coordinator, probe, timeout)));
+    }
+    while (failures.size() < coordinators.size()) {
+      Response response = responses.take();
+      if (response.status() == HttpURLConnection.HTTP_OK) {
+        return response.coordinator();
+      }
+      failures.add(response);
+    }
+    return null;
+  }
+
+  // HttpURLConnection rather than HttpClient, which initializes TLS and so delays every command.
+  private Response exchangeRequest(Coordinator coordinator, Request request, Duration timeout) {
+    try {
+      URI root = new URI("http", null, coordinator.host(), coordinator.httpPort(), "/api/v1/", null, null);
+      var connection =
+          (HttpURLConnection) URI.create(root + request.path()).toURL().openConnection(Proxy.NO_PROXY);
+      connection.setRequestMethod(request.method());
+      connection.setRequestProperty("Authorization", authorization);
+      connection.setInstanceFollowRedirects(false);
+      connection.setConnectTimeout((int) timeout.toMillis());
+      connection.setReadTimeout((int) timeout.plus(request.serverWait()).toMillis());
+      connection.setDoOutput(request.body().length > 0);
+      connection.connect();
+      hasConnected = true;
+      if (connection.getDoOutput()) {
+        try (OutputStream output = connection.getOutputStream()) {
+          output.write(request.body());
+        }
+      }
+      int status = connection.getResponseCode();
+      try (InputStream input =
+          status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+        byte[] body = input == null ? new byte[0] : input.readAllBytes();
+        if (body.length < connection.getContentLengthLong()) {
+          return new Response(coordinator, Response.UNANSWERED, "the response is truncated");
+        }
+        return new Response(coordinator, status, new String(body, UTF_8));
+      }
+    } catch (IOException | URISyntaxException exception) {
+      String cause = exception instanceof UnknownHostException ? "unknown host" : exception.getMessage();
+      return new Response(coordinator, Response.UNANSWERED, String.valueOf(cause));
+    }
+  }
+}

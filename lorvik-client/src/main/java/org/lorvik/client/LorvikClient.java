@@ -1,0 +1,127 @@
+package org.lorvik.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.lorvik.client.LeaderConnection.Request;
+
+/**
+ * A thread-safe client of one cluster. Every call goes to the current leader and is retried through
+ * a failover. A refused request or an unreachable cluster throws {@link LorvikException}.
+ */
+public final class LorvikClient {
+  public static final long MAX_JAR_BYTES = 256L << 20;
+
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration LONG_POLL_WAIT = Duration.ofSeconds(1);
+
+  /** A follower outlasts a longer outage than a single request, such as a cluster restart. */
+  private static final int FOLLOW_TIMEOUT_FACTOR = 6;
+
+  private final LeaderConnection connection;
+  private final Duration timeout;
+
+  /** Creates a client whose calls fail after {@code timeout} without a leader. */
+  public LorvikClient(ClusterFile cluster, Duration timeout) {
+    this.connection = new LeaderConnection(cluster);
+    this.timeout = timeout;
+  }
+
+  /** Creates a client from a cluster directory or a cluster file. */
+  public static LorvikClient forCluster(Path path) {
+    return new LorvikClient(ClusterFile.readFile(path), DEFAULT_TIMEOUT);
+  }
+
+  /** Returns the job's id once the job is replicated. */
+  public String submitJob(JobRequest job) throws InterruptedException {
+    var request = new Request("POST", "jobs", job.toJson().getBytes(UTF_8), Duration.ZERO);
+    return sendRequest(request, JsonObject.class).get("id").getAsString();
+  }
+
+  /** Stores a jar in the cluster's storage, and returns its location. */
+  public String uploadJar(Path jar) throws IOException, InterruptedException {
+    long size = Files.size(jar);
+    if (size > MAX_JAR_BYTES) {
+      throw new LorvikException(jar + " has " + size + " bytes; the limit is " + MAX_JAR_BYTES);
+    }
+    byte[] content = Files.readAllBytes(jar);
+    var request = new Request("PUT", "jars/" + Sha256.computeHex(content), content, timeout);
+    return sendRequest(request, JsonObject.class).get("location").getAsString();
+  }
+
+  /** Returns the jobs in submission order, without their partitions. */
+  public List<JobStatus> listJobs() throws InterruptedException {
+    return List.of(sendRequest(Request.create("GET", "jobs"), JobStatus[].class));
+  }
+
+  public JobStatus getJobStatus(String jobId) throws InterruptedException {
+    return sendRequest(Request.create("GET", getJobPath(jobId)), JobStatus.class);
+  }
+
+  /** Returns the job's status without its partitions, which is cheaper for a large job. */
+  public JobStatus getJobOverview(String jobId) throws InterruptedException {
+    return sendRequest(
+        Request.create("GET", getJobPath(jobId) + "?partitions=false"), JobStatus.class);
+  }
+
+  /** Returns events from {@code firstIndex}, waiting up to {@code wait} if there is none yet. */
+  public EventPage getEventPage(String jobId, int firstIndex, Duration wait)
+      throws InterruptedException {
+    String path = getJobPath(jobId) + "/events?from=" + firstIndex + "&wait_ms=" + wait.toMillis();
+    String body =
+        connection.sendRequest(
+            new Request("GET", path, new byte[0], wait),
+            wait.isZero() ? timeout : timeout.multipliedBy(FOLLOW_TIMEOUT_FACTOR));
+    return Json.GSON.fromJson(body, EventPage.class);
+  }
+
+  /** Returns the events that the job has had so far. */
+  public List<JobEvent> getEvents(String jobId) throws InterruptedException {
+    return getEventPage(jobId, 0, Duration.ZERO).events().stream().map(JobEvent::new).toList();
+  }
+
+  /** Passes each of the job's events once and in order, from its start until it ends. */
+  public void followEvents(String jobId, Consumer<JobEvent> listener) throws InterruptedException {
+    EventPage page = new EventPage(List.of(), 0, false);
+    while (!page.ended()) {
+      page = getEventPage(jobId, page.nextIndex(), LONG_POLL_WAIT);
+      page.events().forEach(json -> listener.accept(new JobEvent(json)));
+    }
+  }
+
+  /** Waits until the job ends, and returns its final status. */
+  public JobStatus waitForJob(String jobId) throws InterruptedException {
+    followEvents(jobId, event -> {});
+    return getJobStatus(jobId);
+  }
+
+  /** Cancels the job, unless it has ended or its output is being published. */
+  public void cancelJob(String jobId) throws InterruptedException {
+    connection.sendRequest(Request.create("POST", getJobPath(jobId) + "/cancel"), timeout);
+  }
+
+  public ClusterStatus getClusterStatus() throws InterruptedException {
+    return sendRequest(Request.create("GET", "cluster"), ClusterStatus.class);
+  }
+
+  /** Moves the worker's partitions away at the next barrier, and assigns it no more work. */
+  public void drainWorker(String workerId) throws InterruptedException {
+    String path = "workers/" + URLEncoder.encode(workerId, UTF_8) + "/drain";
+    connection.sendRequest(Request.create("POST", path), timeout);
+  }
+
+  private <T> T sendRequest(Request request, Class<T> type) throws InterruptedException {
+    return Json.GSON.fromJson(connection.sendRequest(request, timeout), type);
+  }
+
+  private static String getJobPath(String jobId) {
+    return "jobs/" + URLEncoder.encode(jobId, UTF_8);
+  }
+}

@@ -1,0 +1,218 @@
+package org.lorvik.engine.http;
+
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.lorvik.client.EventPage;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.engine.coordinator.ClientRequests;
+import org.lorvik.engine.coordinator.CoordinatorService;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobStatus;
+
+/** Maps each path of the API to a request to the leader. */
+final class ApiRoutes {
+  private static final Pattern PATH = Pattern.compile("/api/v1/(\\w+)(?:/([^/]+)(/\\w+)?)?");
+  private static final int MAX_SPEC_BYTES = 256 << 10;
+  private static final int MAX_WAIT_MILLIS = 30_000;
+  private static final int LEADER_TIMEOUT_SECONDS = 30;
+
+  /** Events and the signal of their successor, read in one step so that no wake-up is missed. */
+  private record EventPoll(List<JobEvent> events, boolean ended, CompletableFuture<Void> nextEvent) {}
+
+  private final CoordinatorService service;
+  private final JarStore jarStore;
+
+  ApiRoutes(CoordinatorService service, JarStore jarStore) {
+    this.service = service;
+    this.jarStore = jarStore;
+  }
+
+  /** Returns the response's document. */
+  Object routeRequest(HttpExchange exchange) throws IOException, InterruptedException {
+    String method = exchange.getRequestMethod();
+    URI uri = exchange.getRequestURI();
+    Matcher path = PATH.matcher(uri.getRawPath());
+    String route = "";
+    String id = "";
+    if (path.matches()) {
+      route = method + " " + path.group(1);
+      if (path.group(2) != null) {
+        id = URLDecoder.decode(path.group(2), UTF_8);
+        route += "/{id}" + Objects.requireNonNullElse(path.group(3), "");
+      }
+    }
+    return switch (route) {
+      case "GET leader" -> confirmLeader();
+      case "GET cluster" ->
+          StatusDocuments.convertCluster(readLeader(ClientRequests::listWorkers), service.listMembers());
+      case "POST workers/{id}/drain" -> drainWorker(id);
+      case "GET jobs" ->
+          readLeader(ClientRequests::listJobs).stream().map(StatusDocuments::convertJob).toList();
+      case "POST jobs" -> submitJob(exchange);
+      case "GET jobs/{id}" ->
+          getJobStatus(id, !getQueryValue(uri, "partitions", "true").equals("false"));
+      case "GET jobs/{id}/events" ->
+          pollEvents(id, getQueryInteger(uri, "from"), getQueryInteger(uri, "wait_ms"));
+      case "POST jobs/{id}/cancel" -> cancelJob(id);
+      case "PUT jars/{id}" -> {
+        byte[] content = readBody(exchange, (int) LorvikClient.MAX_JAR_BYTES);
+        confirmLeader();
+        yield Map.of("location", jarStore.storeJar(id, content));
+      }
+      default ->
+          throw new HttpStatusException(HTTP_NOT_FOUND, "no route for " + method + " " + uri.getRawPath());
+    };
+  }
+
+  private Object confirmLeader() throws InterruptedException {
+    return readLeader(requests -> Map.of());
+  }
+
+  private Object submitJob(HttpExchange exchange) throws IOException, InterruptedException {
+    JobSpec spec = JobSpecParser.parseSpec(new String(readBody(exchange, MAX_SPEC_BYTES), UTF_8));
+    return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
+  }
+
+  private Object getJobStatus(String jobId, boolean includesPartitions) throws InterruptedException {
+    Optional<JobStatus> status =
+        readLeader(
+            requests ->
+                includesPartitions
+                    ? requests.getJobStatus(jobId)
+                    : requests.listJobs().stream().filter(job -> job.getId().equals(jobId)).findAny());
+    return StatusDocuments.convertJob(status.orElseThrow(() -> createNotFound("job", jobId)));
+  }
+
+  private Object cancelJob(String jobId) throws InterruptedException {
+    getJobStatus(jobId, false);
+    awaitResult(service.callLeader(requests -> requests.cancelJob(jobId)));
+    return Map.of();
+  }
+
+  private Object drainWorker(String workerId) throws InterruptedException {
+    if (readLeader(ClientRequests::listWorkers).stream()
+        .noneMatch(worker -> worker.getAlive() && worker.getInfo().getId().equals(workerId))) {
+      throw createNotFound("live worker", workerId);
+    }
+    awaitResult(service.callLeader(requests -> requests.drainWorker(workerId)));
+    return Map.of();
+  }
+
+  private EventPage pollEvents(String jobId, int firstIndex, int waitMillis)
+      throws InterruptedException {
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(waitMillis, MAX_WAIT_MILLIS));
+    while (true) {
+      EventPoll poll =
+          readLeader(requests -> readEvents(requests, jobId, firstIndex))
+              .orElseThrow(() -> createNotFound("job", jobId));
+      if (poll.ended() || !poll.events().isEmpty() || !awaitSignal(poll.nextEvent(), deadlineNanos)) {
+        return new EventPage(
+            poll.events().stream().map(EventDocuments::convertEvent).toList(),
+            firstIndex + poll.events().size(),
+            poll.ended());
+      }
+    }
+  }
+
+  private static Optional<EventPoll> readEvents(ClientRequests requests, String jobId, int firstIndex) {
+    return requests.listJobs().stream()
+        .filter(job -> job.getId().equals(jobId))
+        .findAny()
+        .map(
+            job ->
+                new EventPoll(
+                    List.copyOf(requests.getJobEvents(jobId, firstIndex)),
+                    StatusDocuments.convertState(job.getState()).isTerminal(),
+                    requests.awaitNextEvent()));
+  }
+
+  /** Returns false if {@code deadlineNanos} passes first. */
+  private static boolean awaitSignal(CompletableFuture<Void> signal, long deadlineNanos)
+      throws InterruptedException {
+    long remainingNanos = deadlineNanos - System.nanoTime();
+    try {
+      signal.get(remainingNanos, TimeUnit.NANOSECONDS);
+      return remainingNanos > 0;
+    } catch (TimeoutException exception) {
+      return false;
+    } catch (ExecutionException exception) {
+      throw unwrapFailure(exception);
+    }
+  }
+
+  private <T> T readLeader(Function<ClientRequests, T> query) throws InterruptedException {
+    return awaitResult(service.callLeader(requests -> completedFuture(query.apply(requests))));
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
+    try {
+      return future.get(LEADER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException exception) {
+      throw new HttpStatusException(
+          HTTP_UNAVAILABLE, "no quorum answered within " + LEADER_TIMEOUT_SECONDS + " s");
+    } catch (ExecutionException exception) {
+      throw unwrapFailure(exception);
+    }
+  }
+
+  private static RuntimeException unwrapFailure(ExecutionException exception) {
+    return exception.getCause() instanceof RuntimeException cause
+        ? cause
+        : new IllegalStateException(exception.getCause());
+  }
+
+  private static byte[] readBody(HttpExchange exchange, int maxBytes) throws IOException {
+    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
+    if (declaredLength == null || Long.parseLong(declaredLength) <= maxBytes) {
+      byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+      if (body.length <= maxBytes) {
+        return body;
+      }
+    }
+    throw new HttpStatusException(
+        HTTP_ENTITY_TOO_LARGE, "the request body exceeds the limit of " + maxBytes + " bytes");
+  }
+
+  private static int getQueryInteger(URI uri, String name) {
+    String text = getQueryValue(uri, name, "0");
+    if (!text.matches("\\d{1,9}")) {
+      throw new IllegalArgumentException(
+          name + " must be an integer from 0 to 999999999, but is '" + text + "'");
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static String getQueryValue(URI uri, String name, String defaultValue) {
+    return Stream.of(Objects.requireNonNullElse(uri.getQuery(), "").split("&"))
+        .filter(pair -> pair.startsWith(name + "="))
+        .map(pair -> pair.substring(name.length() + 1))
+        .findFirst()
+        .orElse(defaultValue);
+  }
+
+  private static HttpStatusException createNotFound(String kind, String id) {
+    return new HttpStatusException(HTTP_NOT_FOUND, "the cluster has no " + kind + " '" + id + "'");
+  }
+}

@@ -1,0 +1,81 @@
+package org.lorvik.engine.http;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import java.util.stream.Stream;
+import org.lorvik.client.JobRequest;
+import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.storage.Locations;
+
+/** Parses and validates a submitted job, so that a malformed one is never replicated. */
+final class JobSpecParser {
+  private JobSpecParser() {}
+
+  /** Throws IllegalArgumentException, naming the field, if {@code json} is not a valid job. */
+  static JobSpec parseSpec(String json) {
+    JobSpec.Builder spec = JobSpec.newBuilder();
+    try {
+      JsonFormat.parser().merge(json, spec);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException("invalid job: " + exception.getMessage(), exception);
+    }
+    checkCondition(!spec.getSubmissionKey().isEmpty(), "submission_key is required");
+    spec.setOutputLocation(normalizeLocation("output_location", spec.getOutputLocation()));
+    switch (spec.getActionCase()) {
+      case GENERATE -> checkNonNegative("partition_count", spec.getGenerate().getPartitionCount());
+      case IMPORT_GRAPH -> normalizeInput(spec.getImportGraphBuilder());
+      case RUN -> normalizeRun(spec.getRunBuilder(), json);
+      case ACTION_NOT_SET -> checkCondition(false, "one of run, import_graph and generate is required");
+    }
+    return spec.build();
+  }
+
+  private static void normalizeRun(RunSpec.Builder run, String json) {
+    normalizeInput(run.getInputBuilder());
+    checkCondition(!run.getProgram().getClassName().isEmpty(), "program.class_name is required");
+    checkCondition(
+        run.getRecoveryStrategy() != RecoveryStrategy.UNRECOGNIZED, "recovery_strategy is unknown");
+    checkNonNegative("checkpoint_interval", run.getCheckpointInterval());
+    checkNonNegative("min_workers", run.getMinWorkers());
+    checkNonNegative("min_superstep_ms", run.getMinSuperstepMs());
+    checkNonNegative("superstep_limit", run.getSuperstepLimit());
+    run.setMinWorkers(Math.max(1, run.getMinWorkers()));
+    // Protobuf reads an absent field as 0, which would turn fault tolerance off by default.
+    JsonObject fields = JsonParser.parseString(json).getAsJsonObject().getAsJsonObject("run");
+    if (Stream.of("checkpoint_interval", "checkpointInterval")
+        .noneMatch(name -> fields.has(name) && !fields.get(name).isJsonNull())) {
+      run.setCheckpointInterval(JobRequest.DEFAULT_CHECKPOINT_INTERVAL);
+    }
+  }
+
+  private static void normalizeInput(InputSpec.Builder input) {
+    input.setLocation(normalizeLocation("the input's location", input.getLocation()));
+    if (!input.getVertexFileLocation().isEmpty()) {
+      input.setVertexFileLocation(normalizeLocation("vertex_file_location", input.getVertexFileLocation()));
+    }
+    checkNonNegative("partition_count", input.getPartitionCount());
+  }
+
+  /** Refuses a relative path, which would depend on the leader's working directory. */
+  private static String normalizeLocation(String name, String location) {
+    checkCondition(
+        location.matches("(?s)(\\w+:)?/.*"),
+        name + " must be an absolute path or a URI, but is '" + location + "'");
+    return Locations.normalizeLocation(location);
+  }
+
+  private static void checkNonNegative(String name, int value) {
+    checkCondition(value >= 0, name + " must not be negative, but is " + value);
+  }
+
+  private static void checkCondition(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException("invalid job: " + message);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.lorvik.engine.http;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.client.ClusterStatus;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMetrics;
+import org.lorvik.engine.proto.WorkerStatus;
+
+/** Converts the coordinator's job and worker status to the API's documents. */
+final class StatusDocuments {
+  /** Orders w2 before w10. */
+  private static final Comparator<String> ID_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+  private StatusDocuments() {}
+
+  static JobStatus convertJob(org.lorvik.engine.proto.JobStatus job) {
+    JobSpec spec = job.getSpec();
+    return new JobStatus(
+        job.getId(),
+        convertState(job.getState()),
+        convertText(job.getReason()),
+        job.getSuperstep(),
+        convertCheckpoint(job.getCheckpointSuperstep()),
+        spec.hasRun() ? "run" : spec.hasGenerate() ? "generate" : "import",
+        convertText(spec.getRun().getProgram().getClassName()),
+        new TreeMap<>(spec.getRun().getProgram().getParametersMap()),
+        spec.getOutputLocation(),
+        job.getSubmitTimeMs(),
+        job.getVertexCount(),
+        job.getEdgeCount(),
+        job.getStageName().isEmpty()
+            ? null
+            : new JobStatus.Stage(
+                job.getStageName(), job.getStageTaskCount(), job.getStageCompletedTaskCount()),
+        new TreeMap<>(job.getSummaryMap()),
+        job.getPartitionsList().stream()
+            .map(
+                partition ->
+                    new JobStatus.Partition(
+                        partition.getId(),
+                        convertText(partition.getWorker()),
+                        partition.getCompletedSuperstep(),
+                        partition.getComputeCount()))
+            .toList());
+  }
+
+  static ClusterStatus convertCluster(List<WorkerStatus> workers, List<MemberStatus> members) {
+    return new ClusterStatus(
+        members.stream()
+            .map(
+                member ->
+                    new ClusterStatus.Coordinator(
+                        member.id(),
+                        member.pid() == 0 ? null : member.pid(),
+                        member.isLeader() ? "leader" : "follower",
+                        member.isAlive()))
+            .toList(),
+        workers.stream()
+            .map(StatusDocuments::convertWorker)
+            .sorted(Comparator.comparing(ClusterStatus.Worker::id, ID_ORDER))
+            .toList());
+  }
+
+  static JobState convertState(org.lorvik.engine.proto.JobState state) {
+    return JobState.valueOf(state.name());
+  }
+
+  static @Nullable String convertText(String text) {
+    return text.isEmpty() ? null : text;
+  }
+
+  static @Nullable Integer convertCheckpoint(int superstep) {
+    return superstep < 0 ? null : superstep;
+  }
+
+  /** Returns the shards' partition ids in ascending order. */
+  static List<Integer> expandShards(List<ShardAssignment> shards) {
+    return shards.stream()
+        .flatMapToInt(
+            shard ->
+                IntStream.range(
+                    shard.getFirstPartition(), shard.getFirstPartition() + shard.getPartitionCount()))
+        .sorted()
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  private static ClusterStatus.Worker convertWorker(WorkerStatus worker) {
+    WorkerInfo info = worker.getInfo();
+    Map<String, Long> metrics = new LinkedHashMap<>();
+    for (var field : WorkerMetrics.getDescriptor().getFields()) {
+      if (worker.getMetrics().getField(field) instanceof Number value) {
+        metrics.put(field.getName(), value.longValue());
+      }
+    }
+    return new ClusterStatus.Worker(
+        info.getId(),
+        info.getPid(),
+        worker.getAlive(),
+        worker.getDraining(),
+        info.getHost(),
+        info.getPort(),
+        info.getDataDirectory(),
+        info.getThreadCount(),
+        info.getMemoryBytes(),
+        metrics,
+        expandShards(worker.getShardsList()));
+  }
+}
