@@ -1,0 +1,51 @@
+package org.lorvik.engine.graph;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.SectionKind;
+
+/** The buffers of one loaded object, which are freed together. */
+final class OwnedBuffers {
+  /** Creates an object that takes the ownership of {@code buffers}. */
+  interface Loader<T> {
+    T loadObject(OwnedBuffers buffers) throws IOException;
+  }
+
+  private final List<NativeBuffer> buffers = new ArrayList<>();
+
+  private OwnedBuffers() {}
+
+  /** Runs {@code loader}, and frees its buffers if it fails. */
+  static <T> T runLoader(Loader<T> loader) throws IOException {
+    OwnedBuffers buffers = new OwnedBuffers();
+    try {
+      return loader.loadObject(buffers);
+    } catch (IOException | RuntimeException exception) {
+      buffers.freeBuffers();
+      throw exception;
+    }
+  }
+
+  NativeBuffer addBuffer(NativeBuffer buffer) {
+    buffers.add(buffer);
+    return buffer;
+  }
+
+  /** Loads a section and returns the address of its payload. */
+  long loadPayload(SectionTable table, SectionKind kind, int partition) throws IOException {
+    return Sections.getPayloadAddress(addBuffer(table.loadSection(kind, partition)).getAddress());
+  }
+
+  void freeBuffer(NativeBuffer buffer) {
+    if (buffers.remove(buffer)) {
+      buffer.close();
+    }
+  }
+
+  void freeBuffers() {
+    buffers.forEach(NativeBuffer::close);
+    buffers.clear();
+  }
+}

@@ -1,0 +1,96 @@
+package org.lorvik.engine.graph;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.SectionKind;
+
+/**
+ * What one partition exports and gathers for messages that flow in one direction.
+ *
+ * <p>Row entries index a scratch array: 0 is padding, 1 to n are the partition's own vertices, and
+ * the imports follow in order. A row's entries ascend, with ties ordered by weight bits.
+ *
+ * <p>EXPORTS holds the direct count, the direct vertices and, if combined, the partials. IMPORTS
+ * holds delta-coded global slots. ROWS holds one row per vertex.
+ */
+public final class PartitionLayout implements AutoCloseable {
+  private final OwnedBuffers buffers;
+  private final int directCount;
+  private final long directVerticesAddress;
+  private final int importCount;
+  private final @Nullable SlicedRows partials;
+  private final @Nullable SlicedRows slicedRows;
+  private final @Nullable PlainRows plainRows;
+  private @Nullable NativeBuffer importsSection;
+
+  PartitionLayout(OwnedBuffers buffers, SectionTable table, int partition, LayoutKey key)
+      throws IOException {
+    this.buffers = buffers;
+    long exportsAddress = buffers.loadPayload(table, SectionKind.EXPORTS, partition);
+    directCount = NativeMemory.getInt(exportsAddress, 0);
+    directVerticesAddress = exportsAddress + Sections.alignSize(Integer.BYTES);
+    long partialsAddress =
+        directVerticesAddress + Sections.alignSize((long) directCount * Integer.BYTES);
+    partials = key.getCombined() ? new SlicedRows(partialsAddress, key.getWeighted()) : null;
+    importCount = table.getElementCount(SectionKind.IMPORTS, partition);
+    importsSection = buffers.addBuffer(table.loadSection(SectionKind.IMPORTS, partition));
+    long rowsAddress = buffers.loadPayload(table, SectionKind.ROWS, partition);
+    slicedRows = key.getCombined() ? new SlicedRows(rowsAddress, key.getWeighted()) : null;
+    plainRows = key.getCombined() ? null : new PlainRows(rowsAddress, key.getWeighted());
+  }
+
+  /** Returns the number of vertices with a direct edge to another partition. */
+  public int getDirectCount() {
+    return directCount;
+  }
+
+  /** Returns the address of the ascending int32 local vertices of the first export slots. */
+  public long getDirectVerticesAddress() {
+    return directVerticesAddress;
+  }
+
+  /**
+   * Returns the export slots after the direct ones: a row per remote target with 4 or more edges
+   * from this partition, ascending by target.
+   */
+  public SlicedRows getPartials() {
+    return Objects.requireNonNull(partials, "the layout is not combined");
+  }
+
+  public int getImportCount() {
+    return importCount;
+  }
+
+  /** Returns the ascending global slots that this partition reads, and frees them. Call it once. */
+  public long[] takeImports() {
+    NativeBuffer section = importsSection;
+    if (section == null) {
+      throw new IllegalStateException("the imports were already taken or freed");
+    }
+    long[] imports = new long[importCount];
+    DeltaCoding.decodeValues(
+        Sections.getPayloadAddress(section.getAddress()), MemorySegment.ofArray(imports));
+    importsSection = null;
+    buffers.freeBuffer(section);
+    return imports;
+  }
+
+  public SlicedRows getSlicedRows() {
+    return Objects.requireNonNull(slicedRows, "the layout is not combined");
+  }
+
+  public PlainRows getPlainRows() {
+    return Objects.requireNonNull(plainRows, "the layout is combined");
+  }
+
+  @Override
+  public void close() {
+    importsSection = null;
+    buffers.freeBuffers();
+  }
+}

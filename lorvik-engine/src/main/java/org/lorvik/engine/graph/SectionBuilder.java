@@ -1,0 +1,66 @@
+package org.lorvik.engine.graph;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.StorageOutput;
+
+/** Builds one section at a time. An address is valid until the next call that appends. */
+public final class SectionBuilder implements AutoCloseable {
+  private NativeBuffer buffer = NativeBuffer.allocate(256);
+  private long size = Sections.HEADER_BYTES;
+
+  /** Returns the size of the section so far, with its header. */
+  public long getSize() {
+    return size;
+  }
+
+  /** Appends an array of zero bytes, padded for alignment, and returns its address. */
+  public long appendArray(long byteCount) {
+    long alignedBytes = Sections.alignSize(byteCount);
+    long address = reserveBytes(alignedBytes);
+    NativeMemory.getSegment(address, alignedBytes).fill((byte) 0);
+    size += alignedBytes;
+    return address;
+  }
+
+  /** Appends an array of int32. */
+  public void appendInts(int... values) {
+    long address = appendArray((long) values.length * Integer.BYTES);
+    for (int index = 0; index < values.length; index++) {
+      NativeMemory.setInt(address, index, values[index]);
+    }
+  }
+
+  /** Returns the address of at least {@code byteCount} writable bytes after the section's end. */
+  public long reserveBytes(long byteCount) {
+    if (size + byteCount > buffer.getSize()) {
+      NativeBuffer larger = NativeBuffer.allocate(Math.max(size + byteCount, size + size / 2));
+      NativeMemory.copyBytes(buffer.getAddress(), larger.getAddress(), size);
+      buffer.close();
+      buffer = larger;
+    }
+    return buffer.getAddress() + size;
+  }
+
+  /** Appends the reserved bytes before {@code endAddress}. */
+  public void appendReservedBytes(long endAddress) {
+    size = endAddress - buffer.getAddress();
+  }
+
+  /** Writes the section, starts an empty one, and returns the written section's checksum. */
+  public int writeSection(StorageOutput output, SectionKind kind, int index) throws IOException {
+    MemorySegment section = buffer.getSegment().asSlice(0, size);
+    Sections.writeHeader(section, kind, index);
+    output.write(section);
+    size = Sections.HEADER_BYTES;
+    return Sections.computeChecksum(section);
+  }
+
+  @Override
+  public void close() {
+    buffer.close();
+  }
+}

@@ -1,0 +1,68 @@
+package org.lorvik.engine.graph;
+
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.SectionColumn;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.Storage;
+
+/** Reads the sections that one manifest names. Thread-safe. */
+public final class SectionTable {
+  private final Storage storage;
+  private final String dataDirectory;
+  private final Map<SectionKind, SectionColumn> columnsByKind = new EnumMap<>(SectionKind.class);
+
+  public SectionTable(Storage storage, String dataDirectory, List<SectionColumn> columns) {
+    this.storage = storage;
+    this.dataDirectory = dataDirectory;
+    columns.forEach(column -> columnsByKind.put(column.getKind(), column));
+  }
+
+  public int getElementCount(SectionKind kind, int partition) {
+    return getColumn(kind).getElementCounts(partition);
+  }
+
+  public long getSectionBytes(SectionKind kind, int partition) {
+    return getColumn(kind).getLengths(partition);
+  }
+
+  /** Returns the prefix sums of the element counts, with the total as the last entry. */
+  public long[] getFirstElementIndexes(SectionKind kind) {
+    SectionColumn column = getColumn(kind);
+    long[] sums = new long[column.getElementCountsCount() + 1];
+    for (int partition = 1; partition < sums.length; partition++) {
+      sums[partition] = sums[partition - 1] + column.getElementCounts(partition - 1);
+    }
+    return sums;
+  }
+
+  /** Returns a partition's vertex ids as ascending int64. */
+  public NativeBuffer loadVertexIds(int partition) throws IOException {
+    try (NativeBuffer section = loadSection(SectionKind.VERTEX_IDS, partition)) {
+      long vertexCount = getElementCount(SectionKind.VERTEX_IDS, partition);
+      NativeBuffer ids = NativeBuffer.allocate(vertexCount * Long.BYTES);
+      DeltaCoding.decodeValues(Sections.getPayloadAddress(section.getAddress()), ids.getSegment());
+      return ids;
+    }
+  }
+
+  NativeBuffer loadSection(SectionKind kind, int partition) throws IOException {
+    SectionColumn column = getColumn(kind);
+    return Sections.readSection(
+        storage,
+        dataDirectory + "/" + column.getFileNames(column.getFileIndexes(partition)),
+        column.getOffsets(partition),
+        column.getLengths(partition),
+        kind,
+        partition,
+        column.getChecksums(partition));
+  }
+
+  private SectionColumn getColumn(SectionKind kind) {
+    return Objects.requireNonNull(columnsByKind.get(kind), kind::name);
+  }
+}

@@ -1,0 +1,145 @@
+package org.lorvik.engine.graph;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.zip.CRC32C;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageOutput;
+
+/**
+ * The framing of graph and shuffle files, which are sequences of sections.
+ *
+ * <p>A section is four int32 (magic number, version, kind, index) and a payload. Its CRC32C is
+ * stored with the reference to it, so that a valid section of another file does not verify. A
+ * message file has no such reference, and ends with the CRC32C of its only section.
+ */
+public final class Sections {
+  static final int HEADER_BYTES = 16;
+
+  private static final int MAGIC = 0x474b564c; // "LVKG"
+  private static final int VERSION = 1;
+  private static final int MAX_CHECKSUM_CHUNK_BYTES = 1 << 30;
+  private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
+
+  private Sections() {}
+
+  /** Reads and verifies one section. */
+  public static NativeBuffer readSection(
+      Storage storage,
+      String location,
+      long offset,
+      long length,
+      SectionKind kind,
+      int index,
+      int checksum)
+      throws IOException {
+    NativeBuffer buffer = NativeBuffer.allocate(length);
+    try {
+      readRange(storage, location, offset, buffer.getSegment());
+      verifySection(location, buffer.getSegment(), kind, index, checksum);
+      return buffer;
+    } catch (IOException | RuntimeException exception) {
+      buffer.close();
+      throw exception;
+    }
+  }
+
+  /** Reads bytes that a manifest or an index refers to, so a shorter file is corrupt. */
+  public static void readRange(
+      Storage storage, String location, long offset, MemorySegment destination) throws IOException {
+    try {
+      storage.readFully(location, offset, destination);
+    } catch (EOFException _) {
+      throw new CorruptFileException(
+          location, "expected at least " + (offset + destination.byteSize()) + " bytes");
+    }
+  }
+
+  /** Verifies the header and the checksum of a section that was read from {@code location}. */
+  public static void verifySection(
+      String location, MemorySegment section, SectionKind kind, int index, int checksum)
+      throws CorruptFileException {
+    if (section.getAtIndex(INT, 0) != MAGIC) {
+      throw new CorruptFileException(location, "wrong magic number");
+    }
+    if (section.getAtIndex(INT, 1) != VERSION) {
+      throw new CorruptFileException(
+          location,
+          "format version is %d, expected %d".formatted(section.getAtIndex(INT, 1), VERSION));
+    }
+    if (section.getAtIndex(INT, 2) != kind.getNumber() || section.getAtIndex(INT, 3) != index) {
+      throw new CorruptFileException(location, "expected section %s %d".formatted(kind, index));
+    }
+    if (computeChecksum(section) != checksum) {
+      throw new CorruptFileException(
+          location, "checksum mismatch in section %s %d".formatted(kind, index));
+    }
+  }
+
+  /** Returns the address of the payload of the section at {@code sectionAddress}. */
+  public static long getPayloadAddress(long sectionAddress) {
+    return sectionAddress + HEADER_BYTES;
+  }
+
+  /** Writes a message file atomically. */
+  public static void writeMessageFile(
+      Storage storage,
+      String location,
+      Durability durability,
+      SectionKind kind,
+      MessageLite message)
+      throws IOException {
+    byte[] payload = message.toByteArray();
+    int sectionBytes = HEADER_BYTES + payload.length;
+    MemorySegment file = MemorySegment.ofArray(new byte[sectionBytes + Integer.BYTES]);
+    writeHeader(file, kind, 0);
+    file.asSlice(HEADER_BYTES).copyFrom(MemorySegment.ofArray(payload));
+    file.set(INT, sectionBytes, computeChecksum(file.asSlice(0, sectionBytes)));
+    try (StorageOutput output = storage.createFile(location, durability)) {
+      output.write(file);
+      output.commit();
+    }
+  }
+
+  /** Reads and verifies a message file. */
+  public static <T> T readMessageFile(
+      Storage storage, String location, SectionKind kind, Parser<T> parser) throws IOException {
+    byte[] bytes = storage.readFile(location);
+    int sectionBytes = bytes.length - Integer.BYTES;
+    if (sectionBytes < HEADER_BYTES) {
+      throw new CorruptFileException(location, "truncated to " + bytes.length + " bytes");
+    }
+    MemorySegment file = MemorySegment.ofArray(bytes);
+    verifySection(location, file.asSlice(0, sectionBytes), kind, 0, file.get(INT, sectionBytes));
+    return parser.parseFrom(bytes, HEADER_BYTES, sectionBytes - HEADER_BYTES);
+  }
+
+  static void writeHeader(MemorySegment section, SectionKind kind, int index) {
+    section.setAtIndex(INT, 0, MAGIC);
+    section.setAtIndex(INT, 1, VERSION);
+    section.setAtIndex(INT, 2, kind.getNumber());
+    section.setAtIndex(INT, 3, index);
+  }
+
+  static int computeChecksum(MemorySegment section) {
+    CRC32C checksum = new CRC32C();
+    for (long offset = 0; offset < section.byteSize(); offset += MAX_CHECKSUM_CHUNK_BYTES) {
+      long length = Math.min(MAX_CHECKSUM_CHUNK_BYTES, section.byteSize() - offset);
+      checksum.update(section.asSlice(offset, length).asByteBuffer());
+    }
+    return (int) checksum.getValue();
+  }
+
+  /** Rounds the size of an array up, so that the next array of its section is aligned. */
+  static long alignSize(long byteCount) {
+    return (byteCount + 15) & -16;
+  }
+}

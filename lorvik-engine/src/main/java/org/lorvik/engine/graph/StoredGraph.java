@@ -1,0 +1,176 @@
+package org.lorvik.engine.graph;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.GraphProperties;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.ManifestReference;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.Storage;
+
+/** A prepared graph with its layouts. Thread-safe. The returned arrays are shared and read-only. */
+public final class StoredGraph {
+  public static final String GRAPH_NAME = "graph";
+  public static final String IN_EDGES_NAME = "in-edges";
+
+  private final GraphProperties properties;
+  private final Map<String, SectionTable> tablesByName;
+  private final long[] firstVertexIds;
+  private final long[] firstVertexIndexes;
+  private final long edgeCount;
+
+  private StoredGraph(GraphProperties properties, Map<String, SectionTable> tablesByName) {
+    this.properties = properties;
+    this.tablesByName = tablesByName;
+    firstVertexIds = new long[properties.getFirstVertexIdsCount()];
+    Arrays.setAll(firstVertexIds, properties::getFirstVertexIds);
+    SectionTable table = getTable(GRAPH_NAME);
+    firstVertexIndexes = table.getFirstElementIndexes(SectionKind.VERTEX_IDS);
+    edgeCount = table.getFirstElementIndexes(SectionKind.TARGETS)[firstVertexIds.length];
+  }
+
+  /** Reads the manifests that {@code graphDescriptor} names. */
+  public static StoredGraph open(Storage storage, ByteString graphDescriptor) throws IOException {
+    GraphDescriptor descriptor = GraphDescriptor.parseFrom(graphDescriptor);
+    GraphProperties properties = GraphProperties.getDefaultInstance();
+    Map<String, SectionTable> tablesByName = new HashMap<>();
+    for (ManifestReference reference : descriptor.getManifestsList()) {
+      GraphManifest manifest = readManifest(storage, reference.getLocation());
+      if (manifest.getGraphIdentity() != descriptor.getGraphIdentity()
+          || !manifest.getName().equals(reference.getName())) {
+        throw new CorruptFileException(
+            reference.getLocation(),
+            "it describes %s of graph %016x, expected %s of graph %016x"
+                .formatted(
+                    manifest.getName(),
+                    manifest.getGraphIdentity(),
+                    reference.getName(),
+                    descriptor.getGraphIdentity()));
+      }
+      if (manifest.hasProperties()) {
+        properties = manifest.getProperties();
+      }
+      tablesByName.put(
+          manifest.getName(),
+          new SectionTable(storage, reference.getDataDirectory(), manifest.getColumnsList()));
+    }
+    return new StoredGraph(properties, tablesByName);
+  }
+
+  public static GraphManifest readManifest(Storage storage, String location) throws IOException {
+    return Sections.readMessageFile(
+        storage, location, SectionKind.MANIFEST, GraphManifest.parser());
+  }
+
+  /** Returns the manifest name of a normalized key, such as {@code out-combined}. */
+  public static String getLayoutName(LayoutKey key) {
+    return key.getDirection().name().toLowerCase(Locale.ROOT)
+        + (key.getCombined() ? "-combined" : "-plain")
+        + (key.getWeighted() ? "-weighted" : "");
+  }
+
+  /** Returns the directions of the adjacencies whose edges {@code direction} selects. */
+  public static List<EdgeDirection> splitDirection(EdgeDirection direction) {
+    return direction == EdgeDirection.BOTH
+        ? List.of(EdgeDirection.OUT, EdgeDirection.IN)
+        : List.of(direction);
+  }
+
+  public GraphProperties getProperties() {
+    return properties;
+  }
+
+  public int getPartitionCount() {
+    return firstVertexIds.length;
+  }
+
+  public long getVertexCount() {
+    return firstVertexIndexes[getPartitionCount()];
+  }
+
+  /** Returns the number of stored edges, which is two per input line in an undirected graph. */
+  public long getEdgeCount() {
+    return edgeCount;
+  }
+
+  /** Returns whether some weight is not 1. */
+  public boolean isWeighted() {
+    return properties.getWeighted();
+  }
+
+  public boolean isUndirected() {
+    return properties.getUndirected();
+  }
+
+  /** Returns each partition's first dense global index, followed by the vertex count. */
+  public long[] getFirstVertexIndexes() {
+    return firstVertexIndexes;
+  }
+
+  /** Returns the lower bounds. An id belongs to the last partition whose bound is at most id. */
+  public long[] getFirstVertexIds() {
+    return firstVertexIds;
+  }
+
+  /** Returns each partition's first global export slot, followed by the slot count. */
+  public long[] getFirstSlots(LayoutKey key) {
+    return getLayoutTable(key).getFirstElementIndexes(SectionKind.EXPORTS);
+  }
+
+  /** Returns the key of the layout that serves {@code key} on this graph. */
+  public LayoutKey normalizeKey(LayoutKey key) {
+    return key.toBuilder()
+        .setDirection(isUndirected() ? EdgeDirection.OUT : key.getDirection())
+        .setWeighted(key.getWeighted() && isWeighted())
+        .build();
+  }
+
+  public VertexTable loadVertices(int partition) throws IOException {
+    return OwnedBuffers.runLoader(
+        buffers -> new VertexTable(buffers, getTable(GRAPH_NAME), partition));
+  }
+
+  public Adjacency loadAdjacency(int partition, EdgeDirection outOrIn, boolean withWeights)
+      throws IOException {
+    SectionTable table = getAdjacencyTable(outOrIn);
+    return OwnedBuffers.runLoader(
+        buffers ->
+            new Adjacency(
+                buffers, table, partition, getVertexCount(), withWeights && isWeighted()));
+  }
+
+  public PartitionLayout loadLayout(int partition, LayoutKey key) throws IOException {
+    return OwnedBuffers.runLoader(
+        buffers -> new PartitionLayout(buffers, getLayoutTable(key), partition, normalizeKey(key)));
+  }
+
+  /** Returns the sections of the out-edges or the in-edges. */
+  public SectionTable getAdjacencyTable(EdgeDirection outOrIn) {
+    if (outOrIn == EdgeDirection.BOTH) {
+      throw new IllegalArgumentException("outOrIn is BOTH, expected OUT or IN");
+    }
+    return getTable(outOrIn == EdgeDirection.OUT || isUndirected() ? GRAPH_NAME : IN_EDGES_NAME);
+  }
+
+  /** Returns the sections of a layout. */
+  public SectionTable getLayoutTable(LayoutKey key) {
+    return getTable(getLayoutName(normalizeKey(key)));
+  }
+
+  private SectionTable getTable(String name) {
+    SectionTable table = tablesByName.get(name);
+    if (table == null) {
+      throw new IllegalArgumentException("the graph was prepared without " + name);
+    }
+    return table;
+  }
+}

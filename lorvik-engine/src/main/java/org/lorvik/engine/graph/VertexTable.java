@@ -1,0 +1,38 @@
+package org.lorvik.engine.graph;
+
+import java.io.IOException;
+import org.lorvik.engine.proto.SectionKind;
+
+/** The ids and out-degrees of one partition's vertices. */
+public final class VertexTable implements AutoCloseable {
+  private final OwnedBuffers buffers;
+  private final int vertexCount;
+  private final long idsAddress;
+  private final long outDegreesAddress;
+
+  VertexTable(OwnedBuffers buffers, SectionTable table, int partition) throws IOException {
+    this.buffers = buffers;
+    vertexCount = table.getElementCount(SectionKind.VERTEX_IDS, partition);
+    idsAddress = buffers.addBuffer(table.loadVertexIds(partition)).getAddress();
+    outDegreesAddress = buffers.loadPayload(table, SectionKind.DEGREES, partition);
+  }
+
+  public int getVertexCount() {
+    return vertexCount;
+  }
+
+  /** Returns the address of one int64 per vertex, ascending. */
+  public long getIdsAddress() {
+    return idsAddress;
+  }
+
+  /** Returns the address of one int32 per vertex. */
+  public long getOutDegreesAddress() {
+    return outDegreesAddress;
+  }
+
+  @Override
+  public void close() {
+    buffers.freeBuffers();
+  }
+}
