@@ -1,0 +1,39 @@
+package org.lorvik.algorithms;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.lorvik.api.Parameters;
+import org.lorvik.api.VertexProgram;
+
+/** Finds the built-in programs by name. */
+public final class Algorithms {
+  private static final Map<String, Class<? extends VertexProgram>> PROGRAM_CLASSES =
+      Map.of(
+          "pagerank", PageRank.class,
+          "sssp", ShortestPaths.class,
+          "cdlp", LabelPropagation.class,
+          "wcc", ConnectedComponents.class,
+          "bfs", BreadthFirstSearch.class);
+
+  private Algorithms() {}
+
+  /** Returns the program with a name from {@link #getNames}, or empty for any other name. */
+  public static Optional<Class<? extends VertexProgram>> findProgramClass(String name) {
+    return Optional.ofNullable(PROGRAM_CLASSES.get(name));
+  }
+
+  /** Returns the names of the built-in programs in alphabetical order. */
+  public static List<String> getNames() {
+    return PROGRAM_CLASSES.keySet().stream().sorted().toList();
+  }
+
+  static int readIterationCount(Parameters parameters, int defaultCount) {
+    long count = parameters.getLong("iterations", defaultCount);
+    if (count < 0 || count > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "parameter 'iterations' must be between 0 and " + Integer.MAX_VALUE + ", but is " + count);
+    }
+    return (int) count;
+  }
+}

@@ -1,0 +1,41 @@
+package org.lorvik.algorithms;
+
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
+import org.lorvik.api.LongChannel;
+import org.lorvik.api.LongProperty;
+import org.lorvik.api.Parameters;
+import org.lorvik.api.Schema;
+import org.lorvik.api.Vertex;
+import org.lorvik.api.VertexProgram;
+
+/** Hop count from the nearest {@code source}, or {@link Long#MAX_VALUE} if none reaches the vertex. */
+public final class BreadthFirstSearch implements VertexProgram {
+  private final LongProperty depth;
+  private final LongChannel candidates;
+  private final SourceSet sources;
+
+  /** Reads {@code source}, which is one id or several separated by commas. */
+  public BreadthFirstSearch(Schema schema, Parameters parameters) {
+    sources = new SourceSet(schema, parameters, "source");
+    depth = schema.addLongProperty("depth");
+    candidates =
+        schema.addLongChannel(
+            "candidates", ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN));
+  }
+
+  @Override
+  public void computeVertex(Vertex vertex) {
+    long candidate = vertex.getCombinedMessage(candidates);
+    if (vertex.getSuperstep() == 0) {
+      vertex.setValue(depth, Long.MAX_VALUE);
+      candidate = sources.containsId(vertex.getId()) ? 0 : Long.MAX_VALUE;
+    }
+    if (candidate < vertex.getValue(depth)) {
+      vertex.setValue(depth, candidate);
+      vertex.sendToNeighbors(candidates, candidate + 1);
+    }
+    vertex.voteToHalt();
+  }
+}

@@ -1,0 +1,61 @@
+package org.lorvik.algorithms;
+
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
+import org.lorvik.api.LongAggregator;
+import org.lorvik.api.LongChannel;
+import org.lorvik.api.LongProperty;
+import org.lorvik.api.Master;
+import org.lorvik.api.Parameters;
+import org.lorvik.api.Schema;
+import org.lorvik.api.Vertex;
+import org.lorvik.api.VertexProgram;
+
+/** Synchronous label propagation: each vertex takes its neighbours' most frequent label. */
+public final class LabelPropagation implements VertexProgram {
+  private static final int DEFAULT_ITERATION_COUNT = 10;
+
+  private final LongProperty label;
+  private final LongChannel votes;
+  private final LongAggregator changedVertexCount;
+  private final int iterationCount;
+  private final ModeFinder modeFinder = new ModeFinder(1 << 19);
+
+  /** Reads {@code iterations}. */
+  public LabelPropagation(Schema schema, Parameters parameters) {
+    iterationCount = Algorithms.readIterationCount(parameters, DEFAULT_ITERATION_COUNT);
+    label = schema.addLongProperty("label");
+    votes =
+        schema.addLongChannel("votes", ChannelOptions.toNeighbors(Direction.BOTH).withAlwaysDense());
+    changedVertexCount = schema.addLongAggregator("changed_vertex_count", Combiner.SUM);
+  }
+
+  @Override
+  public void computeVertex(Vertex vertex) {
+    int superstep = vertex.getSuperstep();
+    long newLabel;
+    if (superstep == 0) {
+      newLabel = vertex.getId();
+    } else {
+      long oldLabel = vertex.getValue(label);
+      newLabel = modeFinder.findMode(vertex.getMessages(votes), oldLabel);
+      vertex.addToAggregate(changedVertexCount, newLabel == oldLabel ? 0 : 1);
+    }
+    vertex.setValue(label, newLabel);
+    if (superstep < iterationCount) {
+      vertex.sendToNeighbors(votes, newLabel);
+    }
+  }
+
+  @Override
+  public void computeMaster(Master master) {
+    if (master.getSuperstep() == iterationCount) {
+      long changedCount = master.getAggregate(changedVertexCount);
+      master.setSummary("converged", Boolean.toString(iterationCount > 0 && changedCount == 0));
+      master.setSummary("iterations", Integer.toString(iterationCount));
+      master.setSummary("changed_vertex_count", Long.toString(changedCount));
+      master.haltJob();
+    }
+  }
+}
