@@ -32,7 +32,10 @@ public final class Algorithms {
     long count = parameters.getLong("iterations", defaultCount);
     if (count < 0 || count > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(
-          "parameter 'iterations' must be between 0 and " + Integer.MAX_VALUE + ", but is " + count);
+          "parameter 'iterations' must be between 0 and "
+              + Integer.MAX_VALUE
+              + ", but is "
+              + count);
     }
     return (int) count;
   }

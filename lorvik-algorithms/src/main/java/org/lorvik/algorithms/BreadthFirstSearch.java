@@ -10,7 +10,9 @@ import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
 
-/** Hop count from the nearest {@code source}, or {@link Long#MAX_VALUE} if none reaches the vertex. */
+/**
+ * Hop count from the nearest {@code source}, or {@link Long#MAX_VALUE} if none reaches the vertex.
+ */
 public final class BreadthFirstSearch implements VertexProgram {
   private final LongProperty depth;
   private final LongChannel candidates;

@@ -27,7 +27,8 @@ public final class LabelPropagation implements VertexProgram {
     iterationCount = Algorithms.readIterationCount(parameters, DEFAULT_ITERATION_COUNT);
     label = schema.addLongProperty("label");
     votes =
-        schema.addLongChannel("votes", ChannelOptions.toNeighbors(Direction.BOTH).withAlwaysDense());
+        schema.addLongChannel(
+            "votes", ChannelOptions.toNeighbors(Direction.BOTH).withAlwaysDense());
     changedVertexCount = schema.addLongAggregator("changed_vertex_count", Combiner.SUM);
   }
 

@@ -45,7 +45,10 @@ public final class PageRank implements VertexProgram {
   /** Earlier supersteps leave the rank column constant, so checkpoints store nothing for it. */
   private final int firstStoredSuperstep;
 
-  /** Reads {@code iterations}, {@code tolerance}, {@code damping}, {@code sources}, {@code weighted}. */
+  /**
+   * Reads {@code iterations}, {@code tolerance}, {@code damping}, {@code sources}, {@code
+   * weighted}.
+   */
   public PageRank(Schema schema, Parameters parameters) {
     stopsAtTolerance = parameters.hasValue("tolerance");
     tolerance = parameters.getDouble("tolerance", DEFAULT_TOLERANCE);

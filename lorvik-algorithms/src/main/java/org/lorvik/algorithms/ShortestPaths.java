@@ -10,7 +10,9 @@ import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
 
-/** Weighted distance from the nearest {@code source}, or infinity if no source reaches the vertex. */
+/**
+ * Weighted distance from the nearest {@code source}, or infinity if no source reaches the vertex.
+ */
 public final class ShortestPaths implements VertexProgram {
   private final DoubleProperty distance;
   private final DoubleChannel candidates;

@@ -134,7 +134,8 @@ class AlgorithmsTest {
       long[] pool = random.longs(1 + random.nextInt(1 << random.nextInt(9))).toArray();
       pool[0] = 0;
       List<Long> labels =
-          random.ints(random.nextInt(1 << random.nextInt(10)), 0, pool.length)
+          random
+              .ints(random.nextInt(1 << random.nextInt(10)), 0, pool.length)
               .mapToObj(index -> pool[index])
               .toList();
       long expected =

@@ -69,8 +69,11 @@ final class InMemoryJob implements Schema, Vertex, Master {
       throws ReflectiveOperationException {
     InMemoryJob job = new InMemoryJob(graph);
     Parameters parameters = new Parameters(values);
-    VertexProgram program = Algorithms.findProgramClass(name).orElseThrow()
-        .getConstructor(Schema.class, Parameters.class).newInstance(job, parameters);
+    VertexProgram program =
+        Algorithms.findProgramClass(name)
+            .orElseThrow()
+            .getConstructor(Schema.class, Parameters.class)
+            .newInstance(job, parameters);
     if (!parameters.getUnreadNames().isEmpty()) {
       throw new IllegalArgumentException("unread parameters " + parameters.getUnreadNames());
     }
@@ -147,13 +150,13 @@ final class InMemoryJob implements Schema, Vertex, Master {
   @Override
   public DoubleChannel addDoubleChannel(String name, ChannelOptions channelOptions) {
     options = channelOptions;
-return new DoubleChannel(0);
+    return new DoubleChannel(0);
   }
 
   @Override
   public DoubleGlobal addDoubleGlobal(String name) {
     globals.add(0);
-return new DoubleGlobal(globals.size() - 1);
+    return new DoubleGlobal(globals.size() - 1);
   }
 
   @Override
@@ -169,13 +172,13 @@ return new DoubleGlobal(globals.size() - 1);
   @Override
   public LongChannel addLongChannel(String name, ChannelOptions channelOptions) {
     options = channelOptions;
-return new LongChannel(0);
+    return new LongChannel(0);
   }
 
   @Override
   public LongGlobal addLongGlobal(String name) {
     globals.add(0);
-return new LongGlobal(globals.size() - 1);
+    return new LongGlobal(globals.size() - 1);
   }
 
   @Override
@@ -206,12 +209,17 @@ return new LongGlobal(globals.size() - 1);
   @Override
   public double getCombinedMessage(DoubleChannel channel) {
     var values = inboxes.get(vertexIndex).stream().mapToDouble(Number::doubleValue);
-return options.combiner() == Combiner.SUM ? values.sum() : values.min().orElse(Double.POSITIVE_INFINITY);
+    return options.combiner() == Combiner.SUM
+        ? values.sum()
+        : values.min().orElse(Double.POSITIVE_INFINITY);
   }
 
   @Override
   public long getCombinedMessage(LongChannel channel) {
-    return inboxes.get(vertexIndex).stream().mapToLong(Number::longValue).min().orElse(Long.MAX_VALUE);
+    return inboxes.get(vertexIndex).stream()
+        .mapToLong(Number::longValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   @Override
@@ -292,15 +300,15 @@ return options.combiner() == Combiner.SUM ? values.sum() : values.min().orElse(D
   @Override
   public void requireNonNegativeWeights() {
     if (graph.edges.stream().anyMatch(edge -> edge.weight() < 0)) {
-throw new IllegalArgumentException("negative weight");
-}
+      throw new IllegalArgumentException("negative weight");
+    }
   }
 
   @Override
   public void requireVertex(long id, String role) {
     if (!graph.ids.contains(id)) {
-throw new IllegalArgumentException("missing " + role + " " + id);
-}
+      throw new IllegalArgumentException("missing " + role + " " + id);
+    }
   }
 
   @Override
@@ -364,15 +372,14 @@ throw new IllegalArgumentException("missing " + role + " " + id);
   }
 
   record ListMessages(List<? extends Number> values) implements LongMessages {
-  @Override
-  public int getCount() {
-    return values.size();
-  }
+    @Override
+    public int getCount() {
+      return values.size();
+    }
 
-  @Override
-  public long getLong(int index) {
-    return values.get(index).longValue();
+    @Override
+    public long getLong(int index) {
+      return values.get(index).longValue();
+    }
   }
-
-}
 }

@@ -67,7 +67,8 @@ class PublicDataTest {
     Map<Long, Number> ranks = runProgram("pagerank", graph, Map.of()).getOutput();
     assertThat((Double) ranks.get(60595L)).isCloseTo(1.763944832e-02, withinPercentage(1e-7));
     assertThat((Double) ranks.get(285152L)).isCloseTo(7.454584453e-03, withinPercentage(1e-7));
-    assertThat(Set.copyOf(runProgram("cdlp", graph, Map.of()).getOutput().values())).hasSize(28_669);
+    assertThat(Set.copyOf(runProgram("cdlp", graph, Map.of()).getOutput().values()))
+        .hasSize(28_669);
     assertThat(Set.copyOf(runProgram("wcc", graph, Map.of()).getOutput().values()))
         .containsExactly(0L);
     assertThat(runProgram("bfs", graph, Map.of("source", "0")).getOutput().values())

@@ -39,7 +39,8 @@ public final class GraphInput {
       long length = isWhole ? file.size() : targetBytes;
       for (long offset = 0; offset < file.size(); offset += length) {
         splits.add(
-            new InputSplit(file.location(), offset, Math.min(length, file.size() - offset), format));
+            new InputSplit(
+                file.location(), offset, Math.min(length, file.size() - offset), format));
       }
     }
     return splits;

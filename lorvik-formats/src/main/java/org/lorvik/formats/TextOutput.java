@@ -53,9 +53,9 @@ final class TextOutput {
   /** Returns 8 decimal digits, one per byte, with the most significant in the lowest byte. */
   private static long splitDigits(long value) {
     long quads = value / 10_000 | (value % 10_000) << 32;
-    long hundreds = (quads * 10_486 >>> 20) & 0x0000007F0000007FL;
+    long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
     long pairs = hundreds | (quads - 100 * hundreds) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F000F000F000FL;
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
     return tens | (pairs - 10 * tens) << 8;
   }
 

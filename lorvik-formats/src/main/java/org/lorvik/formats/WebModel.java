@@ -4,7 +4,8 @@ package org.lorvik.formats;
  * A model of a web crawl, in which a host is a range of ids within one chunk.
  *
  * <p>Every page but page 0 has a discovery link from an earlier page, so page 0 reaches all pages.
- * The other links are divided among the pages by power-law weights. See journal/graph-generators.md.
+ * The other links are divided among the pages by power-law weights. See
+ * journal/graph-generators.md.
  */
 final class WebModel implements GraphModel {
   private static final int DANGLING_PERCENT = 18;
