@@ -85,7 +85,7 @@ final class ModeFinder {
       if (mask != 0 && ((label * RANGE_MULTIPLIER) & mask) != prefix) {
         continue;
       }
-      int slot = (int) (label * SLOT_MULTIPLIER >>> -slotBits);
+      int slot = (int) ((label * SLOT_MULTIPLIER) >>> -slotBits);
       // One predictable branch: the slot is in use and holds another label.
       while (((slotLabels[slot] ^ label) & (-slotCounts[slot] >> 31)) != 0) {
         slot = (slot + 1) & slotMask;

@@ -58,7 +58,7 @@ final class WebModel implements GraphModel {
 
   /** Draws a rank from 0, with a probability proportional to about 1 / (rank + 1). */
   private static long drawZipfRank(long bits, int octaveCount) {
-    int octave = (int) ((bits & 0xFFFF) * octaveCount >>> 16);
+    int octave = (int) (((bits & 0xFFFF) * octaveCount) >>> 16);
     return ((bits | Long.MIN_VALUE) >>> (63 - octave)) - 1;
   }
 
