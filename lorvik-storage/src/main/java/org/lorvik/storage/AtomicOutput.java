@@ -28,22 +28,14 @@ public abstract class AtomicOutput extends StorageOutput {
   @Override
   public final void write(MemorySegment source) throws IOException {
     beginOperation();
-    try {
-      appendContent(source);
-    } catch (IOException e) {
-      throw StorageExceptions.wrapException("write", location, e);
-    }
+    StorageExceptions.runBackend("write", location, () -> appendContent(source));
     state = State.OPEN;
   }
 
   @Override
   public final void commit() throws IOException {
     beginOperation();
-    try {
-      publishContent();
-    } catch (IOException e) {
-      throw StorageExceptions.wrapException("commit", location, e);
-    }
+    StorageExceptions.runBackend("commit", location, this::publishContent);
     state = State.CLOSED;
   }
 
@@ -51,11 +43,7 @@ public abstract class AtomicOutput extends StorageOutput {
   public final void close() throws IOException {
     if (state != State.CLOSED) {
       state = State.CLOSED;
-      try {
-        discardContent();
-      } catch (IOException e) {
-        throw StorageExceptions.wrapException("discard", location, e);
-      }
+      StorageExceptions.runBackend("discard", location, this::discardContent);
     }
   }
 

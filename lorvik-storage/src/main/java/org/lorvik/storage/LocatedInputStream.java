@@ -3,6 +3,7 @@ package org.lorvik.storage;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Objects;
 
 /** Adds the location to the exceptions of a backend's stream. */
 public final class LocatedInputStream extends FilterInputStream {
@@ -21,10 +22,7 @@ public final class LocatedInputStream extends FilterInputStream {
 
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
-    try {
-      return in.read(bytes, offset, length);
-    } catch (IOException e) {
-      throw StorageExceptions.wrapException("read", location, e);
-    }
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    return StorageExceptions.callBackend("read", location, () -> in.read(bytes, offset, length));
   }
 }

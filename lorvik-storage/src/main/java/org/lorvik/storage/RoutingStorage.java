@@ -1,14 +1,20 @@
 package org.lorvik.storage;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/** Selects the backend by the location's scheme. */
+/** Selects the backend by the location's scheme. S3 and HDFS are loaded on first use. */
 public final class RoutingStorage implements Storage, AutoCloseable {
   private final FileStorage fileStorage = new FileStorage();
+  private final Map<String, Storage> remoteBackends = new HashMap<>();
+  private boolean isClosed;
 
   public RoutingStorage() {}
 
@@ -55,12 +61,40 @@ public final class RoutingStorage implements Storage, AutoCloseable {
   }
 
   @Override
-  public void close() {}
+  public synchronized void close() {
+    isClosed = true;
+    try {
+      for (Storage backend : remoteBackends.values()) {
+        ((Closeable) backend).close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      remoteBackends.clear();
+    }
+  }
 
   private Storage getBackend(String location) throws IOException {
-    if (location.startsWith("file:")) {
-      return fileStorage;
+    return switch (Locations.getScheme(location)) {
+      case "file" -> fileStorage;
+      case "s3" -> getRemoteBackend("s3.S3Storage", location);
+      case "hdfs" -> getRemoteBackend("hdfs.HdfsStorage", location);
+      default -> throw new IOException(Locations.describeUnknownScheme(location));
+    };
+  }
+
+  private synchronized Storage getRemoteBackend(String className, String location)
+      throws IOException {
+    if (isClosed) {
+      throw new IOException("cannot access " + location + ": the storage is closed");
     }
-    throw new IOException(Locations.describeUnknownScheme(location));
+    Storage backend = remoteBackends.get(className);
+    if (backend == null) {
+      backend =
+          StorageExceptions.callBackend(
+              "access", location, () -> PluginClassLoader.createBackend(className));
+      remoteBackends.put(className, backend);
+    }
+    return backend;
   }
 }

@@ -6,19 +6,71 @@ import java.nio.file.NoSuchFileException;
 
 /** The exceptions that all implementations of {@link Storage} throw. */
 public final class StorageExceptions {
+  /** A backend operation with a result. */
+  public interface BackendCall<T> {
+    T call() throws IOException;
+  }
+
+  /** A backend operation without a result. */
+  public interface BackendAction {
+    void run() throws IOException;
+  }
+
+  /** Distinct from the {@link EOFException} that a client throws on a closed connection. */
+  private static final class EndOfFileException extends EOFException {
+    private static final long serialVersionUID = 1;
+
+    EndOfFileException(String message) {
+      super(message);
+    }
+  }
+
+  /** Distinct from the JDK's exception, which names a path instead of a location. */
+  private static final class MissingFileException extends NoSuchFileException {
+    private static final long serialVersionUID = 1;
+
+    MissingFileException(String location) {
+      super(location, null, "no such file");
+    }
+  }
+
   private StorageExceptions() {}
 
   public static NoSuchFileException createMissingFileException(String location) {
-    return new NoSuchFileException(location, null, "no such file");
+    return new MissingFileException(location);
   }
 
   /** Reports that a file has fewer than {@code endOffset} bytes. */
   public static EOFException createEndOfFileException(String location, long endOffset) {
-    return new EOFException("file " + location + " ends before offset " + endOffset);
+    return new EndOfFileException("file " + location + " ends before offset " + endOffset);
+  }
+
+  /** Converts any failure of {@code call} to an IOException that names the location. */
+  public static <T> T callBackend(String operation, String location, BackendCall<T> call)
+      throws IOException {
+    try {
+      return call.call();
+    } catch (MissingFileException | EndOfFileException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw wrapException(operation, location, e);
+    }
+  }
+
+  /** Like {@link #callBackend}, without a result. */
+  public static void runBackend(String operation, String location, BackendAction action)
+      throws IOException {
+    callBackend(
+        operation,
+        location,
+        () -> {
+          action.run();
+          return true;
+        });
   }
 
   /** Adds the operation, such as "read", and the location to a backend's exception. */
-  public static IOException wrapException(String operation, String location, Exception cause) {
+  static IOException wrapException(String operation, String location, Exception cause) {
     return new IOException("cannot " + operation + " " + location + ": " + cause, cause);
   }
 }

@@ -1,0 +1,88 @@
+package org.lorvik.storage;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the S3 and HDFS backends and their libraries apart from the application's class path, so
+ * that a process that uses neither opens none of their jars.
+ */
+final class PluginClassLoader extends URLClassLoader {
+  private static final String DIRECTORY_PROPERTY = "lorvik.plugins";
+  private static final String STORAGE_PACKAGE = Storage.class.getPackageName();
+
+  static {
+    registerAsParallelCapable();
+  }
+
+  /** One per process, since the libraries have static state and threads. */
+  private static @Nullable PluginClassLoader instance;
+
+  private PluginClassLoader(List<URL> classPath) {
+    super("lorvik-plugins", classPath.toArray(URL[]::new), getPlatformClassLoader());
+  }
+
+  /** Instantiates a backend; {@code className} is relative to this package. */
+  static synchronized Storage createBackend(String className) throws IOException {
+    if (instance == null) {
+      instance = new PluginClassLoader(listClassPath());
+    }
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    // The libraries find their resources and service providers through the context class loader.
+    thread.setContextClassLoader(instance);
+    try {
+      return instance
+          .loadClass(STORAGE_PACKAGE + "." + className)
+          .asSubclass(Storage.class)
+          .getConstructor()
+          .newInstance();
+    } catch (ReflectiveOperationException | LinkageError e) {
+      throw new IOException(e.getCause() == null ? e : e.getCause());
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    boolean isShared =
+        name.startsWith("org.slf4j.")
+            || (name.startsWith(STORAGE_PACKAGE)
+                && name.lastIndexOf('.') == STORAGE_PACKAGE.length());
+    return isShared
+        ? Storage.class.getClassLoader().loadClass(name)
+        : super.loadClass(name, resolve);
+  }
+
+  private static List<URL> listClassPath() throws IOException {
+    URL storageCode = Storage.class.getProtectionDomain().getCodeSource().getLocation();
+    Path directory;
+    try {
+      Path defaultDirectory = Path.of(storageCode.toURI()).resolveSibling("plugins");
+      directory = Path.of(System.getProperty(DIRECTORY_PROPERTY, defaultDirectory.toString()));
+    } catch (URISyntaxException e) {
+      throw new IOException(e);
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new IOException(
+          "the directory of S3 and HDFS client jars, %s, is missing; set the system property %s"
+              .formatted(directory, DIRECTORY_PROPERTY));
+    }
+    List<URL> classPath = new ArrayList<>(List.of(storageCode));
+    try (DirectoryStream<Path> jars = Files.newDirectoryStream(directory, "*.jar")) {
+      for (Path jar : jars) {
+        classPath.add(jar.toUri().toURL());
+      }
+    }
+    return classPath;
+  }
+}

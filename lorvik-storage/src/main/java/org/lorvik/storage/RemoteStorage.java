@@ -1,0 +1,124 @@
+package org.lorvik.storage;
+
+import static org.lorvik.storage.StorageExceptions.callBackend;
+import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
+import static org.lorvik.storage.StorageExceptions.createMissingFileException;
+import static org.lorvik.storage.StorageExceptions.runBackend;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Builds the {@link Storage} contract on the primitives of a network client. */
+public abstract class RemoteStorage implements Storage, Closeable {
+  private static final int MOVE_THREAD_COUNT = 32;
+
+  protected abstract Optional<FileStatus> fetchStatus(String location) throws IOException;
+
+  /** Returns the direct children in any order. */
+  protected abstract List<FileStatus> fetchChildren(String location) throws IOException;
+
+  protected abstract InputStream openInput(String location, long offset) throws IOException;
+
+  /** Fills {@code destination}; returns false if the file ends first. */
+  protected abstract boolean readRange(String location, long offset, MemorySegment destination)
+      throws IOException;
+
+  protected abstract StorageOutput openOutput(String location, Durability durability)
+      throws IOException;
+
+  /** Checks that files can move between the directories, and creates the target if needed. */
+  protected abstract void prepareMove(String sourceDirectory, String targetDirectory)
+      throws IOException;
+
+  /** Moves a file, replacing {@code target}; returns false if {@code source} is missing. */
+  protected abstract boolean moveFile(String source, String target) throws IOException;
+
+  protected abstract void deleteTree(String location) throws IOException;
+
+  @Override
+  public final Optional<FileStatus> getStatus(String location) throws IOException {
+    return callBackend("access", location, () -> fetchStatus(location));
+  }
+
+  @Override
+  public final List<FileStatus> listDirectory(String location) throws IOException {
+    return callBackend("list", location, () -> fetchChildren(location)).stream()
+        .filter(child -> !TemporaryNames.isTemporary(child.getName()))
+        .sorted(Comparator.comparing(FileStatus::location))
+        .toList();
+  }
+
+  @Override
+  public final InputStream openStream(String location, long offset) throws IOException {
+    return new LocatedInputStream(
+        location, callBackend("open", location, () -> openInput(location, offset)));
+  }
+
+  @Override
+  public final void readFully(String location, long offset, MemorySegment destination)
+      throws IOException {
+    if (!callBackend("read", location, () -> readRange(location, offset, destination))) {
+      throw createEndOfFileException(location, offset + destination.byteSize());
+    }
+  }
+
+  @Override
+  public final StorageOutput createFile(String location, Durability durability) throws IOException {
+    return callBackend("create", location, () -> openOutput(location, durability));
+  }
+
+  @Override
+  public final void moveFiles(String sourceDirectory, String targetDirectory, List<String> names)
+      throws IOException {
+    runBackend(
+        "move files to", targetDirectory, () -> prepareMove(sourceDirectory, targetDirectory));
+    try (ExecutorService executor = Executors.newFixedThreadPool(MOVE_THREAD_COUNT)) {
+      List<Future<?>> moves = new ArrayList<>();
+      for (String name : names) {
+        moves.add(
+            executor.submit(
+                () -> {
+                  moveUnlessMoved(sourceDirectory + "/" + name, targetDirectory + "/" + name);
+                  return null;
+                }));
+      }
+      try {
+        for (Future<?> move : moves) {
+          move.get();
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while moving files to " + targetDirectory);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  @Override
+  public final void deleteRecursively(String location) throws IOException {
+    runBackend("delete", location, () -> deleteTree(location));
+  }
+
+  private void moveUnlessMoved(String source, String target) throws IOException {
+    boolean isMoved =
+        !source.equals(target)
+            && callBackend("move " + source + " to", target, () -> moveFile(source, target));
+    if (!isMoved && getStatus(target).isEmpty()) {
+      throw createMissingFileException(source);
+    }
+  }
+}

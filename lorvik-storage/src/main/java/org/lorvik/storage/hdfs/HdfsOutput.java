@@ -1,0 +1,63 @@
+package org.lorvik.storage.hdfs;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.lorvik.storage.AtomicOutput;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.TemporaryNames;
+
+/** Writes an HDFS file under a temporary name and renames it on commit. */
+final class HdfsOutput extends AtomicOutput {
+  private final DistributedFileSystem fileSystem;
+  private final Path path;
+  private final Path temporaryPath;
+  private final Durability durability;
+  private final FSDataOutputStream stream;
+  private final byte[] buffer = new byte[64 << 10];
+
+  HdfsOutput(String location, DistributedFileSystem fileSystem, Path path, Durability durability)
+      throws IOException {
+    super(location);
+    this.fileSystem = fileSystem;
+    this.path = path;
+    this.durability = durability;
+    temporaryPath = new Path(path.getParent(), TemporaryNames.createName());
+    // An erasure-coded file ignores hsync, so the file is replicated in any directory.
+    var builder = fileSystem.createFile(temporaryPath).recursive().replicate();
+    // hsync covers only the last block; syncBlock covers the others.
+    stream = (durability == Durability.DURABLE ? builder.syncBlock() : builder).build();
+  }
+
+  @Override
+  protected void appendContent(MemorySegment source) throws IOException {
+    for (long position = 0; position < source.byteSize(); position += buffer.length) {
+      int size = (int) Math.min(buffer.length, source.byteSize() - position);
+      MemorySegment.copy(source, ValueLayout.JAVA_BYTE, position, buffer, 0, size);
+      stream.write(buffer, 0, size);
+    }
+  }
+
+  @Override
+  protected void publishContent() throws IOException {
+    if (durability == Durability.DURABLE) {
+      stream.hsync();
+    }
+    stream.close();
+    fileSystem.rename(temporaryPath, path, Options.Rename.OVERWRITE);
+  }
+
+  @Override
+  protected void discardContent() throws IOException {
+    try {
+      stream.close();
+    } catch (IOException e) {
+      // The stream is released either way, and its content is not needed.
+    }
+    fileSystem.delete(temporaryPath, /* recursive= */ false);
+  }
+}

@@ -1,0 +1,176 @@
+package org.lorvik.storage.hdfs;
+
+import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
+import static org.lorvik.storage.StorageExceptions.createMissingFileException;
+
+import java.io.File;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Locations;
+import org.lorvik.storage.RemoteStorage;
+import org.lorvik.storage.Segments;
+import org.lorvik.storage.StorageOutput;
+
+/** HDFS, configured by {@code client-defaults.xml} and then by the files in HADOOP_CONF_DIR. */
+public final class HdfsStorage extends RemoteStorage {
+  private final Configuration configuration = new HdfsConfiguration();
+  private final Map<String, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
+
+  public HdfsStorage() throws IOException {
+    configuration.addResource(HdfsStorage.class.getResource("client-defaults.xml"));
+    String directory = System.getenv("HADOOP_CONF_DIR");
+    if (directory != null && !directory.isEmpty()) {
+      if (!new File(directory).isDirectory()) {
+        throw new IOException("HADOOP_CONF_DIR " + directory + " is not a directory");
+      }
+      for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
+        configuration.addResource(new Path(new File(directory, name).toURI()));
+      }
+    }
+    UserGroupInformation.setConfiguration(configuration);
+  }
+
+  @Override
+  protected Optional<FileStatus> fetchStatus(String location) throws IOException {
+    try {
+      var status = getFileSystem(location).getFileStatus(toPath(location));
+      return Optional.of(new FileStatus(location, status.getLen(), status.isDirectory()));
+    } catch (FileNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  protected List<FileStatus> fetchChildren(String location) throws IOException {
+    List<FileStatus> children = new ArrayList<>();
+    Path directory = toPath(location);
+    try {
+      for (var child : getFileSystem(location).listStatus(directory)) {
+        if (child.getPath().depth() == directory.depth()) {
+          throw new IOException("not a directory");
+        }
+        String childLocation = location + "/" + child.getPath().getName();
+        children.add(new FileStatus(childLocation, child.getLen(), child.isDirectory()));
+      }
+    } catch (FileNotFoundException e) {
+      return List.of();
+    }
+    return children;
+  }
+
+  @Override
+  protected InputStream openInput(String location, long offset) throws IOException {
+    FSDataInputStream input = openFile(location);
+    try {
+      if (offset > ((HdfsDataInputStream) input).getVisibleLength()) {
+        throw createEndOfFileException(location, offset);
+      }
+      input.seek(offset);
+      return input;
+    } catch (IOException | RuntimeException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  @Override
+  protected boolean readRange(String location, long offset, MemorySegment destination)
+      throws IOException {
+    try (FSDataInputStream input = openFile(location)) {
+      return Segments.fillSegment(
+          (buffer, position) -> input.read(position, buffer), offset, destination);
+    }
+  }
+
+  @Override
+  protected StorageOutput openOutput(String location, Durability durability) throws IOException {
+    return new HdfsOutput(location, getFileSystem(location), toPath(location), durability);
+  }
+
+  @Override
+  protected void prepareMove(String sourceDirectory, String targetDirectory) throws IOException {
+    if (!Locations.getAuthority(sourceDirectory).equals(Locations.getAuthority(targetDirectory))) {
+      throw new IOException("the source " + sourceDirectory + " has a different NameNode");
+    }
+    getFileSystem(targetDirectory).mkdirs(toPath(targetDirectory));
+  }
+
+  @Override
+  protected boolean moveFile(String source, String target) throws IOException {
+    try {
+      getFileSystem(source).rename(toPath(source), toPath(target), Options.Rename.OVERWRITE);
+      return true;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
+  }
+
+  @Override
+  protected void deleteTree(String location) throws IOException {
+    getFileSystem(location).delete(toPath(location), /* recursive= */ true);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (FileSystem fileSystem : fileSystemsByAuthority.values()) {
+      fileSystem.close();
+    }
+  }
+
+  private FSDataInputStream openFile(String location) throws IOException {
+    try {
+      return getFileSystem(location).open(toPath(location));
+    } catch (FileNotFoundException e) {
+      throw createMissingFileException(location);
+    }
+  }
+
+  private synchronized DistributedFileSystem getFileSystem(String location) throws IOException {
+    String authority = Locations.getAuthority(location);
+    DistributedFileSystem fileSystem = fileSystemsByAuthority.get(authority);
+    if (fileSystem == null) {
+      URI uri =
+          authority.isEmpty()
+              ? FileSystem.getDefaultUri(configuration)
+              : URI.create("hdfs://" + authority);
+      if (!"hdfs".equals(uri.getScheme())) {
+        throw new IOException("no NameNode: use hdfs://host:port/path, or set fs.defaultFS");
+      }
+      fileSystem = new DistributedFileSystem();
+      Thread thread = Thread.currentThread();
+      ClassLoader previousLoader = thread.getContextClassLoader();
+      // Hadoop's static initializers find resources through the context class loader.
+      thread.setContextClassLoader(HdfsStorage.class.getClassLoader());
+      try {
+        fileSystem.initialize(uri, configuration);
+      } finally {
+        thread.setContextClassLoader(previousLoader);
+      }
+      fileSystemsByAuthority.put(authority, fileSystem);
+    }
+    return fileSystem;
+  }
+
+  private static Path toPath(String location) {
+    return new Path(null, null, "/" + Locations.getRelativePath(location));
+  }
+}

@@ -1,0 +1,79 @@
+package org.lorvik.storage.s3;
+
+import java.util.ArrayList;
+import java.util.List;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+
+/** One multipart upload, whose parts are added in order. */
+final class MultipartUpload {
+  private final S3Client client;
+  private final ObjectName name;
+  private final String uploadId;
+  private final List<CompletedPart> parts = new ArrayList<>();
+
+  MultipartUpload(S3Client client, ObjectName name, String uploadId) {
+    this.client = client;
+    this.name = name;
+    this.uploadId = uploadId;
+  }
+
+  static MultipartUpload startUpload(S3Client client, ObjectName name) {
+    var response = client.createMultipartUpload(b -> b.bucket(name.bucket()).key(name.key()));
+    return new MultipartUpload(client, name, response.uploadId());
+  }
+
+  int getPartCount() {
+    return parts.size();
+  }
+
+  void uploadPart(RequestBody body) {
+    var request =
+        UploadPartRequest.builder()
+            .bucket(name.bucket())
+            .key(name.key())
+            .uploadId(uploadId)
+            .partNumber(parts.size() + 1);
+    addPart(client.uploadPart(request.build(), body).eTag());
+  }
+
+  /** Adds the bytes of {@code source} from {@code offset} to {@code endOffset}, exclusive. */
+  void copyPart(ObjectName source, String sourceEtag, long offset, long endOffset) {
+    var request =
+        UploadPartCopyRequest.builder()
+            .sourceBucket(source.bucket())
+            .sourceKey(source.key())
+            .copySourceIfMatch(sourceEtag)
+            .copySourceRange("bytes=" + offset + "-" + (endOffset - 1))
+            .destinationBucket(name.bucket())
+            .destinationKey(name.key())
+            .uploadId(uploadId)
+            .partNumber(parts.size() + 1);
+    addPart(client.uploadPartCopy(request.build()).copyPartResult().eTag());
+  }
+
+  void completeUpload() {
+    client.completeMultipartUpload(
+        b ->
+            b.bucket(name.bucket())
+                .key(name.key())
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts)));
+  }
+
+  void abortUpload() {
+    try {
+      client.abortMultipartUpload(b -> b.bucket(name.bucket()).key(name.key()).uploadId(uploadId));
+    } catch (NoSuchUploadException e) {
+      // The upload was already aborted or completed.
+    }
+  }
+
+  private void addPart(String etag) {
+    parts.add(CompletedPart.builder().partNumber(parts.size() + 1).eTag(etag).build());
+  }
+}

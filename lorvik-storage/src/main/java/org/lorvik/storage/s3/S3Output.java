@@ -1,0 +1,82 @@
+package org.lorvik.storage.s3;
+
+import java.io.ByteArrayInputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.storage.AtomicOutput;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Writes an object with one request, or with a multipart upload once it exceeds one part. */
+final class S3Output extends AtomicOutput {
+  private static final int INITIAL_PART_SIZE = 8 << 20;
+
+  /** S3 allows 10,000 parts, so the part size doubles at this interval, up to 1 GiB. */
+  private static final int PARTS_PER_DOUBLING = 1000;
+
+  private static final int MAX_DOUBLING_COUNT = 7;
+
+  private final S3Client client;
+  private final ObjectName name;
+  private byte[] buffer = new byte[0];
+  private int bufferedSize;
+  private int partSize = INITIAL_PART_SIZE;
+  private @Nullable MultipartUpload upload;
+
+  S3Output(S3Client client, String location) {
+    super(location);
+    this.client = client;
+    name = ObjectName.parseLocation(location);
+  }
+
+  @Override
+  protected void appendContent(MemorySegment source) {
+    long position = 0;
+    while (position < source.byteSize()) {
+      if (bufferedSize == partSize) {
+        if (upload == null) {
+          upload = MultipartUpload.startUpload(client, name);
+        }
+        upload.uploadPart(createBody());
+        bufferedSize = 0;
+        int doublingCount = upload.getPartCount() / PARTS_PER_DOUBLING;
+        partSize = INITIAL_PART_SIZE << Math.min(doublingCount, MAX_DOUBLING_COUNT);
+      }
+      int size = (int) Math.min(partSize - bufferedSize, source.byteSize() - position);
+      if (bufferedSize + size > buffer.length) {
+        buffer =
+            Arrays.copyOf(buffer, Math.clamp(2L * buffer.length, bufferedSize + size, partSize));
+      }
+      MemorySegment.copy(source, ValueLayout.JAVA_BYTE, position, buffer, bufferedSize, size);
+      bufferedSize += size;
+      position += size;
+    }
+  }
+
+  @Override
+  protected void publishContent() {
+    if (upload == null) {
+      client.putObject(b -> b.bucket(name.bucket()).key(name.key()), createBody());
+    } else {
+      upload.uploadPart(createBody());
+      upload.completeUpload();
+    }
+  }
+
+  @Override
+  protected void discardContent() {
+    if (upload != null) {
+      upload.abortUpload();
+    }
+  }
+
+  /** Returns a body that the SDK can send again on a retry, without copying the buffer. */
+  private RequestBody createBody() {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(buffer, 0, bufferedSize),
+        bufferedSize,
+        "application/octet-stream");
+  }
+}

@@ -1,0 +1,237 @@
+package org.lorvik.storage.s3;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.RemoteStorage;
+import org.lorvik.storage.StorageOutput;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** S3, configured by the AWS SDK's standard settings. A directory is a common key prefix. */
+public final class S3Storage extends RemoteStorage {
+  /** S3 copies at most 5 GB per request; smaller requests are cheaper to retry. */
+  private static final long DEFAULT_COPY_PART_SIZE = 1 << 30;
+
+  private static final int READ_BUFFER_SIZE = 128 << 10;
+
+  private final long copyPartSize;
+  private final SdkHttpClient httpClient;
+  private final S3Client client;
+
+  public S3Storage() {
+    this(DEFAULT_COPY_PART_SIZE);
+  }
+
+  S3Storage(long copyPartSize) {
+    this.copyPartSize = copyPartSize;
+    httpClient =
+        Apache5HttpClient.builder()
+            .maxConnections(1024)
+            .connectionTimeout(Duration.ofSeconds(3))
+            .build();
+    try (S3Client defaultClient = S3Client.builder().httpClient(httpClient).build()) {
+      boolean hasEndpoint =
+          defaultClient.serviceClientConfiguration().endpointOverride().isPresent();
+      client = S3Client.builder().httpClient(httpClient).forcePathStyle(hasEndpoint).build();
+    } catch (RuntimeException e) {
+      httpClient.close();
+      throw e;
+    }
+  }
+
+  @Override
+  protected Optional<FileStatus> fetchStatus(String location) {
+    ObjectName name = ObjectName.parseLocation(location);
+    Optional<HeadObjectResponse> metadata = fetchMetadata(client, name);
+    if (metadata.isPresent()) {
+      return Optional.of(new FileStatus(location, metadata.get().contentLength(), false));
+    }
+    return hasDescendants(name) || name.key().isEmpty()
+        ? Optional.of(new FileStatus(location, 0, true))
+        : Optional.empty();
+  }
+
+  @Override
+  protected List<FileStatus> fetchChildren(String location) {
+    ObjectName name = ObjectName.parseLocation(location);
+    String root = "s3://" + name.bucket() + "/";
+    List<FileStatus> children = new ArrayList<>();
+    for (var page : client.listObjectsV2Paginator(createListing(name).delimiter("/").build())) {
+      for (var object : page.contents()) {
+        // Other tools mark a directory with an empty object whose key is the prefix.
+        if (!object.key().endsWith("/")) {
+          children.add(new FileStatus(root + object.key(), object.size(), false));
+        }
+      }
+      for (var directory : page.commonPrefixes()) {
+        String key = directory.prefix().substring(0, directory.prefix().length() - 1);
+        // SeaweedFS still lists a prefix for some time after its last key is deleted.
+        if (hasDescendants(new ObjectName(name.bucket(), key))) {
+          children.add(new FileStatus(root + key, 0, true));
+        }
+      }
+    }
+    return children;
+  }
+
+  @Override
+  protected InputStream openInput(String location, long offset) throws IOException {
+    return S3Download.openRange(client, location, offset, S3Download.END_OF_OBJECT);
+  }
+
+  @Override
+  protected boolean readRange(String location, long offset, MemorySegment destination)
+      throws IOException {
+    long size = destination.byteSize();
+    byte[] buffer = new byte[(int) Math.min(size, READ_BUFFER_SIZE)];
+    try (InputStream input = S3Download.openRange(client, location, offset, offset + size)) {
+      long position = 0;
+      while (position < size) {
+        int byteCount = input.read(buffer);
+        if (byteCount < 0) {
+          return false;
+        }
+        MemorySegment.copy(buffer, 0, destination, ValueLayout.JAVA_BYTE, position, byteCount);
+        position += byteCount;
+      }
+      return true;
+    }
+  }
+
+  @Override
+  protected StorageOutput openOutput(String location, Durability durability) {
+    return new S3Output(client, location);
+  }
+
+  @Override
+  protected void prepareMove(String sourceDirectory, String targetDirectory) {}
+
+  @Override
+  protected boolean moveFile(String sourceLocation, String targetLocation) {
+    ObjectName source = ObjectName.parseLocation(sourceLocation);
+    Optional<HeadObjectResponse> metadata = fetchMetadata(client, source);
+    if (metadata.isEmpty()) {
+      return false;
+    }
+    try {
+      copyObject(source, metadata.get(), ObjectName.parseLocation(targetLocation));
+    } catch (S3Exception e) {
+      // A concurrent move may have deleted the source; servers differ in how they report that.
+      if (fetchMetadata(client, source).isEmpty()) {
+        return false;
+      }
+      throw e;
+    }
+    deleteObject(source);
+    return true;
+  }
+
+  @Override
+  protected void deleteTree(String location) throws IOException {
+    ObjectName name = ObjectName.parseLocation(location);
+    for (var page : client.listObjectsV2Paginator(createListing(name).build())) {
+      List<ObjectIdentifier> objects =
+          page.contents().stream()
+              .map(object -> ObjectIdentifier.builder().key(object.key()).build())
+              .toList();
+      if (!objects.isEmpty()) {
+        var response =
+            client.deleteObjects(
+                b -> b.bucket(name.bucket()).delete(d -> d.objects(objects).quiet(true)));
+        if (!response.errors().isEmpty()) {
+          throw new IOException(response.errors().getFirst().toString());
+        }
+      }
+    }
+    if (!name.key().isEmpty()) {
+      deleteObject(name);
+    }
+    abortUploads(name);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    httpClient.close();
+  }
+
+  static Optional<HeadObjectResponse> fetchMetadata(S3Client client, ObjectName name) {
+    if (name.key().isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(client.headObject(b -> b.bucket(name.bucket()).key(name.key())));
+    } catch (NoSuchKeyException e) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean hasDescendants(ObjectName directory) {
+    var pages = client.listObjectsV2Paginator(createListing(directory).maxKeys(1).build());
+    return pages.contents().iterator().hasNext();
+  }
+
+  private void copyObject(ObjectName source, HeadObjectResponse metadata, ObjectName target) {
+    long size = metadata.contentLength();
+    if (size <= copyPartSize) {
+      client.copyObject(
+          b ->
+              b.sourceBucket(source.bucket())
+                  .sourceKey(source.key())
+                  .destinationBucket(target.bucket())
+                  .destinationKey(target.key()));
+      return;
+    }
+    MultipartUpload upload = MultipartUpload.startUpload(client, target);
+    try {
+      for (long offset = 0; offset < size; offset += copyPartSize) {
+        upload.copyPart(source, metadata.eTag(), offset, Math.min(size, offset + copyPartSize));
+      }
+      upload.completeUpload();
+    } catch (RuntimeException e) {
+      upload.abortUpload();
+      throw e;
+    }
+  }
+
+  private void deleteObject(ObjectName name) {
+    client.deleteObject(b -> b.bucket(name.bucket()).key(name.key()));
+  }
+
+  /** Releases the parts that crashed writers left below {@code directory}. */
+  private void abortUploads(ObjectName directory) {
+    String bucket = directory.bucket();
+    try {
+      var pages =
+          client.listMultipartUploadsPaginator(b -> b.bucket(bucket).prefix(directory.getPrefix()));
+      for (var upload : pages.uploads()) {
+        new MultipartUpload(client, new ObjectName(bucket, upload.key()), upload.uploadId())
+            .abortUpload();
+      }
+    } catch (S3Exception e) {
+      // Listing uploads is a separate permission, which deleting files does not require.
+      if (e.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+    }
+  }
+
+  private static ListObjectsV2Request.Builder createListing(ObjectName directory) {
+    return ListObjectsV2Request.builder().bucket(directory.bucket()).prefix(directory.getPrefix());
+  }
+}

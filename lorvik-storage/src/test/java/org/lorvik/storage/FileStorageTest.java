@@ -1,0 +1,67 @@
+package org.lorvik.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileStorageTest extends StorageContract {
+  @BeforeAll
+  void createStorage(@TempDir Path root) {
+    storage = new RoutingStorage();
+    rootDirectory = "file:" + root;
+  }
+
+  @Test
+  void oneReadExceeds2GiB(@TempDir Path root) throws IOException {
+    long size = (1L << 31) + 10;
+    try (var sparseFile = new RandomAccessFile(root.resolve("sparse").toFile(), "rw");
+        Arena arena = Arena.ofConfined()) {
+      sparseFile.seek(size);
+      sparseFile.write(42);
+      MemorySegment destination = arena.allocate(size);
+      storage.readFully("file:" + root + "/sparse", 1, destination);
+      assertThat(destination.get(ValueLayout.JAVA_BYTE, size - 1)).isEqualTo((byte) 42);
+    }
+  }
+
+  @Test
+  void discardLeavesNoTemporaryFile(@TempDir Path root) throws IOException {
+    storage.createFile("file:" + root + "/file", Durability.DURABLE).close();
+    assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void deleteDoesNotFollowSymbolicLinks(@TempDir Path root) throws IOException {
+    storage.writeFile("file:" + root + "/kept/file", createContent(1));
+    Files.createSymbolicLink(root.resolve("link"), root.resolve("kept"));
+    storage.deleteRecursively("file:" + root + "/link");
+    assertThat(root.resolve("kept/file")).exists();
+    assertThat(root.resolve("link")).doesNotExist();
+  }
+
+  @Test
+  void listingReportsDanglingSymbolicLink(@TempDir Path root) throws IOException {
+    Files.createSymbolicLink(root.resolve("link"), root.resolve("missing"));
+    assertThatThrownBy(() -> storage.listDirectory("file:" + root))
+        .isInstanceOf(NoSuchFileException.class)
+        .hasMessageContaining("/link");
+  }
+
+  @Test
+  void unknownSchemeIsRejected() {
+    assertThatThrownBy(() -> storage.getStatus("gs://bucket/key"))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("gs://bucket/key", "file:, s3: or hdfs:");
+  }
+}

@@ -1,0 +1,92 @@
+package org.lorvik.storage.hdfs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.RoutingStorage;
+import org.lorvik.storage.StorageContract;
+import org.lorvik.storage.StorageOutput;
+
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class HdfsStorageTest extends StorageContract {
+  private final RoutingStorage routingStorage = new RoutingStorage();
+  private MiniDFSCluster cluster;
+
+  @BeforeAll
+  void startCluster(@TempDir Path root) throws IOException {
+    Configuration configuration = new HdfsConfiguration();
+    // Every pipeline has all three DataNodes, whatever their load.
+    configuration.setBoolean("dfs.namenode.redundancy.considerLoad", false);
+    cluster = new MiniDFSCluster.Builder(configuration, root.toFile()).numDataNodes(3).build();
+    cluster.waitActive();
+    storage = routingStorage;
+    rootDirectory = "hdfs://127.0.0.1:" + cluster.getNameNodePort() + "/root";
+  }
+
+  @AfterAll
+  void stopCluster() {
+    routingStorage.close();
+    if (cluster != null) {
+      cluster.shutdown();
+    }
+  }
+
+  @Test
+  void siteConfigurationApplies() throws IOException {
+    storage.writeFile(file, createContent(1));
+    var status = cluster.getFileSystem().getFileStatus(new org.apache.hadoop.fs.Path(file));
+    assertThat(status.getBlockSize()).isEqualTo(4 << 20);
+  }
+
+  /** Runs last, since it removes a DataNode that is in every pipeline. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void writerAndReaderSurviveDataNodeFailure() throws IOException {
+    byte[] content = createContent(LARGE_SIZE);
+    InetSocketAddress address = cluster.getDataNodes().getFirst().getXferAddress();
+    try (StorageOutput output = storage.createFile(file, Durability.DURABLE)) {
+      // More than the client can queue, so the pipeline is open when the DataNode stops.
+      output.write(content, 0, 15 << 20);
+      cluster.stopDataNode(0);
+      output.write(content, 15 << 20, LARGE_SIZE - (15 << 20));
+      output.commit();
+    }
+    assertThat(storage.readFile(file)).isEqualTo(content);
+
+    // Connections to this socket are established and never answered.
+    try (ServerSocket silentDataNode = new ServerSocket()) {
+      silentDataNode.setReuseAddress(true);
+      silentDataNode.bind(address, 1000);
+      silentDataNode.setSoTimeout(1);
+      // The NameNode shuffles the replicas, so read until the silent one was tried.
+      do {
+        assertThat(readRange(file, 0, 100)).isEqualTo(Arrays.copyOf(content, 100));
+      } while (!hasPendingConnection(silentDataNode));
+    }
+  }
+
+  private static boolean hasPendingConnection(ServerSocket listener) throws IOException {
+    try {
+      listener.accept().close();
+      return true;
+    } catch (SocketTimeoutException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package org.lorvik.storage.s3;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A TCP proxy on loopback that rejects requests and closes connections in mid-transfer. */
+final class FaultyProxy implements AutoCloseable {
+  private static final byte[] REJECTION =
+      "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+          .getBytes(ISO_8859_1);
+
+  /** The number of upcoming requests to answer with status 503. */
+  final AtomicInteger pendingRejectionCount = new AtomicInteger();
+
+  /** For each upcoming disconnection, the number of request bytes to forward before it. */
+  final Queue<AtomicLong> requestByteLimits = new ConcurrentLinkedQueue<>();
+
+  /** The same for response bytes. */
+  final Queue<AtomicLong> responseByteLimits = new ConcurrentLinkedQueue<>();
+
+  private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
+
+  FaultyProxy(int serverPort) throws IOException {
+    Thread.startVirtualThread(() -> acceptConnections(serverPort));
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+
+  private void acceptConnections(int serverPort) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
+        Thread.startVirtualThread(() -> forwardBytes(client, server, /* isRequest= */ true));
+        Thread.startVirtualThread(() -> forwardBytes(server, client, /* isRequest= */ false));
+      }
+    } catch (IOException e) {
+      // The listener is closed.
+    }
+  }
+
+  private void forwardBytes(Socket source, Socket target, boolean isRequest) {
+    Queue<AtomicLong> limits = isRequest ? requestByteLimits : responseByteLimits;
+    byte[] buffer = new byte[64 << 10];
+    try (source;
+        target) {
+      target.setTcpNoDelay(true);
+      InputStream input = source.getInputStream();
+      for (int size = input.read(buffer); size >= 0; size = input.read(buffer)) {
+        if (isRequest && pendingRejectionCount.getAndUpdate(n -> Math.max(0, n - 1)) > 0) {
+          source.getOutputStream().write(REJECTION);
+          return;
+        }
+        AtomicLong limit = limits.peek();
+        if (limit != null && limit.addAndGet(-size) < 0) {
+          limits.remove(limit);
+          return;
+        }
+        target.getOutputStream().write(buffer, 0, size);
+      }
+    } catch (IOException e) {
+      // One side closed the connection, which closes the other.
+    }
+  }
+}

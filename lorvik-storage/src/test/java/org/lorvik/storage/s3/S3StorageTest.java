@@ -1,0 +1,171 @@
+package org.lorvik.storage.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.RoutingStorage;
+import org.lorvik.storage.StorageContract;
+import org.lorvik.storage.StorageOutput;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+
+@EnabledIf(
+    value = "org.lorvik.storage.s3.SeaweedServer#isInstalled",
+    disabledReason = "SeaweedFS (weed) is not on PATH")
+class S3StorageTest extends StorageContract {
+  private static final String BUCKET = "test-bucket";
+
+  private SeaweedServer server;
+  private FaultyProxy proxy;
+  private RoutingStorage routingStorage;
+
+  /** Bypasses the proxy. */
+  private S3Client directClient;
+
+  @BeforeAll
+  @Timeout(120)
+  void startServer(@TempDir Path root) throws Exception {
+    server = new SeaweedServer(root);
+    proxy = new FaultyProxy(server.getPort());
+    // The SDK always uses path-style requests with an IP address, so this endpoint has a host name.
+    System.setProperty("aws.endpointUrlS3", "http://localhost:" + proxy.getPort());
+    System.setProperty("aws.region", "us-east-1");
+    System.setProperty("aws.accessKeyId", SeaweedServer.ACCESS_KEY);
+    System.setProperty("aws.secretAccessKey", SeaweedServer.SECRET_KEY);
+    directClient =
+        S3Client.builder()
+            .endpointOverride(URI.create("http://127.0.0.1:" + server.getPort()))
+            .build();
+    waitUntilBucketIsCreated();
+    routingStorage = new RoutingStorage();
+    storage = routingStorage;
+    rootDirectory = "s3://" + BUCKET;
+  }
+
+  @AfterAll
+  void stopServer() throws Exception {
+    for (AutoCloseable resource : Arrays.asList(server, proxy, directClient, routingStorage)) {
+      if (resource != null) {
+        resource.close();
+      }
+    }
+  }
+
+  @AfterEach
+  void clearFaults() {
+    proxy.pendingRejectionCount.set(0);
+    proxy.requestByteLimits.clear();
+    proxy.responseByteLimits.clear();
+  }
+
+  @Test
+  void rejectedRequestsAreRetried() throws IOException {
+    proxy.pendingRejectionCount.set(2);
+    storage.writeFile(file, createContent(100));
+    assertThat(proxy.pendingRejectionCount.getAndSet(2)).isZero();
+    assertThat(storage.readFile(file)).isEqualTo(createContent(100));
+    assertThat(proxy.pendingRejectionCount).hasValue(0);
+  }
+
+  @Test
+  void persistentFailureIsNotReportedAsMissingFile() {
+    proxy.pendingRejectionCount.set(Integer.MAX_VALUE);
+    assertThatThrownBy(() -> storage.getStatus(file))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContainingAll(file, "503");
+  }
+
+  @Test
+  void interruptedTransfersAreResumed() throws IOException {
+    byte[] content = createContent(LARGE_SIZE);
+    proxy.requestByteLimits.addAll(List.of(new AtomicLong(1 << 20), new AtomicLong(10 << 20)));
+    storage.writeFile(file, content);
+    assertThat(proxy.requestByteLimits).isEmpty();
+    for (int index = 0; index < 12; index++) {
+      proxy.responseByteLimits.add(new AtomicLong(2 << 20));
+    }
+    assertThat(storage.readFile(file)).isEqualTo(content);
+    assertThat(readRange(file, 3, LARGE_SIZE - 6))
+        .isEqualTo(Arrays.copyOfRange(content, 3, LARGE_SIZE - 3));
+    assertThat(proxy.responseByteLimits).isEmpty();
+  }
+
+  @Test
+  void resumedDownloadNeverMixesVersions() throws IOException {
+    storage.writeFile(file, createContent(LARGE_SIZE));
+    proxy.responseByteLimits.add(new AtomicLong(1 << 20));
+    try (InputStream input = storage.openStream(file, 0)) {
+      directClient.putObject(
+          b -> b.bucket(BUCKET).key(ObjectName.parseLocation(file).key()),
+          RequestBody.fromBytes(new byte[LARGE_SIZE]));
+      assertThatThrownBy(input::readAllBytes).hasMessageContainingAll(file, "was replaced");
+    }
+  }
+
+  @Test
+  void discardAbortsTheMultipartUpload() throws IOException {
+    try (StorageOutput output = storage.createFile(file, Durability.DURABLE)) {
+      output.write(createContent(LARGE_SIZE));
+      assertThat(countUploads()).isOne();
+    }
+    assertThat(countUploads()).isZero();
+  }
+
+  @Test
+  void deleteAbortsAbandonedUploads() throws IOException {
+    MultipartUpload.startUpload(directClient, ObjectName.parseLocation(file));
+    assertThat(countUploads()).isOne();
+    storage.deleteRecursively(directory);
+    assertThat(countUploads()).isZero();
+  }
+
+  @Test
+  void largeObjectIsMovedInParts() throws IOException {
+    storage.writeFile(file, createContent(LARGE_SIZE));
+    String target = directory + "/target/file";
+    try (S3Storage smallPartStorage = new S3Storage(5 << 20)) {
+      smallPartStorage.moveFiles(directory, directory + "/target", List.of("file"));
+    }
+    assertThat(storage.readFile(target)).isEqualTo(createContent(LARGE_SIZE));
+    assertThat(storage.getStatus(file)).isEmpty();
+    // A multipart object's ETag ends with its part count.
+    assertThat(S3Storage.fetchMetadata(directClient, ObjectName.parseLocation(target)))
+        .hasValueSatisfying(metadata -> assertThat(metadata.eTag()).contains("-4"));
+  }
+
+  private int countUploads() {
+    String prefix = ObjectName.parseLocation(directory).getPrefix();
+    return directClient.listMultipartUploads(b -> b.bucket(BUCKET).prefix(prefix)).uploads().size();
+  }
+
+  private void waitUntilBucketIsCreated() throws InterruptedException {
+    while (true) {
+      assertThat(server.isAlive()).as("weed is running; see target/seaweedfs.log").isTrue();
+      try {
+        if (directClient.listBuckets().buckets().isEmpty()) {
+          directClient.createBucket(b -> b.bucket(BUCKET));
+        }
+        directClient.putObject(b -> b.bucket(BUCKET).key("probe"), RequestBody.fromString("probe"));
+        return;
+      } catch (SdkException e) {
+        Thread.sleep(200);
+      }
+    }
+  }
+}
