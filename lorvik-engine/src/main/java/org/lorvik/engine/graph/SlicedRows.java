@@ -3,7 +3,8 @@ package org.lorvik.engine.graph;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
- * Rows of scratch array indexes, interleaved in slices of 8 lanes. Valid until its layout is closed.
+ * Rows of scratch array indexes, interleaved in slices of 8 lanes. Valid until its layout is
+ * closed.
  *
  * <p>Long slices come first: a row with more than 128 entries is one slice, with entry i in lane i
  * % 8. The other rows follow by descending length, 8 per slice. Empty rows are in no slice.

@@ -1,0 +1,28 @@
+package org.lorvik.engine.preparation;
+
+import org.lorvik.engine.graph.DeltaCoding;
+import org.lorvik.engine.graph.SectionBuilder;
+
+/** Delta-codes the distinct values of an ascending sequence into a section. */
+final class AscendingListWriter {
+  private final SectionBuilder section;
+  private long count;
+  private long previousValue;
+
+  AscendingListWriter(SectionBuilder section) {
+    this.section = section;
+  }
+
+  /** Returns the number of distinct values so far. */
+  long getCount() {
+    return count;
+  }
+
+  void addValue(long value) {
+    if (count == 0 || value != previousValue) {
+      DeltaCoding.appendDelta(section, value - previousValue);
+      previousValue = value;
+      count++;
+    }
+  }
+}

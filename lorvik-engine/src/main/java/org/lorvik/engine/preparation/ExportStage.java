@@ -1,0 +1,73 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.SortedRun;
+
+/**
+ * Writes each partition's export slots, and shuffles (target index, provisional slot) for every
+ * direct edge and partial.
+ */
+final class ExportStage implements PreparationStage {
+  /**
+   * Returns ascending bases for slot numbers that are known before the slots are counted: each
+   * partition has room for its largest possible slot count.
+   */
+  static long[] getProvisionalFirstSlots(StoredGraph graph, LayoutKey key) {
+    long[] firstIndexes = graph.getFirstVertexIndexes();
+    long[] firstSlots = new long[firstIndexes.length];
+    for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
+      long edgeCount = PartitionEdges.countEdges(graph, partition, key.getDirection());
+      long maxPartialCount =
+          key.getCombined() ? edgeCount / ExportBuilder.MIN_PARTIAL_EDGE_COUNT : 0;
+      long vertexCount = firstIndexes[partition + 1] - firstIndexes[partition];
+      firstSlots[partition + 1] = firstSlots[partition] + vertexCount + maxPartialCount;
+    }
+    return firstSlots;
+  }
+
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    StoredGraph graph = task.openGraph();
+    LayoutKey key = task.getState().getLayoutKey();
+    long[] firstSlots = getProvisionalFirstSlots(graph, key);
+    try (RecordSorter sortedEdges = new RecordSorter(task, 4);
+        RecordSorter references = new RecordSorter(task, 8);
+        SectionBuilder section = new SectionBuilder();
+        SectionWriter writer = new SectionWriter(task, "exports")) {
+      task.forEachPartition(
+          partition -> {
+            try (PartitionEdges edges =
+                    new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted());
+                ExportBuilder builder = new ExportBuilder(key, edges.getVertexCount())) {
+              RecordSource remoteEdges = sink -> edges.scanEdges(sink, false, true);
+              if (key.getCombined()) {
+                remoteEdges.scanRecords(sortedEdges);
+                remoteEdges = sortedEdges;
+              }
+              long slotCount =
+                  builder.buildExports(remoteEdges, section, firstSlots[partition], references);
+              sortedEdges.clearRecords();
+              writer.writeSection(section, SectionKind.EXPORTS, partition, slotCount);
+            }
+          });
+      List<SortedRun> runs = references.finishRuns();
+      return writer.commitFile().addAllEdgeRuns(runs).build();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results) {
+    PreparationState.Builder state =
+        planner.createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList());
+    Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
+    return new NextStep.RunStage(state);
+  }
+}

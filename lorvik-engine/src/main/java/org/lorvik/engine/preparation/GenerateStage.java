@@ -1,0 +1,92 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.Locale;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.GenerateSpec;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.engine.proto.StagedDirectory;
+import org.lorvik.formats.EdgeListWriter;
+import org.lorvik.formats.EdgeSink;
+import org.lorvik.formats.GraphGenerator;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.StorageOutput;
+
+/** Writes a generated graph as text, one file per task. */
+final class GenerateStage implements PreparationStage {
+  private static final int MIN_CHUNKS_PER_FILE = 2;
+  private static final int MAX_FILE_COUNT = 4096;
+
+  /** Plans the first stage of a generate job. */
+  static NextStep planGeneration(TaskContext context) {
+    GenerateSpec spec = context.spec().getGenerate();
+    int chunkCount = createGenerator(spec).getChunkCount();
+    PreparationState.Builder state =
+        PreparationState.newBuilder().setEdgeCount(spec.getEdgeCount());
+    if (spec.getStoredGraph()) {
+      return TaskBounds.assignTasks(
+          context, state.setPhase(PreparationPhase.READ_INPUT), chunkCount, _ -> 1);
+    }
+    int fileCount = Math.clamp(chunkCount / MIN_CHUNKS_PER_FILE, 1, MAX_FILE_COUNT);
+    for (long file = 0; file <= fileCount; file++) {
+      state.addTaskBounds((int) (file * chunkCount / fileCount));
+    }
+    return new NextStep.RunStage(state.setPhase(PreparationPhase.GENERATE_TEXT));
+  }
+
+  static void generateChunks(PreparationTask task, EdgeSink sink) {
+    GraphGenerator generator = createGenerator(task.getContext().spec().getGenerate());
+    for (int chunk = task.getFirstItem(); chunk < task.getEndItem(); chunk++) {
+      task.checkCancellation();
+      generator.generateChunk(chunk, sink);
+    }
+  }
+
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    TaskContext context = task.getContext();
+    String directory = context.locations().stagingDirectory() + "/" + context.attemptName();
+    String fileName = String.format(Locale.ROOT, "part-%05d", task.getTaskIndex());
+    try (StorageOutput output =
+        context.storage().createFile(directory + "/" + fileName, Durability.DURABLE)) {
+      EdgeListWriter writer =
+          new EdgeListWriter(output, context.spec().getGenerate().getWeighted());
+      generateChunks(task, writer);
+      writer.flush();
+      output.commit();
+    }
+    return PreparationResult.newBuilder()
+        .addStagedDirectories(
+            StagedDirectory.newBuilder().setLocation(directory).addFileNames(fileName))
+        .build();
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results) {
+    OutputManifest.Builder output =
+        OutputManifest.newBuilder()
+            .addAllDirectories(results.getStagedDirectoriesList())
+            .putSummary("edge_count", Long.toString(planner.getState().getEdgeCount()));
+    return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
+  }
+
+  private static GraphGenerator createGenerator(GenerateSpec spec) {
+    try {
+      return GraphGenerator.create(
+          spec.getModel(),
+          spec.getVertexCount(),
+          spec.getEdgeCount(),
+          spec.getSeed(),
+          spec.getWeighted(),
+          spec.getShuffledIds());
+    } catch (IllegalArgumentException exception) {
+      throw new JobFailedException(
+          "cannot generate the graph: " + exception.getMessage(), exception);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package org.lorvik.engine.preparation;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.lorvik.engine.graph.Sections;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.StageRunner;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.formats.InvalidInputException;
+import org.lorvik.storage.Durability;
+
+/** Generates, imports and lays out graphs. Stateless. docs/stored-graphs.md lists the stages. */
+public final class GraphPreparation implements StageRunner {
+  private static final int MAX_INLINE_STATE_BYTES = 32 << 10;
+
+  /** A planning step runs a stage with one task and this few edges itself. */
+  private static final long MAX_INLINE_EDGE_COUNT = 1 << 16;
+
+  private interface Step<T> {
+    T runStep() throws IOException;
+  }
+
+  @Override
+  public ByteString runTask(TaskContext context, Stage stage, int taskIndex) throws IOException {
+    PreparationState state = loadState(context, stage);
+    if (taskIndex == 0) {
+      for (String directory : state.getObsoleteDirectoriesList()) {
+        context.storage().deleteRecursively(directory);
+      }
+    }
+    PreparationTask task = new PreparationTask(context, state, taskIndex);
+    return translateExceptions(() -> getStage(state).runTask(task)).toByteString();
+  }
+
+  @Override
+  public StagePlan planNextStage(TaskContext context, Stage finishedStage, List<ByteString> results)
+      throws IOException {
+    return translateExceptions(() -> planStage(context, finishedStage, results));
+  }
+
+  private static StagePlan planStage(
+      TaskContext context, Stage finishedStage, List<ByteString> results) throws IOException {
+    // The temporary directories that no stage has been told to delete.
+    Set<String> directories = new TreeSet<>();
+    NextStep next;
+    if (finishedStage.getTaskCount() == 0) {
+      next = JobPlanner.planFirstStage(context);
+    } else {
+      PreparationState state = loadState(context, finishedStage);
+      directories.add(state.getTemporaryDirectory());
+      directories.add(state.getRunDirectory());
+      next = finishStage(context, state, PreparationResult.parseFrom(ByteString.copyFrom(results)));
+    }
+    for (int stageIndex = 0; next instanceof NextStep.RunStage(var state); stageIndex++) {
+      state.setTemporaryDirectory(
+          "%s/shuffle/%s-%s"
+              .formatted(context.locations().jobDirectory(), context.attemptName(), stageIndex));
+      if (!isInline(state)) {
+        directories.removeAll(List.of("", state.getRunDirectory()));
+        return createPlan(
+            context,
+            state.clearObsoleteDirectories().addAllObsoleteDirectories(directories).build());
+      }
+      PreparationState inlineState = state.build();
+      directories.add(inlineState.getTemporaryDirectory());
+      PreparationResult result =
+          getStage(inlineState).runTask(new PreparationTask(context, inlineState, 0));
+      next = finishStage(context, inlineState, result);
+    }
+    return ((NextStep.Finish) next).plan();
+  }
+
+  /** The input's size is only an estimate, so a planning step never reads the input. */
+  private static boolean isInline(PreparationState.Builder state) {
+    return state.getTaskBoundsCount() == 2
+        && state.getEdgeCount() <= MAX_INLINE_EDGE_COUNT
+        && state.getPhase() != PreparationPhase.READ_INPUT;
+  }
+
+  private static NextStep finishStage(
+      TaskContext context, PreparationState state, PreparationResult results) throws IOException {
+    PreparationTask planner = new PreparationTask(context, state, PreparationTask.PLANNING_INDEX);
+    return getStage(state).finishStage(planner, results);
+  }
+
+  private static StagePlan createPlan(TaskContext context, PreparationState state)
+      throws IOException {
+    Stage.Builder stage =
+        Stage.newBuilder()
+            .setName(state.getPhase().name().toLowerCase(Locale.ROOT).replace('_', ' '))
+            .setTaskCount(state.getTaskBoundsCount() - 1);
+    if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
+      String location = state.getTemporaryDirectory() + "/state";
+      Sections.writeMessageFile(
+          context.storage(), location, Durability.DURABLE, SectionKind.PREPARATION_STATE, state);
+      state = PreparationState.newBuilder().setStateLocation(location).build();
+    }
+    return StagePlan.newBuilder().setStage(stage.setState(state.toByteString())).build();
+  }
+
+  private static PreparationState loadState(TaskContext context, Stage stage) throws IOException {
+    PreparationState state = PreparationState.parseFrom(stage.getState());
+    return state.getStateLocation().isEmpty()
+        ? state
+        : Sections.readMessageFile(
+            context.storage(),
+            state.getStateLocation(),
+            SectionKind.PREPARATION_STATE,
+            PreparationState.parser());
+  }
+
+  private static PreparationStage getStage(PreparationState state) {
+    return switch (state.getPhase()) {
+      case GENERATE_TEXT -> new GenerateStage();
+      case READ_INPUT -> new InputStage();
+      case COLLECT_VERTICES -> new VertexStage();
+      case INDEX_TARGETS -> new TargetIndexStage();
+      case WRITE_ADJACENCY -> new AdjacencyStage();
+      case TRANSPOSE_EDGES -> new TransposeStage();
+      case BUILD_EXPORTS -> new ExportStage();
+      case BUILD_ROWS -> new RowStage();
+      case UNRECOGNIZED ->
+          throw new JobFailedException("unknown preparation phase " + state.getPhaseValue());
+    };
+  }
+
+  private static <T> T translateExceptions(Step<T> step) throws IOException {
+    try {
+      return step.runStep();
+    } catch (InvalidInputException exception) {
+      throw new JobFailedException(String.valueOf(exception.getMessage()), exception);
+    } catch (UncheckedIOException exception) {
+      throw Objects.requireNonNull(exception.getCause());
+    }
+  }
+}

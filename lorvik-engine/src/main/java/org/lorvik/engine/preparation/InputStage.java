@@ -1,0 +1,156 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.GraphProperties;
+import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationSplit;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.formats.EdgeSink;
+import org.lorvik.formats.GraphInput;
+import org.lorvik.formats.InputSplit;
+
+/** Parses or generates the edges, and shuffles (target id, source id) and the other vertex ids. */
+final class InputStage implements PreparationStage {
+  /** Returns the input options of any job that builds a graph. */
+  static InputSpec getInput(JobSpec spec) {
+    if (spec.hasGenerate()) {
+      return InputSpec.newBuilder()
+          .setPartitionCount(spec.getGenerate().getPartitionCount())
+          .build();
+    }
+    return spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
+  }
+
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    JobSpec spec = task.getContext().spec();
+    InputSpec input = getInput(spec);
+    PreparationResult.Builder result = PreparationResult.newBuilder();
+    try (RecordSorter edges = new RecordSorter(task, 10);
+        RecordSorter ids = new RecordSorter(task, 2);
+        PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount())) {
+      EdgeSink sink = new ShuffleSink(edges, ids, sampler, input.getUndirected());
+      if (spec.hasGenerate()) {
+        GenerateStage.generateChunks(task, sink);
+      } else {
+        readSplits(task, sink, result);
+      }
+      sampler.finishSamples(result);
+      return result.addAllEdgeRuns(edges.finishRuns()).addAllIdRuns(ids.finishRuns()).build();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    TaskContext context = planner.getContext();
+    InputSpec input = getInput(context.spec());
+    if (results.getVertexSampleRunsCount() == 0) {
+      throw new JobFailedException("input " + input.getLocation() + " has no edges or vertices");
+    }
+    long edgeCount = results.getEdgeCountsList().stream().mapToLong(Long::longValue).sum();
+    GraphProperties.Builder properties =
+        GraphProperties.newBuilder()
+            .setUndirected(input.getUndirected())
+            .setWeighted(results.getEdgeRunsList().stream().anyMatch(SortedRun::getWeighted))
+            .setInvalidWeightMessage(
+                results.getInvalidWeightMessagesList().stream().findFirst().orElse(""));
+    LayoutPlanner.checkWeights(context, properties);
+    try (PartitionSampler sampler = new PartitionSampler(planner, input.getPartitionCount())) {
+      properties.addAllFirstVertexIds(sampler.chooseBounds(results, edgeCount));
+    }
+    String directory =
+        context.spec().hasRun()
+            ? Manifests.getJobGraphDirectory(context)
+            : context.locations().stagingDirectory();
+    PreparationState.Builder state =
+        planner
+            .createNextState(PreparationPhase.COLLECT_VERTICES, results.getEdgeRunsList())
+            .addAllIdRuns(results.getIdRunsList())
+            .setEdgeCount(edgeCount)
+            .setManifest(
+                GraphManifest.newBuilder()
+                    .setName(StoredGraph.GRAPH_NAME)
+                    .setProperties(properties))
+            .setDestination(Manifests.createPrivateReference(StoredGraph.GRAPH_NAME, directory));
+    return TaskBounds.assignTasks(context, state, properties.getFirstVertexIdsCount(), _ -> 1);
+  }
+
+  private static void readSplits(
+      PreparationTask task, EdgeSink sink, PreparationResult.Builder result) throws IOException {
+    for (PreparationSplit split :
+        task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
+      InputSplit inputSplit =
+          new InputSplit(
+              split.getLocation(), split.getOffset(), split.getLength(), split.getFormat());
+      String message =
+          GraphInput.readSplit(task.getStorage(), inputSplit, sink).invalidWeightMessage();
+      if (!message.isEmpty() && result.getInvalidWeightMessagesCount() == 0) {
+        result.addInvalidWeightMessages(message);
+      }
+    }
+  }
+
+  private static final class ShuffleSink implements EdgeSink {
+    private final RecordSorter edges;
+    private final RecordSorter ids;
+    private final PartitionSampler sampler;
+    private final boolean undirected;
+    private boolean hasPreviousId;
+    private long previousId;
+
+    ShuffleSink(
+        RecordSorter edges, RecordSorter ids, PartitionSampler sampler, boolean undirected) {
+      this.edges = edges;
+      this.ids = ids;
+      this.sampler = sampler;
+      this.undirected = undirected;
+    }
+
+    @Override
+    public void addEdge(long source, long target, double weight) {
+      // This conversion maps every NaN to one value, which is not SlicedRows.NO_WEIGHT_BITS.
+      long weightBits = Double.doubleToLongBits(weight);
+      addDirectedEdge(source, target, weightBits);
+      if (undirected) {
+        addDirectedEdge(/* source= */ target, /* target= */ source, weightBits);
+      } else {
+        addVertex(source);
+      }
+    }
+
+    @Override
+    public void addVertex(long id) {
+      if (hasPreviousId && id == previousId) {
+        return;
+      }
+      hasPreviousId = true;
+      previousId = id;
+      sampler.addVertex(id);
+      try {
+        ids.addRecord(id, 0, RecordSink.UNIT_WEIGHT);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+
+    private void addDirectedEdge(long source, long target, long weightBits) {
+      sampler.addVertex(target);
+      try {
+        sampler.addEdge(source, target);
+        edges.addRecord(target, source, weightBits);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.GraphPropertiesOrBuilder;
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.ManifestReference;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.PreparedGraph;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.StorageOutput;
+
+/** Checks a graph against a program's requirements, and plans the next missing layout. */
+final class LayoutPlanner {
+  private final TaskContext context;
+  private final GraphDescriptor.Builder descriptor;
+  private final StoredGraph graph;
+
+  private LayoutPlanner(TaskContext context, GraphDescriptor descriptor) throws IOException {
+    this.context = context;
+    this.descriptor = descriptor.toBuilder();
+    graph = StoredGraph.open(context.storage(), descriptor.toByteString());
+  }
+
+  /** Returns the first stage of a missing layout, or the prepared graph. */
+  static NextStep planLayouts(TaskContext context, GraphDescriptor descriptor) throws IOException {
+    return new LayoutPlanner(context, descriptor).planNextLayout();
+  }
+
+  static void checkWeights(TaskContext context, GraphPropertiesOrBuilder properties) {
+    if (context.requirements().getNonNegativeWeights()
+        && !properties.getInvalidWeightMessage().isEmpty()) {
+      throw new JobFailedException(
+          "the program requires finite, non-negative weights: "
+              + properties.getInvalidWeightMessage());
+    }
+  }
+
+  private NextStep planNextLayout() throws IOException {
+    GraphRequirements requirements = context.requirements();
+    if (descriptor.getManifestsCount() == 1) {
+      checkWeights(context, graph.getProperties());
+      checkVertices();
+    }
+    boolean needsInEdges =
+        Stream.concat(
+                requirements.getLayoutsList().stream(), requirements.getEdgeListsList().stream())
+            .anyMatch(key -> graph.normalizeKey(key).getDirection() != EdgeDirection.OUT);
+    if (needsInEdges && !findManifest(StoredGraph.IN_EDGES_NAME)) {
+      return planStage(
+          PreparationPhase.TRANSPOSE_EDGES,
+          StoredGraph.IN_EDGES_NAME,
+          LayoutKey.getDefaultInstance());
+    }
+    for (LayoutKey requiredKey : requirements.getLayoutsList()) {
+      LayoutKey key = graph.normalizeKey(requiredKey);
+      if (!findManifest(StoredGraph.getLayoutName(key))) {
+        return planStage(PreparationPhase.BUILD_EXPORTS, StoredGraph.getLayoutName(key), key);
+      }
+    }
+    PreparedGraph preparedGraph =
+        PreparedGraphs.describeGraph(context, descriptor.build().toByteString());
+    return new NextStep.Finish(StagePlan.newBuilder().setGraph(preparedGraph).build());
+  }
+
+  private void checkVertices() throws IOException {
+    long[] firstIds = graph.getFirstVertexIds();
+    for (Map.Entry<Long, String> entry :
+        new TreeMap<>(context.requirements().getVerticesMap()).entrySet()) {
+      long id = entry.getKey();
+      int partition = firstIds.length - 1;
+      while (firstIds[partition] > id) {
+        partition--;
+      }
+      try (VertexFinder finder =
+          new VertexFinder(graph.getAdjacencyTable(EdgeDirection.OUT), partition)) {
+        if (finder.findVertex(id) < 0) {
+          throw new JobFailedException(
+              "the %s vertex %d is not in the graph %s"
+                  .formatted(entry.getValue(), id, getInputLocation()));
+        }
+      }
+    }
+  }
+
+  /** Returns whether a manifest exists, adding one that an earlier job stored to the descriptor. */
+  private boolean findManifest(String name) throws IOException {
+    if (descriptor.getManifestsList().stream().anyMatch(other -> other.getName().equals(name))) {
+      return true;
+    }
+    ManifestReference reference = Manifests.createSharedReference(name, getSharedDirectory());
+    if (!isStoredInput()
+        || context.storage().getStatus(reference.getLocation()).isEmpty()
+        || StoredGraph.readManifest(context.storage(), reference.getLocation()).getGraphIdentity()
+            != descriptor.getGraphIdentity()) {
+      return false;
+    }
+    descriptor.addManifests(reference);
+    return true;
+  }
+
+  private NextStep planStage(PreparationPhase phase, String name, LayoutKey key) {
+    ManifestReference destination =
+        isStoredInput() && isSharedDirectoryWritable()
+            ? Manifests.createSharedReference(name, getSharedDirectory())
+            : Manifests.createPrivateReference(name, Manifests.getJobGraphDirectory(context));
+    PreparationState.Builder state =
+        PreparationState.newBuilder()
+            .setPhase(phase)
+            .setEdgeCount(graph.getEdgeCount())
+            .setGraph(descriptor)
+            .setManifest(GraphManifest.newBuilder().setName(name))
+            .setDestination(destination)
+            .setLayoutKey(key);
+    return TaskBounds.assignTasks(
+        context,
+        state,
+        graph.getPartitionCount(),
+        partition -> PreparedGraphs.getCost(graph, partition));
+  }
+
+  private boolean isSharedDirectoryWritable() {
+    String location = getSharedDirectory() + "/_probe-" + Manifests.getGlobalAttemptName(context);
+    try (StorageOutput output = context.storage().createFile(location, Durability.TEMPORARY)) {
+      output.commit();
+      context.storage().deleteRecursively(location);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private boolean isStoredInput() {
+    return descriptor.getManifests(0).getDataDirectory().equals(getInputLocation());
+  }
+
+  private String getSharedDirectory() {
+    return getInputLocation() + "/layouts";
+  }
+
+  private String getInputLocation() {
+    return context.spec().getRun().getInput().getLocation();
+  }
+}

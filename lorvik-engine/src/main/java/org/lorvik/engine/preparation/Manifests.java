@@ -1,0 +1,136 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.lorvik.engine.graph.Sections;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.ManifestReference;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SectionColumn;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.storage.Durability;
+
+/** Assembles, locates and writes the manifests of a graph and its layouts. */
+final class Manifests {
+  private Manifests() {}
+
+  static String getFileName(String manifestName) {
+    return manifestName + ".manifest";
+  }
+
+  /** Returns a name that no attempt of any job shares, because jobs share layout directories. */
+  static String getGlobalAttemptName(TaskContext context) {
+    String job =
+        String.join(
+            "\n",
+            context.locations().jobDirectory(),
+            context.spec().getSubmissionKey(),
+            context.spec().getOutputLocation());
+    long hash =
+        UUID.nameUUIDFromBytes(job.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
+    return "%016x-%s".formatted(hash, context.attemptName());
+  }
+
+  /** Refers to a manifest that is stored with its data files, where every job finds it. */
+  static ManifestReference createSharedReference(String name, String directory) {
+    return ManifestReference.newBuilder()
+        .setName(name)
+        .setDataDirectory(directory)
+        .setLocation(directory + "/" + getFileName(name))
+        .build();
+  }
+
+  /** Refers to a manifest whose location depends on the attempt that writes it. */
+  static ManifestReference createPrivateReference(String name, String directory) {
+    return ManifestReference.newBuilder().setName(name).setDataDirectory(directory).build();
+  }
+
+  /** Returns the directory for graph files that only this job uses. */
+  static String getJobGraphDirectory(TaskContext context) {
+    return context.locations().jobDirectory() + "/graph";
+  }
+
+  /** Adds columns to {@code manifest} from the tasks' fragments, which have one file each. */
+  static void addColumns(GraphManifest.Builder manifest, List<SectionColumn> fragments) {
+    Map<SectionKind, SectionColumn.Builder> columnsByKind = new EnumMap<>(SectionKind.class);
+    for (SectionColumn fragment : fragments) {
+      SectionColumn.Builder column =
+          columnsByKind.computeIfAbsent(fragment.getKind(), _ -> SectionColumn.newBuilder());
+      column
+          .addAllFileIndexes(
+              Collections.nCopies(fragment.getOffsetsCount(), column.getFileNamesCount()))
+          .mergeFrom(fragment.toBuilder().clearFileIndexes().build());
+    }
+    columnsByKind.values().forEach(manifest::addColumns);
+  }
+
+  /** Completes and writes the manifest under construction, and plans what follows it. */
+  static NextStep publishManifest(PreparationTask planner, List<SectionColumn> fragments)
+      throws IOException {
+    PreparationState state = planner.getState();
+    TaskContext context = planner.getContext();
+    GraphManifest.Builder manifest = state.getManifest().toBuilder();
+    addColumns(manifest, fragments);
+    manifest.setGraphIdentity(
+        manifest.hasProperties() ? computeIdentity(manifest) : state.getGraph().getGraphIdentity());
+    ManifestReference.Builder reference = state.getDestination().toBuilder();
+    String attemptDirectory = reference.getDataDirectory() + "/" + context.attemptName();
+    if (reference.getLocation().isEmpty()) {
+      reference.setLocation(attemptDirectory + "/" + getFileName(manifest.getName()));
+    }
+    Sections.writeMessageFile(
+        context.storage(),
+        reference.getLocation(),
+        Durability.DURABLE,
+        SectionKind.MANIFEST,
+        manifest.build());
+    GraphDescriptor graph =
+        state.getGraph().toBuilder()
+            .setGraphIdentity(manifest.getGraphIdentity())
+            .addManifests(reference)
+            .build();
+    if (context.spec().hasRun()) {
+      return LayoutPlanner.planLayouts(context, graph);
+    }
+    StoredGraph storedGraph = StoredGraph.open(context.storage(), graph.toByteString());
+    OutputManifest.Builder output =
+        OutputManifest.newBuilder()
+            .putSummary("vertex_count", Long.toString(storedGraph.getVertexCount()))
+            .putSummary("edge_count", Long.toString(storedGraph.getEdgeCount()))
+            .putSummary("partition_count", Integer.toString(storedGraph.getPartitionCount()));
+    output
+        .addDirectoriesBuilder()
+        .setLocation(reference.getDataDirectory())
+        .addAllFileNames(
+            manifest.getColumnsList().stream()
+                .flatMap(column -> column.getFileNamesList().stream())
+                .distinct()
+                .toList());
+    // The manifest moves last, so a directory that has it is complete.
+    output
+        .addDirectoriesBuilder()
+        .setLocation(attemptDirectory)
+        .addFileNames(getFileName(manifest.getName()));
+    return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
+  }
+
+  private static long computeIdentity(GraphManifest.Builder manifest) {
+    long identity = manifest.getProperties().getUndirected() ? 1 : 2;
+    for (SectionColumn column : manifest.getColumnsList()) {
+      for (int checksum : column.getChecksumsList()) {
+        identity = PartitionSampler.mixBits(identity + checksum);
+      }
+    }
+    return identity;
+  }
+}

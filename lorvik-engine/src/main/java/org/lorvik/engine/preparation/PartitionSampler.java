@@ -1,0 +1,151 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.lorvik.engine.proto.PreparationResult;
+
+/**
+ * Chooses partition bounds from samples of the edges and of the vertices. Hashes select both
+ * samples, so the bounds depend neither on the order of the input nor on its division into tasks.
+ *
+ * <p>An edge is sampled if its hash is below a limit that falls with the edge count. A task knows
+ * only a smaller count, so it keeps a superset. The vertex sample is the ids of the smallest
+ * hashes.
+ */
+final class PartitionSampler implements AutoCloseable {
+  static final int MAX_PARTITION_COUNT = 1 << 20;
+
+  private static final double PARTITIONS_PER_ROOT_EDGE = 0.16384;
+  private static final int EDGE_SAMPLES_PER_PARTITION = 128;
+  private static final int MIN_EDGE_SAMPLE_COUNT = 4096;
+  private static final int MAX_EDGE_SAMPLE_FLOOR = 1 << 22;
+  private static final int VERTEX_SAMPLE_COUNT = 1 << 14;
+  private static final int LIMIT_UPDATE_INTERVAL = 4096;
+  private static final double EDGE_HASH_RANGE = 0x1p62;
+  private static final long EDGE_TAG = 0;
+  private static final long VERTEX_TAG = 1;
+
+  private final PreparationTask task;
+  private final int requestedCount;
+  private final RecordSorter edgeSample;
+  private final RecordBuffer vertexSample;
+  private long edgeCount;
+  private long edgeHashLimit;
+  private long maxVertexHash = Long.MAX_VALUE;
+
+  /** Creates a sampler for {@code requestedCount} partitions, or 0 for the default count. */
+  PartitionSampler(PreparationTask task, int requestedCount) {
+    this.task = task;
+    this.requestedCount = requestedCount;
+    edgeSample = new RecordSorter(task, 1);
+    vertexSample = new RecordBuffer(false, Long.MAX_VALUE);
+  }
+
+  /** A bijective hash: the finalizer of MurmurHash3. */
+  static long mixBits(long value) {
+    value = (value ^ (value >>> 33)) * 0xff51afd7ed558ccdL;
+    value = (value ^ (value >>> 33)) * 0xc4ceb9fe1a85ec53L;
+    return value ^ (value >>> 33);
+  }
+
+  void addEdge(long source, long target) throws IOException {
+    if (edgeCount++ % LIMIT_UPDATE_INTERVAL == 0) {
+      task.checkCancellation();
+      edgeHashLimit = getEdgeHashLimit(edgeCount);
+    }
+    long hash = mixBits(mixBits(~source) + target) >>> 2;
+    if (hash < edgeHashLimit) {
+      edgeSample.addRecord(hash, source, RecordSink.UNIT_WEIGHT);
+    }
+  }
+
+  void addVertex(long id) {
+    long hash = mixBits(id);
+    if (hash <= maxVertexHash) {
+      vertexSample.addRecord(hash, id, RecordSink.UNIT_WEIGHT);
+      if (vertexSample.getCount() == 2 * VERTEX_SAMPLE_COUNT) {
+        compactVertexSample();
+      }
+    }
+  }
+
+  /** Writes the task's samples and edge count to {@code result}. */
+  void finishSamples(PreparationResult.Builder result) throws IOException {
+    result.addEdgeCounts(edgeCount).addAllEdgeSampleRuns(edgeSample.finishRuns());
+    compactVertexSample();
+    try (RecordSorter sorter = new RecordSorter(task, 1)) {
+      vertexSample.scanRecords(sorter);
+      result.addAllVertexSampleRuns(sorter.finishRuns());
+    }
+  }
+
+  /** Returns the partitions' lower bounds, balanced on out-edges plus vertices. */
+  List<Long> chooseBounds(PreparationResult results, long totalEdgeCount) throws IOException {
+    int partitionCount =
+        requestedCount != 0
+            ? requestedCount
+            : Math.clamp(Math.round(getDefaultCount(totalEdgeCount)), 1, MAX_PARTITION_COUNT);
+    List<Long> bounds = new ArrayList<>(List.of(Long.MIN_VALUE));
+    try (RecordSorter samples = new RecordSorter(task, 12)) {
+      long hashLimit = getEdgeHashLimit(totalEdgeCount);
+      try (ShuffleReader reader =
+          new ShuffleReader(
+              task, results.getEdgeSampleRunsList(), new long[] {0, hashLimit}, 0, 1)) {
+        reader.readPartition(0, (_, source, weight) -> samples.addRecord(source, EDGE_TAG, weight));
+      }
+      try (ShuffleReader reader = new ShuffleReader(task, results.getVertexSampleRunsList())) {
+        reader.readPartition(0, (_, id, _) -> addVertex(id));
+      }
+      compactVertexSample();
+      vertexSample.scanRecords((_, id, weight) -> samples.addRecord(id, VERTEX_TAG, weight));
+      double edgeCost = EDGE_HASH_RANGE / (double) hashLimit;
+      double vertexCost = 0x1p64 / ((double) maxVertexHash + 0x1p63);
+      double[] totalCost = {0};
+      samples.scanRecords((_, tag, _) -> totalCost[0] += tag == EDGE_TAG ? edgeCost : vertexCost);
+      double[] costBefore = {0};
+      samples.scanRecords(
+          (id, tag, _) -> {
+            while (bounds.size() < partitionCount
+                && costBefore[0] >= totalCost[0] / partitionCount * bounds.size()) {
+              bounds.add(id);
+            }
+            costBefore[0] += tag == EDGE_TAG ? edgeCost : vertexCost;
+          });
+    }
+    bounds.addAll(Collections.nCopies(partitionCount - bounds.size(), Long.MAX_VALUE));
+    return bounds;
+  }
+
+  @Override
+  public void close() {
+    edgeSample.close();
+    vertexSample.close();
+  }
+
+  private static double getDefaultCount(long edgeCount) {
+    return PARTITIONS_PER_ROOT_EDGE * Math.sqrt((double) edgeCount);
+  }
+
+  private long getEdgeHashLimit(long count) {
+    long minSampleCount =
+        Math.clamp(
+            (long) requestedCount * EDGE_SAMPLES_PER_PARTITION,
+            MIN_EDGE_SAMPLE_COUNT,
+            MAX_EDGE_SAMPLE_FLOOR);
+    // Both terms fall monotonically with count, also after rounding.
+    double rate =
+        Math.max(
+            (double) minSampleCount / (double) count,
+            EDGE_SAMPLES_PER_PARTITION * PARTITIONS_PER_ROOT_EDGE / Math.sqrt((double) count));
+    return (long) (Math.min(1, rate) * EDGE_HASH_RANGE);
+  }
+
+  private void compactVertexSample() {
+    vertexSample.retainDistinctKeys(VERTEX_SAMPLE_COUNT);
+    if (vertexSample.getCount() == VERTEX_SAMPLE_COUNT) {
+      maxVertexHash = vertexSample.getKey(VERTEX_SAMPLE_COUNT - 1);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.lorvik.engine.graph.SectionTable;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.storage.Storage;
+
+/** One attempt of a task or of a planning step, with the state of its stage. */
+final class PreparationTask {
+  /** Processes one partition. */
+  interface PartitionAction {
+    void processPartition(int partition) throws IOException;
+  }
+
+  /** The task index of a planning step. */
+  static final int PLANNING_INDEX = -1;
+
+  private final TaskContext context;
+  private final PreparationState state;
+  private final int taskIndex;
+  private int runCount;
+
+  PreparationTask(TaskContext context, PreparationState state, int taskIndex) {
+    this.context = context;
+    this.state = state;
+    this.taskIndex = taskIndex;
+  }
+
+  TaskContext getContext() {
+    return context;
+  }
+
+  PreparationState getState() {
+    return state;
+  }
+
+  Storage getStorage() {
+    return context.storage();
+  }
+
+  int getTaskIndex() {
+    return taskIndex;
+  }
+
+  /** Returns the task's first split, chunk or partition. */
+  int getFirstItem() {
+    return state.getTaskBounds(taskIndex);
+  }
+
+  int getEndItem() {
+    return state.getTaskBounds(taskIndex + 1);
+  }
+
+  /** Returns {@code memoryShare} sixteenths of the task's memory. */
+  long getMemoryBytes(int memoryShare) {
+    return context.taskMemoryBytes() / 16 * memoryShare;
+  }
+
+  void checkCancellation() {
+    if (context.isCancelled().getAsBoolean()) {
+      throw new CancellationException("attempt " + context.attemptName() + " was cancelled");
+    }
+  }
+
+  void forEachPartition(PartitionAction action) throws IOException {
+    for (int partition = getFirstItem(); partition < getEndItem(); partition++) {
+      checkCancellation();
+      action.processPartition(partition);
+    }
+  }
+
+  String createRunLocation() {
+    return "%s/run-%s-%s-%s"
+        .formatted(state.getTemporaryDirectory(), taskIndex, runCount++, context.attemptName());
+  }
+
+  ShuffleReader openRuns(List<SortedRun> runs, long[] firstKeys) throws IOException {
+    return new ShuffleReader(this, runs, firstKeys, getFirstItem(), getEndItem());
+  }
+
+  /** Opens the manifests that are finished. */
+  StoredGraph openGraph() throws IOException {
+    return StoredGraph.open(getStorage(), state.getGraph().toByteString());
+  }
+
+  /** Returns the sections of the manifest under construction. */
+  SectionTable getUnfinishedTable() {
+    return new SectionTable(
+        getStorage(),
+        state.getDestination().getDataDirectory(),
+        state.getManifest().getColumnsList());
+  }
+
+  /** Returns the partition bounds of the graph under construction. */
+  long[] getFirstVertexIds() {
+    return state.getManifest().getProperties().getFirstVertexIdsList().stream()
+        .mapToLong(Long::longValue)
+        .toArray();
+  }
+
+  /** Returns the next stage's state, which reads {@code runs} and keeps the manifests. */
+  PreparationState.Builder createNextState(PreparationPhase phase, List<SortedRun> runs) {
+    return state.toBuilder()
+        .setPhase(phase)
+        .clearSplits()
+        .clearIdRuns()
+        .clearEdgeRuns()
+        .addAllEdgeRuns(runs)
+        .setRunDirectory(state.getTemporaryDirectory());
+  }
+}

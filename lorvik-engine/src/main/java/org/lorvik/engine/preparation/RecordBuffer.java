@@ -1,0 +1,124 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+/** A growing off-heap list of records. Sorting doubles its memory. */
+final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
+  private static final int INITIAL_CAPACITY = 16;
+
+  private final int fieldCount;
+  private final int maxCount;
+  private NativeBuffer records;
+  private @Nullable NativeBuffer scratch;
+  private long address;
+  private int capacity = INITIAL_CAPACITY;
+  private int count;
+
+  /** Creates a buffer that is full when it and its sort need {@code memoryBytes}. */
+  RecordBuffer(boolean weighted, long memoryBytes) {
+    fieldCount = weighted ? 3 : 2;
+    maxCount = Math.clamp(memoryBytes / getBytes(2), INITIAL_CAPACITY, Integer.MAX_VALUE);
+    records = NativeBuffer.allocate(getBytes(capacity));
+    address = records.getAddress();
+  }
+
+  boolean isWeighted() {
+    return fieldCount == 3;
+  }
+
+  boolean isFull() {
+    return count == maxCount;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  long getKey(int index) {
+    return NativeMemory.getLong(address + getBytes(index), 0);
+  }
+
+  long getValue(int index) {
+    return NativeMemory.getLong(address + getBytes(index), 1);
+  }
+
+  long getWeightBits(int index) {
+    return isWeighted() ? NativeMemory.getLong(address + getBytes(index), 2) : UNIT_WEIGHT;
+  }
+
+  @Override
+  public void addRecord(long key, long value, long weightBits) {
+    if (count == capacity) {
+      growCapacity();
+    }
+    long record = address + getBytes(count++);
+    NativeMemory.setLong(record, 0, key);
+    NativeMemory.setLong(record, 1, value);
+    if (isWeighted()) {
+      NativeMemory.setLong(record, 2, weightBits);
+    }
+  }
+
+  @Override
+  public void scanRecords(RecordSink sink) throws IOException {
+    for (int index = 0; index < count; index++) {
+      sink.addRecord(getKey(index), getValue(index), getWeightBits(index));
+    }
+  }
+
+  void sortRecords() {
+    NativeBuffer buffer = scratch != null ? scratch : NativeBuffer.allocate(getBytes(capacity));
+    scratch = buffer;
+    new RadixSort(fieldCount).sortRecords(address, buffer.getAddress(), count);
+  }
+
+  /** Sorts the records, and keeps the first record of each of the first {@code limit} keys. */
+  void retainDistinctKeys(int limit) {
+    sortRecords();
+    int oldCount = count;
+    count = 0;
+    for (int index = 0; index < oldCount && count < limit; index++) {
+      if (count == 0 || getKey(index) != getKey(count - 1)) {
+        addRecord(getKey(index), getValue(index), getWeightBits(index));
+      }
+    }
+  }
+
+  void clearRecords() {
+    count = 0;
+  }
+
+  @Override
+  public void close() {
+    records.close();
+    freeScratch();
+  }
+
+  private void growCapacity() {
+    if (isFull()) {
+      throw new IllegalStateException("the buffer is full at " + count + " records");
+    }
+    freeScratch();
+    int newCapacity = (int) Math.min(maxCount, capacity * 4L);
+    NativeBuffer larger = NativeBuffer.allocate(getBytes(newCapacity));
+    NativeMemory.copyBytes(address, larger.getAddress(), getBytes(count));
+    records.close();
+    records = larger;
+    address = larger.getAddress();
+    capacity = newCapacity;
+  }
+
+  private void freeScratch() {
+    if (scratch != null) {
+      scratch.close();
+      scratch = null;
+    }
+  }
+
+  private long getBytes(int recordCount) {
+    return (long) recordCount * fieldCount * Long.BYTES;
+  }
+}

@@ -1,0 +1,99 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.lorvik.engine.proto.SortedRun;
+
+/**
+ * Sorts any number of records in bounded memory, spilling sorted runs to storage. The records are
+ * either scanned in order by the same task, or handed to the next stage as runs.
+ */
+final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
+  private final PreparationTask task;
+  private final long memoryBytes;
+  private final List<SortedRun> runs = new ArrayList<>();
+  private RecordBuffer records;
+  private long spilledCount;
+  private boolean sorted;
+
+  /** Creates a sorter that uses {@code memoryShare} sixteenths of the task's memory. */
+  RecordSorter(PreparationTask task, int memoryShare) {
+    this.task = task;
+    memoryBytes = task.getMemoryBytes(memoryShare);
+    records = new RecordBuffer(false, memoryBytes);
+  }
+
+  @Override
+  public void addRecord(long key, long value, long weightBits) throws IOException {
+    if (records.isFull()) {
+      spillRecords();
+    }
+    if (weightBits != UNIT_WEIGHT && !records.isWeighted()) {
+      spillRecords();
+      RecordBuffer weightedRecords = new RecordBuffer(true, memoryBytes);
+      records.close();
+      records = weightedRecords;
+    }
+    records.addRecord(key, value, weightBits);
+    sorted = false;
+  }
+
+  long getRecordCount() {
+    return spilledCount + records.getCount();
+  }
+
+  /** Scans the records in sorted order. */
+  @Override
+  public void scanRecords(RecordSink sink) throws IOException {
+    if (runs.isEmpty()) {
+      sortRecords();
+      records.scanRecords(sink);
+    } else {
+      try (ShuffleReader reader = new ShuffleReader(task, finishRuns())) {
+        reader.mergeRuns(sink);
+      }
+    }
+  }
+
+  /** Writes the buffered records and returns every run. */
+  List<SortedRun> finishRuns() throws IOException {
+    spillRecords();
+    return runs;
+  }
+
+  /** Discards the records and deletes their runs, but keeps the memory. */
+  void clearRecords() throws IOException {
+    records.clearRecords();
+    for (SortedRun run : runs) {
+      task.getStorage().deleteRecursively(run.getLocation());
+    }
+    runs.clear();
+    spilledCount = 0;
+  }
+
+  @Override
+  public void close() {
+    records.close();
+  }
+
+  private void sortRecords() {
+    if (!sorted) {
+      records.sortRecords();
+      sorted = true;
+    }
+  }
+
+  private void spillRecords() throws IOException {
+    if (records.getCount() == 0) {
+      return;
+    }
+    task.checkCancellation();
+    sortRecords();
+    // A reader holds one block of every run, and reads the whole index of every run.
+    int blockBytes = Math.clamp(task.getMemoryBytes(1) >> 10, 64, 1 << 16);
+    runs.add(RunFiles.writeRun(task.getStorage(), task.createRunLocation(), records, blockBytes));
+    spilledCount += records.getCount();
+    records.clearRecords();
+  }
+}

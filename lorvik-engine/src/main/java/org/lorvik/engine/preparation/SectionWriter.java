@@ -1,0 +1,79 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.ManifestReference;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.SectionColumn;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.StorageOutput;
+
+/** Writes the sections of a task's partitions to one durable file. */
+final class SectionWriter implements AutoCloseable {
+  private final String fileName;
+  private final StorageOutput output;
+  private final Map<SectionKind, SectionColumn.Builder> columnsByKind =
+      new EnumMap<>(SectionKind.class);
+  private long offset;
+
+  /** Starts a file whose name includes {@code contentName}. */
+  SectionWriter(PreparationTask task, String contentName) throws IOException {
+    TaskContext context = task.getContext();
+    ManifestReference destination = task.getState().getDestination();
+    fileName =
+        String.format(
+            Locale.ROOT,
+            "%s-%s-%05d-%s",
+            destination.getName(),
+            contentName,
+            task.getTaskIndex(),
+            Manifests.getGlobalAttemptName(context));
+    output =
+        context
+            .storage()
+            .createFile(destination.getDataDirectory() + "/" + fileName, Durability.DURABLE);
+  }
+
+  /** Converts a partition's count of vertices, edges or entries, which readers index by int. */
+  static int checkElementCount(long count) {
+    if (count >= Integer.MAX_VALUE) {
+      throw new JobFailedException(
+          "a partition has %d vertices or edges, but the limit is %d; import with more --partitions"
+              .formatted(count, Integer.MAX_VALUE - 1));
+    }
+    return (int) count;
+  }
+
+  /** Writes and clears {@code section}. Partitions ascend without gaps within each kind. */
+  void writeSection(SectionBuilder section, SectionKind kind, int partition, long elementCount)
+      throws IOException {
+    long length = section.getSize();
+    columnsByKind
+        .computeIfAbsent(kind, _ -> SectionColumn.newBuilder().setKind(kind).addFileNames(fileName))
+        .addFileIndexes(0)
+        .addOffsets(offset)
+        .addLengths(length)
+        .addElementCounts(checkElementCount(elementCount))
+        .addChecksums(section.writeSection(output, kind, partition));
+    offset += length;
+  }
+
+  /** Commits the file and returns a result with its sections. */
+  PreparationResult.Builder commitFile() throws IOException {
+    output.commit();
+    PreparationResult.Builder result = PreparationResult.newBuilder();
+    columnsByKind.values().forEach(result::addColumns);
+    return result;
+  }
+
+  @Override
+  public void close() throws IOException {
+    output.close();
+  }
+}

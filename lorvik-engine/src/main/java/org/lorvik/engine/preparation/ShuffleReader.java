@@ -1,0 +1,95 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.lorvik.engine.proto.SortedRun;
+
+/** Reads consecutive key ranges, one per partition, from a set of sorted runs. */
+final class ShuffleReader implements AutoCloseable {
+  private static final long MAX_WINDOW_BYTES = 1 << 20;
+
+  private final long[] firstKeys;
+  private final List<RunCursor> cursors = new ArrayList<>();
+
+  /**
+   * Opens the runs for the partitions from {@code first} up to {@code end}.
+   *
+   * @param firstKeys the partitions' lower bounds; the last range has no upper bound
+   */
+  ShuffleReader(PreparationTask task, List<SortedRun> runs, long[] firstKeys, int first, int end)
+      throws IOException {
+    this.firstKeys = firstKeys;
+    if (isEmpty(first, end)) {
+      return;
+    }
+    long minKey = firstKeys[first];
+    long maxKey = getMaxKey(end);
+    List<SortedRun> overlappingRuns =
+        runs.stream()
+            .filter(run -> run.getMaxKey() >= minKey && run.getMinKey() <= maxKey)
+            .toList();
+    try {
+      for (SortedRun run : overlappingRuns) {
+        long windowBytes =
+            Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / overlappingRuns.size());
+        RunCursor cursor = new RunCursor(task.getStorage(), run, minKey, maxKey, windowBytes);
+        cursors.add(cursor);
+        do {
+          cursor.readNextRecord();
+        } while (minKey != Long.MIN_VALUE && cursor.hasRecordUpTo(minKey - 1));
+      }
+    } catch (IOException | RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  /** Opens one range with every key. */
+  ShuffleReader(PreparationTask task, List<SortedRun> runs) throws IOException {
+    this(task, runs, new long[] {Long.MIN_VALUE}, 0, 1);
+  }
+
+  /** Reads the next partition's records run by run, so they are sorted only within a run. */
+  void readPartition(int partition, RecordSink sink) throws IOException {
+    if (isEmpty(partition, partition + 1)) {
+      return;
+    }
+    long maxKey = getMaxKey(partition + 1);
+    for (RunCursor cursor : cursors) {
+      while (cursor.hasRecordUpTo(maxKey)) {
+        cursor.transferRecord(sink);
+      }
+    }
+  }
+
+  /** Reads all remaining records in sorted order. */
+  void mergeRuns(RecordSink sink) throws IOException {
+    PriorityQueue<RunCursor> queue = new PriorityQueue<>(RunCursor::compareRecords);
+    queue.addAll(cursors);
+    for (RunCursor cursor = queue.poll(); cursor != null; cursor = queue.poll()) {
+      RunCursor next = queue.peek();
+      while (cursor.hasRecordUpTo(Long.MAX_VALUE)) {
+        if (next != null && RunCursor.compareRecords(cursor, next) > 0) {
+          queue.add(cursor);
+          break;
+        }
+        cursor.transferRecord(sink);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    cursors.forEach(RunCursor::close);
+  }
+
+  private boolean isEmpty(int first, int end) {
+    return end < firstKeys.length && firstKeys[first] == firstKeys[end];
+  }
+
+  private long getMaxKey(int end) {
+    return end < firstKeys.length ? firstKeys[end] - 1 : Long.MAX_VALUE;
+  }
+}

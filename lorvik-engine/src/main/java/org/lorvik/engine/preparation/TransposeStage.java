@@ -1,0 +1,33 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+
+/** Shuffles the out-edges as (target index, source index), from which the in-edges are written. */
+final class TransposeStage implements PreparationStage {
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    StoredGraph graph = task.openGraph();
+    try (RecordSorter sorter = new RecordSorter(task, 12)) {
+      task.forEachPartition(
+          partition -> {
+            try (PartitionEdges edges =
+                new PartitionEdges(graph, partition, EdgeDirection.OUT, true)) {
+              edges.scanRecords(
+                  (target, vertex, weight) ->
+                      sorter.addRecord(target, edges.getFirstIndex() + vertex, weight));
+            }
+          });
+      return PreparationResult.newBuilder().addAllEdgeRuns(sorter.finishRuns()).build();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results) {
+    return new NextStep.RunStage(
+        planner.createNextState(PreparationPhase.WRITE_ADJACENCY, results.getEdgeRunsList()));
+  }
+}

@@ -1,0 +1,230 @@
+package org.lorvik.engine.preparation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.graph.PlainRows;
+import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.graph.VertexTable;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.LayoutKey;
+
+/** Decodes a stored graph into the naive model's edges, and asserts the readers' invariants. */
+final class GraphDecoder {
+  private final StoredGraph graph;
+  private final long[] firstIndexes;
+
+  GraphDecoder(StoredGraph graph) {
+    this.graph = graph;
+    firstIndexes = graph.getFirstVertexIndexes();
+  }
+
+  void assertMatches(ModelGraph model, List<LayoutKey> keys) throws IOException {
+    List<Edge> outEdges = model.getEdges(EdgeDirection.OUT, true);
+    assertThat(graph.getEdgeCount()).isEqualTo(outEdges.size());
+    assertThat(decodeIds(outEdges)).isEqualTo(model.getSortedIds());
+    for (LayoutKey requiredKey : keys) {
+      LayoutKey key = graph.normalizeKey(requiredKey);
+      for (EdgeDirection outOrIn : StoredGraph.splitDirection(key.getDirection())) {
+        assertThat(decodeAdjacency(outOrIn, key.getWeighted()))
+            .isEqualTo(model.getEdges(outOrIn, requiredKey.getWeighted()));
+      }
+      assertThat(decodeLayout(key))
+          .isEqualTo(model.getEdges(requiredKey.getDirection(), requiredKey.getWeighted()));
+    }
+  }
+
+  private long[] decodeIds(List<Edge> outEdges) throws IOException {
+    long[] ids = new long[(int) graph.getVertexCount()];
+    int[] degrees = new int[ids.length];
+    long[] bounds = graph.getFirstVertexIds();
+    assertThat(bounds).isSorted().startsWith(Long.MIN_VALUE);
+    for (int partition = 0; partition < bounds.length; partition++) {
+      try (VertexTable table = graph.loadVertices(partition)) {
+        for (int vertex = 0; vertex < table.getVertexCount(); vertex++) {
+          long id = NativeMemory.getLong(table.getIdsAddress(), vertex);
+          assertThat(
+                  id >= bounds[partition]
+                      && (partition + 1 == bounds.length || id < bounds[partition + 1]))
+              .isTrue();
+          ids[(int) firstIndexes[partition] + vertex] = id;
+          degrees[(int) firstIndexes[partition] + vertex] =
+              NativeMemory.getInt(table.getOutDegreesAddress(), vertex);
+        }
+      }
+    }
+    int[] expectedDegrees = new int[ids.length];
+    outEdges.forEach(edge -> expectedDegrees[(int) edge.source()]++);
+    assertThat(degrees).isEqualTo(expectedDegrees);
+    return ids;
+  }
+
+  private List<Edge> decodeAdjacency(EdgeDirection outOrIn, boolean withWeights)
+      throws IOException {
+    List<Edge> edges = new ArrayList<>();
+    for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
+      try (Adjacency adjacency = graph.loadAdjacency(partition, outOrIn, withWeights)) {
+        for (int vertex = 0; vertex < getVertexCount(partition); vertex++) {
+          for (int edge = adjacency.getFirstEdge(vertex);
+              edge < adjacency.getFirstEdge(vertex + 1);
+              edge++) {
+            edges.add(
+                new Edge(
+                    firstIndexes[partition] + vertex,
+                    adjacency.getTarget(edge),
+                    Double.doubleToRawLongBits(adjacency.getWeight(edge))));
+          }
+        }
+      }
+    }
+    return edges;
+  }
+
+  /** Follows every row entry through imports and partials back to the sending vertices. */
+  private List<Edge> decodeLayout(LayoutKey key) throws IOException {
+    List<Long> directSenders = new ArrayList<>();
+    Map<Long, List<Edge>> partialsBySlot = new HashMap<>();
+    for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
+      long firstSlot = graph.getFirstSlots(key)[partition];
+      assertThat(directSenders.size()).isEqualTo(firstSlot);
+      try (PartitionLayout layout = graph.loadLayout(partition, key)) {
+        for (int slot = 0; slot < layout.getDirectCount(); slot++) {
+          directSenders.add(
+              firstIndexes[partition]
+                  + NativeMemory.getInt(layout.getDirectVerticesAddress(), slot));
+        }
+        assertThat(directSenders.subList((int) firstSlot, directSenders.size())).isSorted();
+        if (key.getCombined()) {
+          directSenders.addAll(Collections.nCopies(layout.getPartials().getRowCount(), -1L));
+          for (Edge entry : decodeSlicedRows(layout.getPartials())) {
+            assertThat(entry.target()).isLessThanOrEqualTo(getVertexCount(partition));
+            partialsBySlot
+                .computeIfAbsent(
+                    firstSlot + layout.getDirectCount() + entry.source(), _ -> new ArrayList<>())
+                .add(new Edge(firstIndexes[partition] + entry.target() - 1, 0, entry.weightBits()));
+          }
+        }
+      }
+    }
+    Set<Long> importedSlots = new TreeSet<>();
+    List<Edge> edges = new ArrayList<>();
+    for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
+      try (PartitionLayout layout = graph.loadLayout(partition, key)) {
+        long[] imports = layout.takeImports();
+        assertThat(imports).isSorted().doesNotHaveDuplicates().hasSize(layout.getImportCount());
+        int vertexCount = getVertexCount(partition);
+        Map<List<Long>, Integer> directCounts = new HashMap<>();
+        for (Edge entry :
+            key.getCombined()
+                ? decodeSlicedRows(layout.getSlicedRows())
+                : decodePlainRows(layout.getPlainRows(), vertexCount)) {
+          long receiver = firstIndexes[partition] + entry.source();
+          if (entry.target() <= vertexCount) {
+            edges.add(
+                new Edge(
+                    firstIndexes[partition] + entry.target() - 1, receiver, entry.weightBits()));
+            continue;
+          }
+          long slot = imports[(int) entry.target() - vertexCount - 1];
+          importedSlots.add(slot);
+          long sender = directSenders.get((int) slot);
+          if (sender >= 0) {
+            edges.add(new Edge(sender, receiver, entry.weightBits()));
+            long senderPartition =
+                Arrays.stream(firstIndexes).filter(first -> first <= sender).count();
+            directCounts.merge(List.of(senderPartition, receiver), 1, Integer::sum);
+          } else {
+            assertThat(entry.weightBits())
+                .isEqualTo(key.getWeighted() ? SlicedRows.NO_WEIGHT_BITS : RecordSink.UNIT_WEIGHT);
+            assertThat(partialsBySlot.get(slot)).hasSizeGreaterThanOrEqualTo(4);
+            partialsBySlot
+                .get(slot)
+                .forEach(edge -> edges.add(new Edge(edge.source(), receiver, edge.weightBits())));
+          }
+        }
+        assertThat(directCounts.values()).allMatch(count -> count < 4 || !key.getCombined());
+      }
+    }
+    assertThat(importedSlots).hasSameSizeAs(directSenders);
+    edges.sort(Edge.ORDER);
+    return edges;
+  }
+
+  /** Returns (row, entry, weight) triples. */
+  private static List<Edge> decodeSlicedRows(SlicedRows rows) {
+    List<Edge> entries = new ArrayList<>();
+    List<Integer> shortLengths = new ArrayList<>();
+    for (int slice = 0, first = 0, lane = 0; slice < rows.getSliceCount(); slice++) {
+      int end = first + 8 * NativeMemory.getInt(rows.getSliceLengthsAddress(), slice);
+      int laneCount = slice < rows.getLongSliceCount() ? 1 : 8;
+      for (int offset = 0; offset < laneCount; offset++) {
+        int row = NativeMemory.getInt(rows.getRowsAddress(), lane++);
+        List<Edge> rowEntries = new ArrayList<>();
+        for (int position = first + offset; position < end; position += laneCount) {
+          rowEntries.add(
+              readEntry(
+                  row,
+                  rows.isWide(),
+                  rows.getEntriesAddress(),
+                  rows.getWeightsAddress(),
+                  position));
+        }
+        while (!rowEntries.isEmpty() && rowEntries.getLast().target() == 0) {
+          rowEntries.removeLast();
+        }
+        assertThat(rowEntries.isEmpty()).isEqualTo(row == -1);
+        assertThat(rowEntries.size() > 128).isEqualTo(laneCount == 1);
+        assertThat(rowEntries).isSortedAccordingTo(Edge.ORDER);
+        if (laneCount == 8) {
+          shortLengths.add(rowEntries.size());
+        }
+        entries.addAll(rowEntries);
+      }
+      first = end;
+    }
+    assertThat(shortLengths.reversed()).isSorted();
+    assertThat(entries.stream().anyMatch(entry -> entry.target() > 65535)).isEqualTo(rows.isWide());
+    return entries;
+  }
+
+  private static List<Edge> decodePlainRows(PlainRows rows, int rowCount) {
+    List<Edge> entries = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      int end = NativeMemory.getInt(rows.getOffsetsAddress(), row + 1);
+      for (int position = NativeMemory.getInt(rows.getOffsetsAddress(), row);
+          position < end;
+          position++) {
+        entries.add(
+            readEntry(
+                row, rows.isWide(), rows.getEntriesAddress(), rows.getWeightsAddress(), position));
+      }
+    }
+    assertThat(entries).isSortedAccordingTo(Edge.ORDER);
+    return entries;
+  }
+
+  private static Edge readEntry(int row, boolean wide, long entries, long weights, int position) {
+    return new Edge(
+        row,
+        wide
+            ? NativeMemory.getInt(entries, position)
+            : NativeMemory.getUnsignedShort(entries, position),
+        weights == 0 ? RecordSink.UNIT_WEIGHT : NativeMemory.getLong(weights, position));
+  }
+
+  private int getVertexCount(int partition) {
+    return (int) (firstIndexes[partition + 1] - firstIndexes[partition]);
+  }
+}
