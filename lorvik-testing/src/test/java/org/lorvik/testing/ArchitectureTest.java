@@ -1,0 +1,119 @@
+package org.lorvik.testing;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The allowed dependencies of modules and packages. A rule that selects no class fails. */
+class ArchitectureTest {
+  private static final JavaClasses MAIN_CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("org.lorvik");
+
+  /** Members that read the system clock, start a thread or produce unseeded randomness. */
+  private static final Pattern NONDETERMINISTIC_MEMBER =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.lang\\.Thread[.$].*",
+              "java\\.util\\.Timer\\..*",
+              "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor)\\..*",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\(.*",
+              "java\\.util\\..*\\.parallel\\w*\\(.*",
+              "java\\.util\\.concurrent\\.ThreadLocalRandom\\..*",
+              "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+              "java\\.util\\.UUID\\.randomUUID\\(\\)",
+              "java\\.lang\\.Math\\.random\\(\\)"));
+
+  @ParameterizedTest
+  @CsvSource({
+    "storage, storage",
+    "client, client",
+    "formats, formats storage",
+    "engine, engine api client formats storage"
+  })
+  void moduleUsesOnlyLowerModules(String module, String allowedModules) {
+    String[] allowedPackages =
+        Arrays.stream(allowedModules.split(" "))
+            .map(name -> "org.lorvik." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage("org.lorvik." + module + "..")
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("org.lorvik..")
+                .and(JavaClass.Predicates.resideOutsideOfPackages(allowedPackages)))
+        .check(MAIN_CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"org.lorvik.api..", "org.lorvik.algorithms.."})
+  void moduleUsesOnlyTheApiAndTheJdk(String module) {
+    classes()
+        .that()
+        .resideInAPackage(module)
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(module, "org.lorvik.api..", "java..", "org.jspecify..")
+        .check(MAIN_CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"org.lorvik.(*)..", "org.lorvik.engine.(*).."})
+  void packagesAreFreeOfCycles(String pattern) {
+    slices().matching(pattern).should().beFreeOfCycles().check(MAIN_CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"org.lorvik.engine.coordinator..", "org.lorvik.engine.worker.."})
+  void stateMachineUsesOnlyInjectedResources(String stateMachinePackage) {
+    noClasses()
+        .that()
+        .resideInAPackage(stateMachinePackage)
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAnyPackage(
+                    "io.netty..", "org.apache.ratis..", "java.nio.file..", "java.nio.channels..")
+                // Storage reports a missing file with an exception from java.nio.file.
+                .and(DescribedPredicate.not(JavaClass.Predicates.assignableTo(Exception.class))))
+        .orShould()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "the target uses the system clock, threads or unseeded randomness",
+                access ->
+                    NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).matches()))
+        .check(MAIN_CLASSES);
+  }
+
+  @Test
+  void onlyPluginsUseTheS3AndHdfsClients() {
+    String[] plugins = {"org.lorvik.storage.s3..", "org.lorvik.storage.hdfs.."};
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(plugins)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(plugins)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage("software.amazon..", "org.apache.hadoop..")
+        .check(MAIN_CLASSES);
+  }
+}
