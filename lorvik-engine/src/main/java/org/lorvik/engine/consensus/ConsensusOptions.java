@@ -1,0 +1,27 @@
+package org.lorvik.engine.consensus;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * The configuration of one member.
+ *
+ * @param addressesById the Raft address of every member, this one included
+ * @param directory the local directory of the log and the snapshots
+ * @param markLocation the directory in durable storage for this cluster's high-water marks
+ * @param snapshotInterval the number of log entries between snapshots
+ */
+public record ConsensusOptions(
+    String memberId,
+    Map<String, InetSocketAddress> addressesById,
+    InetSocketAddress bindAddress,
+    Path directory,
+    String markLocation,
+    int snapshotInterval) {
+  public static final int DEFAULT_SNAPSHOT_INTERVAL = 4096;
+
+  int getMemberCount() {
+    return addressesById.size();
+  }
+}

@@ -1,0 +1,143 @@
+package org.lorvik.engine.consensus;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.lorvik.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records in durable storage the last entry that each member committed as the leader. Each member
+ * writes only its own file, so that a former leader cannot lower the maximum.
+ */
+final class HighWaterMarks implements AutoCloseable {
+  /** Precedes every log entry. */
+  static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(HighWaterMarks.class);
+  private static final long WRITE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final ConsensusOptions options;
+  private final Storage storage;
+  private final Thread writer =
+      Thread.ofPlatform().name("high-water-mark").daemon().unstarted(this::writeMarks);
+  private Runnable onWritten = () -> {};
+  private TermIndex requestedMark = NO_ENTRY;
+  private volatile TermIndex writtenMark = NO_ENTRY;
+  private long nextWriteNanos = System.nanoTime();
+  private boolean isUrgent;
+  private boolean isFailing;
+  private boolean isClosed;
+
+  HighWaterMarks(ConsensusOptions options, Storage storage) {
+    this.options = options;
+    this.storage = storage;
+  }
+
+  void startWriter(Runnable writeListener) {
+    onWritten = writeListener;
+    writer.start();
+  }
+
+  TermIndex readHighestMark() throws IOException {
+    TermIndex highestMark = NO_ENTRY;
+    for (String memberId : options.addressesById().keySet()) {
+      TermIndex mark = readMark(getLocation(memberId));
+      highestMark = mark.compareTo(highestMark) > 0 ? mark : highestMark;
+    }
+    return highestMark;
+  }
+
+  /** Writes {@code entry} or a later mark, at once or else within the write interval. */
+  synchronized void requestWrite(TermIndex entry, boolean isAwaited) {
+    boolean wasIdle = requestedMark.equals(writtenMark);
+    requestedMark = entry;
+    isUrgent |= isAwaited;
+    if (wasIdle || isAwaited) {
+      notifyAll();
+    }
+  }
+
+  TermIndex getWrittenMark() {
+    return writtenMark;
+  }
+
+  /** Writes the requested mark, unless storage takes longer than the write interval. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+      notifyAll();
+    }
+    try {
+      NANOSECONDS.timedJoin(writer, WRITE_INTERVAL_NANOS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    writer.interrupt();
+  }
+
+  private TermIndex readMark(String location) throws IOException {
+    try {
+      return ConsensusFile.decodeFile(
+              location, ConsensusFile.MARK_MAGIC, storage.readFile(location))
+          .entry();
+    } catch (NoSuchFileException _) {
+      return NO_ENTRY;
+    }
+  }
+
+  private void writeMarks() {
+    try {
+      while (awaitWriteTime()) {
+        writeRequestedMark();
+      }
+    } catch (InterruptedException _) {
+      // The member is closed.
+    }
+  }
+
+  private synchronized boolean awaitWriteTime() throws InterruptedException {
+    while (!isClosed) {
+      long remainingNanos = nextWriteNanos - System.nanoTime();
+      if (requestedMark.equals(writtenMark)) {
+        wait();
+      } else if (remainingNanos > 0 && (!isUrgent || isFailing)) {
+        NANOSECONDS.timedWait(this, remainingNanos);
+      } else {
+        return true;
+      }
+    }
+    return !isFailing && !requestedMark.equals(writtenMark);
+  }
+
+  private void writeRequestedMark() {
+    TermIndex mark;
+    synchronized (this) {
+      mark = requestedMark;
+      isUrgent = false;
+      nextWriteNanos = System.nanoTime() + WRITE_INTERVAL_NANOS;
+    }
+    try {
+      storage.writeFile(
+          getLocation(options.memberId()),
+          new ConsensusFile(mark, new byte[0]).encodeFile(ConsensusFile.MARK_MAGIC));
+      isFailing = false;
+      writtenMark = mark;
+      onWritten.run();
+    } catch (IOException | RuntimeException exception) {
+      if (!isFailing) {
+        LOGGER.warn("cannot write the high-water mark, retrying: {}", exception.toString());
+      }
+      isFailing = true;
+    }
+  }
+
+  private String getLocation(String memberId) {
+    return options.markLocation() + "/" + memberId;
+  }
+}

@@ -1,0 +1,114 @@
+package org.lorvik.engine.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.proto.Command;
+
+/**
+ * The proposals of one term in which this member leads. One batch is in flight at a time, which
+ * keeps them in order and without gaps. Confined to the event thread.
+ */
+final class Leadership {
+  /** A command, or a read that any later log entry confirms. */
+  private record Proposal(@Nullable Command command, Runnable onApplied, Runnable onAbandoned) {}
+
+  private final long term;
+  private final LocalServer server;
+  private final Executor eventThread;
+  private final Queue<Proposal> queuedProposals = new ArrayDeque<>();
+  private final Queue<Proposal> submittedProposals = new ArrayDeque<>();
+  private boolean isBusy;
+
+  Leadership(long term, LocalServer server, Executor eventThread) {
+    this.term = term;
+    this.server = server;
+    this.eventThread = eventThread;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  void proposeCommand(Command command, Runnable onApplied) {
+    addProposal(new Proposal(command, onApplied, () -> {}));
+  }
+
+  /** Completes {@code confirmation} once a quorum has accepted an entry submitted after now. */
+  void confirmLeadership(CompletableFuture<Void> confirmation) {
+    addProposal(
+        new Proposal(
+            null,
+            () -> confirmation.complete(null),
+            () -> confirmation.completeExceptionally(new NotLeaderException())));
+  }
+
+  /** Applies the batch in flight, which has been committed. */
+  void applySubmittedBatch(Consumer<Command> stateMachine) {
+    while (!submittedProposals.isEmpty()) {
+      Proposal proposal = submittedProposals.remove();
+      if (proposal.command() != null) {
+        stateMachine.accept(proposal.command());
+      }
+      proposal.onApplied().run();
+    }
+    submitBatch();
+  }
+
+  void abandonProposals() {
+    for (Queue<Proposal> proposals : List.of(submittedProposals, queuedProposals)) {
+      proposals.forEach(proposal -> proposal.onAbandoned().run());
+      proposals.clear();
+    }
+  }
+
+  private void addProposal(Proposal proposal) {
+    queuedProposals.add(proposal);
+    if (!isBusy) {
+      isBusy = true;
+      eventThread.execute(this::submitBatch);
+    }
+  }
+
+  private void submitBatch() {
+    isBusy = !queuedProposals.isEmpty();
+    if (!isBusy) {
+      return;
+    }
+    List<Command> commands = new ArrayList<>();
+    long batchBytes = 0;
+    while (!queuedProposals.isEmpty()) {
+      Command command = queuedProposals.element().command();
+      if (command != null) {
+        batchBytes += command.getSerializedSize() + Integer.BYTES;
+        if (batchBytes > LocalServer.MAX_BATCH_BYTES && !commands.isEmpty()) {
+          break;
+        }
+        commands.add(command);
+      }
+      submittedProposals.add(queuedProposals.remove());
+    }
+    var _ =
+        server
+            .submitBatch(new CommandBatch(term, commands))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    eventThread.execute(() -> checkFailure(failure));
+                  }
+                });
+  }
+
+  /** A lost leadership is reported separately. After any other failure no batch may follow. */
+  private void checkFailure(Throwable failure) {
+    if (server.isLeaderInTerm(term)) {
+      throw new IllegalStateException("cannot append to the Raft log in term " + term, failure);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package org.lorvik.engine.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls the other members for their pid and role. */
+final class MemberMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberMonitor.class);
+  private static final long POLL_INTERVAL_MILLIS = 200;
+  private static final long POLL_TIMEOUT_MILLIS = 2000;
+
+  private final String localId;
+  private final RaftRpc rpc;
+  private final BooleanSupplier isLeader;
+  private final Map<String, MemberStatus> statusesById = new ConcurrentSkipListMap<>();
+
+  MemberMonitor(String localId, RaftRpc rpc, BooleanSupplier isLeader) {
+    this.localId = localId;
+    this.rpc = rpc;
+    this.isLeader = isLeader;
+  }
+
+  /** Polls until the threads of {@code executor} are interrupted. */
+  void startPolling(Iterable<String> memberIds, Executor executor) {
+    for (String memberId : memberIds) {
+      statusesById.put(memberId, new MemberStatus(memberId, 0, false, false));
+      if (!memberId.equals(localId)) {
+        executor.execute(() -> pollMember(memberId));
+      }
+    }
+  }
+
+  List<MemberStatus> listMembers() {
+    return statusesById.values().stream()
+        .map(status -> status.id().equals(localId) ? getLocalStatus() : status)
+        .toList();
+  }
+
+  byte[] encodeLocalStatus() {
+    MemberStatus status = getLocalStatus();
+    return ByteBuffer.allocate(Long.BYTES + 1)
+        .putLong(status.pid())
+        .put((byte) (status.isLeader() ? 1 : 0))
+        .array();
+  }
+
+  private MemberStatus getLocalStatus() {
+    return new MemberStatus(localId, ProcessHandle.current().pid(), isLeader.getAsBoolean(), true);
+  }
+
+  private void pollMember(String memberId) {
+    MemberStatus status = new MemberStatus(memberId, 0, false, false);
+    try {
+      while (true) {
+        MemberStatus newStatus = fetchStatus(status);
+        statusesById.put(memberId, newStatus);
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+        if (newStatus.isAlive() != status.isAlive()) {
+          LOGGER.info(
+              "coordinator {} is {}", memberId, newStatus.isAlive() ? "reachable" : "unreachable");
+        }
+        status = newStatus;
+      }
+    } catch (InterruptedException _) {
+      // The member is closed.
+    }
+  }
+
+  private MemberStatus fetchStatus(MemberStatus previous) {
+    try {
+      ByteBuffer reply =
+          rpc.getClient(previous.id())
+              .callMethod(RaftRpc.GET_STATUS, new byte[0], POLL_TIMEOUT_MILLIS);
+      rpc.recordResponse(previous.id());
+      return new MemberStatus(previous.id(), reply.getLong(), reply.get() != 0, true);
+    } catch (IOException _) {
+      return new MemberStatus(previous.id(), previous.pid(), false, false);
+    }
+  }
+}

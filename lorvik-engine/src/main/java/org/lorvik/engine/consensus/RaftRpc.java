@@ -1,0 +1,216 @@
+package org.lorvik.engine.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.Message;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.transport.RpcClient;
+import org.lorvik.engine.transport.Transport;
+
+/** Carries Ratis's requests on the authenticated transport, and applies the guards to them. */
+final class RaftRpc implements RaftServerRpc, ServerFactory {
+  /** The method code of {@link MemberMonitor}, which shares the connections. */
+  static final int GET_STATUS = 0;
+
+  private static final int REQUEST_VOTE = 1;
+  private static final int APPEND_ENTRIES = 2;
+  private static final int INSTALL_SNAPSHOT = 3;
+
+  /** Long enough for a slow disk. The transport detects a lost connection sooner. */
+  private static final long CALL_TIMEOUT_MILLIS = 30_000;
+
+  private final InetSocketAddress bindAddress;
+  private final VoteGuard voteGuard;
+  private final CommitGuard commitGuard;
+  private final Map<String, RpcClient> clientsByMember = new HashMap<>();
+  private final Map<String, LogAppender> appendersByMember = new ConcurrentHashMap<>();
+  private volatile @Nullable RaftServer server;
+
+  RaftRpc(
+      ConsensusOptions options, Transport transport, VoteGuard voteGuard, CommitGuard commitGuard) {
+    this.bindAddress = options.bindAddress();
+    this.voteGuard = voteGuard;
+    this.commitGuard = commitGuard;
+    options
+        .addressesById()
+        .forEach((id, address) -> clientsByMember.put(id, new RpcClient(transport, address)));
+  }
+
+  RpcClient getClient(String memberId) {
+    return requireNonNull(clientsByMember.get(memberId), memberId);
+  }
+
+  void sendHeartbeats() {
+    appendersByMember.values().forEach(LogAppender::triggerHeartbeat);
+  }
+
+  /** Keeps the leader from stepping down while a reachable follower waits for its disk. */
+  void recordResponse(String memberId) {
+    LogAppender appender = appendersByMember.get(memberId);
+    if (appender != null) {
+      appender.getFollower().updateLastRpcResponseTime();
+    }
+  }
+
+  /** Executes another member's request. */
+  byte[] handleCall(int method, ByteBuffer request) throws IOException {
+    Message reply =
+        switch (method) {
+          case REQUEST_VOTE -> handleVote(RequestVoteRequestProto.parseFrom(request));
+          case APPEND_ENTRIES -> handleAppend(AppendEntriesRequestProto.parseFrom(request));
+          case INSTALL_SNAPSHOT -> handleSnapshot(InstallSnapshotRequestProto.parseFrom(request));
+          default -> throw new IOException("unknown method " + method);
+        };
+    return reply.toByteArray();
+  }
+
+  private Message handleVote(RequestVoteRequestProto request) throws IOException {
+    // A Ratis candidate ignores the vote of a member whose reply shows an empty log. The guard has
+    // made that vote safe, and the only member that kept its disk cannot be elected without it.
+    return voteGuard
+        .guardVote(request, () -> requireNonNull(server).requestVote(request))
+        .toBuilder()
+        .clearLastEntry()
+        .build();
+  }
+
+  private Message handleAppend(AppendEntriesRequestProto request) throws IOException {
+    voteGuard.checkLeader(request.getLeaderTerm());
+    AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
+    if (reply.getResult() == AppendResult.SUCCESS
+        && request.getPreviousLog().getTerm() == request.getLeaderTerm()
+        && getLastIndex(request) >= request.getLeaderCommit()) {
+      voteGuard.setCaughtUp();
+    }
+    return reply;
+  }
+
+  private Message handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
+    voteGuard.checkLeader(request.getLeaderTerm());
+    return requireNonNull(server).installSnapshot(request);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    voteGuard.checkCandidate(request);
+    return RequestVoteReplyProto.parseFrom(
+        callMember(request.getServerRequest(), REQUEST_VOTE, request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    String memberId = request.getServerRequest().getReplyId().toStringUtf8();
+    FollowerInfo follower = requireNonNull(appendersByMember.get(memberId)).getFollower();
+    long sendNanos = System.nanoTime();
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            callMember(request.getServerRequest(), APPEND_ENTRIES, request));
+    if (reply.getResult() == AppendResult.SUCCESS) {
+      commitGuard.recordAcknowledgement(
+          memberId,
+          new CommitGuard.Acknowledgement(
+              request.getLeaderTerm(), getLastIndex(request), sendNanos));
+    } else if (reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // The follower lost entries. Ratis does not go back below the match index, and this is its
+      // only method that lowers that index.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callMember(request.getServerRequest(), INSTALL_SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership transfer is not supported");
+  }
+
+  private ByteBuffer callMember(RaftRpcRequestProto header, int method, Message request)
+      throws IOException {
+    return getClient(header.getReplyId().toStringUtf8())
+        .callMethod(method, request.toByteArray(), CALL_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the index up to which a follower that accepts the request matches the leader. */
+  private static long getLastIndex(AppendEntriesRequestProto request) {
+    if (request.getEntriesCount() > 0) {
+      return request.getEntriesList().getLast().getIndex();
+    }
+    return request.hasPreviousLog()
+        ? request.getPreviousLog().getIndex()
+        : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer raftServer) {
+    server = raftServer;
+    return this;
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(division, leaderState, follower);
+    appendersByMember.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RaftRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return bindAddress;
+  }
+
+  // The transport owns the connections, and the addresses come from the options.
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId memberId, Exception exception, boolean reconnect) {}
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,165 @@
+package org.lorvik.engine.process;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.lorvik.engine.consensus.ConsensusOptions;
+import org.lorvik.engine.consensus.ReplicatedLog;
+import org.lorvik.engine.coordinator.ClientRequests;
+import org.lorvik.engine.coordinator.CoordinatorEvents;
+import org.lorvik.engine.coordinator.CoordinatorNetwork;
+import org.lorvik.engine.coordinator.CoordinatorService;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.transport.ClusterSecret;
+import org.lorvik.engine.transport.Transport;
+import org.lorvik.engine.transport.WorkerConnections;
+import org.lorvik.storage.RoutingStorage;
+import org.lorvik.storage.Storage;
+
+/** A running coordinator: its state machine, replicated log and worker port. */
+public final class CoordinatorProcess implements AutoCloseable {
+  private static final int NETWORK_THREAD_COUNT = 4;
+  private static final int BACKGROUND_THREAD_COUNT = 16;
+
+  /** Creates the state machine on the given environment. */
+  interface StateMachineFactory<S extends CoordinatorEvents & ClientRequests> {
+    S createStateMachine(Scheduler scheduler, CoordinatorNetwork network, Storage storage);
+  }
+
+  private final ProcessResources resources;
+  private final Storage storage;
+  private final CoordinatorService service;
+
+  private CoordinatorProcess(
+      ProcessResources resources, Storage storage, CoordinatorService service) {
+    this.resources = resources;
+    this.storage = storage;
+    this.service = service;
+  }
+
+  /** Returns once the ports are bound. The only coordinator of a cluster also leads by then. */
+  @SuppressWarnings("DoNotCallSuggester")
+  public static CoordinatorProcess start(CoordinatorOptions options) throws IOException {
+    throw new UnsupportedOperationException("the coordinator state machine is not wired yet");
+  }
+
+  static <S extends CoordinatorEvents & ClientRequests> CoordinatorProcess start(
+      CoordinatorOptions options, StateMachineFactory<S> factory) throws IOException {
+    CoordinatorAddress address = options.addresses().getCoordinator(options.id());
+    ClusterSecret secret = new ClusterSecret(options.secret());
+    ProcessResources resources = new ProcessResources();
+    try {
+      resources.lockDirectory(options.dataDirectory());
+      Storage storage = resources.addResource(new RoutingStorage());
+      EventThread eventThread = resources.addResource(new EventThread(BACKGROUND_THREAD_COUNT));
+      Transport transport = resources.addResource(new Transport(secret, NETWORK_THREAD_COUNT));
+      // Raft has its own thread, so that its heartbeats never wait for the workers' traffic.
+      Transport raftTransport = resources.addResource(new Transport(secret, 1));
+      ReplicatedLog log =
+          resources.addResource(
+              new ReplicatedLog(
+                  createConsensusOptions(options, address, secret),
+                  raftTransport,
+                  storage,
+                  eventThread));
+      WorkerConnections workers =
+          new WorkerConnections(
+              transport,
+              new InetSocketAddress(options.bindHost(), address.workerPort()),
+              eventThread);
+      S stateMachine = factory.createStateMachine(eventThread, new Network(log, workers), storage);
+      log.start(
+          stateMachine,
+          () -> {
+            if (log.isLeader()) {
+              workers.acceptConnections(stateMachine);
+            } else {
+              workers.refuseConnections();
+            }
+          });
+      return new CoordinatorProcess(resources, storage, new Service(log, stateMachine));
+    } catch (IOException | RuntimeException exception) {
+      resources.close();
+      throw exception;
+    }
+  }
+
+  public CoordinatorService getService() {
+    return service;
+  }
+
+  public Storage getStorage() {
+    return storage;
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private static ConsensusOptions createConsensusOptions(
+      CoordinatorOptions options, CoordinatorAddress address, ClusterSecret secret) {
+    Map<String, InetSocketAddress> addressesById = new HashMap<>();
+    for (CoordinatorAddress member : options.addresses().coordinators()) {
+      addressesById.put(
+          member.id(), InetSocketAddress.createUnresolved(member.host(), member.raftPort()));
+    }
+    // Clusters may share a storage location, and only the secret tells them apart.
+    String clusterId = HexFormat.of().formatHex(secret.computeDigest("cluster id"), 0, 8);
+    return new ConsensusOptions(
+        options.id(),
+        addressesById,
+        new InetSocketAddress(options.bindHost(), address.raftPort()),
+        options.dataDirectory().resolve("raft"),
+        options.storageLocation() + "/consensus/" + clusterId,
+        ConsensusOptions.DEFAULT_SNAPSHOT_INTERVAL);
+  }
+
+  private record Network(ReplicatedLog log, WorkerConnections workers)
+      implements CoordinatorNetwork {
+    @Override
+    public void proposeCommand(Command command, Runnable onApplied) {
+      log.proposeCommand(command, onApplied);
+    }
+
+    @Override
+    public void sendToWorker(long connectionId, CoordinatorMessage message) {
+      workers.sendMessage(connectionId, message);
+    }
+
+    @Override
+    public void closeConnection(long connectionId) {
+      workers.closeConnection(connectionId);
+    }
+
+    @Override
+    public void probeWorker(WorkerInfo worker, Runnable onRefused) {
+      workers.probeWorker(worker, onRefused);
+    }
+  }
+
+  private record Service(ReplicatedLog log, ClientRequests requests) implements CoordinatorService {
+    @Override
+    public <T> CompletableFuture<T> callLeader(
+        Function<ClientRequests, CompletableFuture<T>> request) {
+      // The stage is attached first, so that it runs on the thread that confirms.
+      CompletableFuture<Void> confirmation = new CompletableFuture<>();
+      CompletableFuture<T> result = confirmation.thenCompose(_ -> request.apply(requests));
+      log.confirmLeadership(confirmation);
+      return result;
+    }
+
+    @Override
+    public List<MemberStatus> listMembers() {
+      return log.listMembers();
+    }
+  }
+}

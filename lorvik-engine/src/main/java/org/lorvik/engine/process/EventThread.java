@@ -1,0 +1,142 @@
+package org.lorvik.engine.process;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.security.SecureRandom;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.lorvik.engine.protocol.Scheduler;
+import org.slf4j.LoggerFactory;
+
+/** The real clock and threads of one state machine. Tasks submitted after closing are dropped. */
+public final class EventThread implements Scheduler, Executor, AutoCloseable {
+  private static final int FAILURE_EXIT_CODE = 70;
+  private static final long IDLE_THREAD_SECONDS = 5;
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final SecureRandom random = new SecureRandom();
+  private final Consumer<Throwable> failureHandler;
+  private final ScheduledThreadPoolExecutor executor =
+      new ScheduledThreadPoolExecutor(
+          1, createThreadFactory("event"), new ThreadPoolExecutor.DiscardPolicy());
+  private final Map<Lane, ThreadPoolExecutor> executorsByLane = new EnumMap<>(Lane.class);
+
+  /** An exception that escapes on the event thread halts the process. */
+  EventThread(int concurrentThreadCount) {
+    this(concurrentThreadCount, EventThread::haltProcess);
+  }
+
+  /**
+   * Creates the threads on demand.
+   *
+   * @param concurrentThreadCount the number of operations of the concurrent lane that run at once
+   * @param failureHandler receives the exceptions that escape on the event thread
+   */
+  public EventThread(int concurrentThreadCount, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    executorsByLane.put(Lane.COMPUTE, createExecutor("compute", 1));
+    executorsByLane.put(Lane.LOG, createExecutor("log", 1));
+    executorsByLane.put(Lane.CONCURRENT, createExecutor("background", concurrentThreadCount));
+  }
+
+  /** Runs the tasks in submission order on the event thread. Thread-safe. */
+  @Override
+  public void execute(Runnable task) {
+    scheduleCallback(0, task);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return random.nextLong();
+  }
+
+  @Override
+  public void scheduleCallback(long delayMillis, Runnable callback) {
+    Runnable guardedCallback =
+        () -> {
+          try {
+            callback.run();
+          } catch (Throwable failure) {
+            failureHandler.accept(failure);
+          }
+        };
+    var _ = executor.schedule(guardedCallback, delayMillis, MILLISECONDS);
+  }
+
+  @Override
+  public <T> void submitWork(
+      Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    requireNonNull(executorsByLane.get(lane))
+        .execute(
+            () -> {
+              try {
+                T result = work.call();
+                execute(() -> onSuccess.accept(result));
+              } catch (Throwable failure) {
+                execute(() -> onFailure.accept(failure));
+              }
+            });
+  }
+
+  /** Runs the callbacks that are due, then interrupts the background work and waits for it. */
+  @Override
+  public void close() {
+    try {
+      executor.shutdown();
+      executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS);
+      executorsByLane.values().forEach(ThreadPoolExecutor::shutdownNow);
+      for (ThreadPoolExecutor laneExecutor : executorsByLane.values()) {
+        laneExecutor.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
+    ThreadPoolExecutor laneExecutor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_SECONDS,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    laneExecutor.allowCoreThreadTimeOut(true);
+    return laneExecutor;
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+  }
+
+  /** The state may be inconsistent, and the cluster recovers from a crash. */
+  private static void haltProcess(Throwable failure) {
+    try {
+      LoggerFactory.getLogger(EventThread.class).error("halting the process", failure);
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    }
+  }
+}

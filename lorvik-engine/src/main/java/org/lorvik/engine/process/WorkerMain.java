@@ -1,0 +1,51 @@
+package org.lorvik.engine.process;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.lang.ref.Reference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
+
+/** The entry point of a worker that loads no command line library. */
+public final class WorkerMain {
+  private WorkerMain() {}
+
+  /** Takes the path of a file from {@link WorkerOptions#writeFile}. */
+  public static void main(String[] arguments) {
+    if (arguments.length != 1) {
+      System.err.println("usage: WorkerMain OPTIONS_FILE");
+      System.exit(2);
+    }
+    try {
+      runWorker(Path.of(arguments[0]));
+    } catch (IOException | IllegalArgumentException exception) {
+      LoggerFactory.getLogger(WorkerMain.class)
+          .error("cannot start the worker of {}: {}", arguments[0], exception.toString());
+      System.exit(1);
+    }
+    // A worker keeps nothing that must outlive it.
+    System.exit(0);
+  }
+
+  private static void runWorker(Path optionsFile) throws IOException {
+    Properties properties = new Properties();
+    properties.setProperty(WorkerOptions.PARENT_PID_KEY, "0");
+    try (Reader reader = Files.newBufferedReader(optionsFile)) {
+      properties.load(reader);
+    }
+    long parentPid = WorkerOptions.getNumber(properties, WorkerOptions.PARENT_PID_KEY);
+    WorkerProcess process = WorkerProcess.start(WorkerOptions.parseProperties(properties));
+    try {
+      if (parentPid == 0) {
+        new CompletableFuture<Void>().join();
+      }
+      ProcessHandle.of(parentPid).ifPresent(parent -> parent.onExit().join());
+    } finally {
+      // An unreachable process object would release the lock on its directory.
+      Reference.reachabilityFence(process);
+    }
+  }
+}

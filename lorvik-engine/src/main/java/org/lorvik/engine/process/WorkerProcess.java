@@ -1,0 +1,87 @@
+package org.lorvik.engine.process;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.transport.ClusterSecret;
+import org.lorvik.engine.transport.Transport;
+import org.lorvik.engine.transport.WorkerEndpoint;
+import org.lorvik.engine.worker.WorkerEvents;
+import org.lorvik.storage.RoutingStorage;
+import org.lorvik.storage.Storage;
+
+/** A running worker: its state machine, threads and connections. */
+public final class WorkerProcess implements AutoCloseable {
+  private final ProcessResources resources = new ProcessResources();
+
+  private WorkerProcess() {}
+
+  /** Returns once the port is bound. The worker then joins the cluster by itself. */
+  public static WorkerProcess start(WorkerOptions options) throws IOException {
+    WorkerProcess process = new WorkerProcess();
+    try {
+      process.startWorker(options);
+      return process;
+    } catch (IOException | RuntimeException exception) {
+      process.close();
+      throw exception;
+    }
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void startWorker(WorkerOptions options) throws IOException {
+    Path directory = options.dataDirectory().toAbsolutePath();
+    int threadCount = options.threadCount();
+    resources.lockDirectory(directory);
+    NativeAllocator.setLimitBytes(options.memoryBytes());
+    BufferPool bufferPool = new BufferPool();
+    resources.addResource(bufferPool::freeUnusedBuffers);
+    Storage storage = resources.addResource(new RoutingStorage());
+    EventThread eventThread = resources.addResource(new EventThread(2 * threadCount + 4));
+    Transport transport =
+        resources.addResource(
+            new Transport(new ClusterSecret(options.secret()), Math.ceilDiv(threadCount, 2)));
+    WorkerEndpoint network =
+        resources.addResource(
+            new WorkerEndpoint(
+                transport,
+                new InetSocketAddress(options.bindHost(), options.port()),
+                options.advertisedHost(),
+                bufferPool,
+                eventThread));
+    WorkerInfo info =
+        WorkerInfo.newBuilder()
+            .setId(options.id())
+            .setHost(options.advertisedHost())
+            .setPort(network.getPort())
+            .setPid(ProcessHandle.current().pid())
+            .setDataDirectory(directory.toString())
+            .setThreadCount(threadCount)
+            .setMemoryBytes(options.memoryBytes())
+            .build();
+    long logBudgetBytes =
+        options.logBudgetBytes() != 0
+            ? options.logBudgetBytes()
+            : Files.getFileStore(directory).getUsableSpace() / 2;
+    WorkerEvents worker = createWorker(info, logBudgetBytes, storage);
+    List<InetSocketAddress> coordinators =
+        options.addresses().coordinators().stream()
+            .map(member -> InetSocketAddress.createUnresolved(member.host(), member.workerPort()))
+            .toList();
+    network.start(worker, coordinators);
+  }
+
+  @SuppressWarnings("UnusedVariable")
+  private static WorkerEvents createWorker(WorkerInfo info, long logBudgetBytes, Storage storage) {
+    throw new UnsupportedOperationException("the worker state machine is not wired yet");
+  }
+}

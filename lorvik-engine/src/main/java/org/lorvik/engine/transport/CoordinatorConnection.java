@@ -1,0 +1,119 @@
+package org.lorvik.engine.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.worker.WorkerEvents;
+
+/** A worker's connection to the leader, which it finds by trying the members in turn. */
+final class CoordinatorConnection {
+  private static final int MIN_HANDSHAKE_TIMEOUT_MILLIS = 1000;
+  private static final long MIN_RETRY_DELAY_MILLIS = 10;
+  private static final long MAX_RETRY_DELAY_MILLIS = 500;
+
+  private final Transport transport;
+  private final EventLoop eventLoop;
+  private final List<InetSocketAddress> members;
+  private final Executor eventThread;
+  private final WorkerEvents events;
+
+  /** The connection that the state machine knows of. Confined to the event thread. */
+  private @Nullable Channel currentChannel;
+
+  // Confined to the event loop.
+  private int memberIndex;
+  private int attemptsSinceMessage;
+  private int attemptsSinceHandshake;
+  private long searchStartNanos;
+
+  CoordinatorConnection(
+      Transport transport,
+      List<InetSocketAddress> members,
+      Executor eventThread,
+      WorkerEvents events) {
+    this.transport = transport;
+    this.eventLoop = transport.selectEventLoop();
+    this.members = members;
+    this.eventThread = eventThread;
+    this.events = events;
+  }
+
+  void startConnecting() {
+    eventLoop.execute(this::connectToMember);
+  }
+
+  void sendMessage(WorkerMessage message) {
+    if (currentChannel != null) {
+      MessageCodec.sendMessage(currentChannel, message.toByteArray());
+    }
+  }
+
+  /** Closes the current connection, which starts an attempt on the next member. */
+  void closeConnection() {
+    if (currentChannel != null) {
+      Transport.closeChannel(currentChannel);
+      currentChannel = null;
+    }
+  }
+
+  private void connectToMember() {
+    if (attemptsSinceMessage++ == 0) {
+      searchStartNanos = System.nanoTime();
+    }
+    // If no member answers in time, this process may be the slow one.
+    int timeoutMillis =
+        Math.min(
+            MIN_HANDSHAKE_TIMEOUT_MILLIS * (1 + attemptsSinceHandshake++ / members.size()),
+            Transport.HANDSHAKE_TIMEOUT_MILLIS);
+    transport.connect(
+        eventLoop,
+        members.get(memberIndex),
+        Transport.Protocol.CONTROL,
+        timeoutMillis,
+        this::onAuthenticated,
+        this::scheduleNextAttempt);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void onAuthenticated(Channel channel) {
+    attemptsSinceHandshake = 0;
+    eventThread.execute(
+        () -> {
+          currentChannel = channel;
+          events.onCoordinatorConnected();
+        });
+    MessageCodec.receiveMessages(
+        channel,
+        bytes -> {
+          CoordinatorMessage message = CoordinatorMessage.parseFrom(bytes);
+          attemptsSinceMessage = 0;
+          eventThread.execute(
+              () -> {
+                if (currentChannel == channel) {
+                  events.onCoordinatorMessage(message);
+                }
+              });
+        });
+  }
+
+  /** Tries every member at once, then waits for a tenth of the time that the search has taken. */
+  private void scheduleNextAttempt() {
+    memberIndex = (memberIndex + 1) % members.size();
+    long searchMillis = NANOSECONDS.toMillis(System.nanoTime() - searchStartNanos);
+    long delayMillis =
+        attemptsSinceMessage == 0 || attemptsSinceMessage % members.size() != 0
+            ? 0
+            : Math.clamp(searchMillis / 10, MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
+    if (!transport.isClosed()) {
+      var _ = eventLoop.schedule(this::connectToMember, delayMillis, MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package org.lorvik.engine.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.protocol.Frame;
+
+/**
+ * Decodes the frames of one inbound connection. Headers and small payloads are read into a staging
+ * buffer and copied. The rest of a large payload is read from the socket into its destination.
+ */
+final class FrameReceiver extends ChannelInboundHandlerAdapter {
+  private static final int STAGING_BYTES = 8192;
+
+  private final BufferPool bufferPool;
+  private final Consumer<Frame> frameConsumer;
+  private final ByteBuf header = Unpooled.wrappedBuffer(new byte[FrameHeader.SIZE_BYTES]).clear();
+  private @Nullable Frame frame;
+
+  /** The unfilled part of the payload of {@link #frame}. */
+  private ByteBuffer destination = ByteBuffer.allocate(0);
+
+  /** The view of {@link #destination} that the current socket read fills. */
+  private @Nullable ByteBuf destinationView;
+
+  FrameReceiver(BufferPool bufferPool, Consumer<Frame> frameConsumer) {
+    this.bufferPool = bufferPool;
+    this.frameConsumer = frameConsumer;
+  }
+
+  /** Returns the allocator to install before the channel's first read, which caches it. */
+  RecvByteBufAllocator createReadAllocator() {
+    return new DefaultMaxMessagesRecvByteBufAllocator() {
+      @Override
+      public ExtendedHandle newHandle() {
+        return new MaxMessageHandle() {
+          @Override
+          public int guess() {
+            return STAGING_BYTES;
+          }
+
+          @Override
+          public ByteBuf allocate(ByteBufAllocator allocator) {
+            if (destination.remaining() < STAGING_BYTES) {
+              return super.allocate(allocator);
+            }
+            destinationView = Unpooled.wrappedBuffer(destination.slice()).clear();
+            return destinationView;
+          }
+        };
+      }
+    };
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (input == destinationView) {
+        advanceDestination(input.readableBytes());
+      } else if (context.channel().isOpen()) {
+        copyStagedBytes(input);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    if (frame != null) {
+      frame.payload().close();
+      frame = null;
+      destination = ByteBuffer.allocate(0);
+    }
+  }
+
+  private void copyStagedBytes(ByteBuf input) {
+    while (input.isReadable()) {
+      if (frame == null) {
+        header.writeBytes(input, Math.min(header.writableBytes(), input.readableBytes()));
+        if (header.isWritable()) {
+          return;
+        }
+        frame = FrameHeader.readHeader(header, bufferPool);
+        destination = frame.payload().getSegment().asByteBuffer();
+        header.clear();
+      }
+      int byteCount = Math.min(destination.remaining(), input.readableBytes());
+      input.readBytes(destination.slice(destination.position(), byteCount));
+      advanceDestination(byteCount);
+    }
+  }
+
+  private void advanceDestination(int byteCount) {
+    destination.position(destination.position() + byteCount);
+    Frame completedFrame = frame;
+    if (completedFrame != null && !destination.hasRemaining()) {
+      frame = null;
+      frameConsumer.accept(completedFrame);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.lorvik.engine.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.lorvik.engine.transport.ClusterSecret.DIGEST_BYTES;
+import static org.lorvik.engine.transport.ClusterSecret.NONCE_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.concurrent.Future;
+import java.security.MessageDigest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mutual challenge and response, in three messages of fixed length.
+ *
+ * <ol>
+ *   <li>server: magic number, server nonce
+ *   <li>client: magic number, client nonce, client proof
+ *   <li>server: server proof, or zeros before it closes the connection
+ * </ol>
+ *
+ * A proof is the HMAC of the sender's role, the port's protocol and both nonces, so it is valid for
+ * no other connection, direction or kind of port.
+ */
+final class Handshake extends ByteToMessageDecoder {
+  /** "LVK" and the protocol version. */
+  static final int MAGIC = 0x4c564b01;
+
+  private final ClusterSecret secret;
+  private final Transport.Protocol protocol;
+  private final boolean isServer;
+  private final long timeoutMillis;
+  private final Runnable onAuthenticated;
+  private final byte[] localNonce;
+  private byte @Nullable [] expectedServerProof;
+  private @Nullable Future<?> timeout;
+
+  Handshake(
+      ClusterSecret secret,
+      Transport.Protocol protocol,
+      boolean isServer,
+      long timeoutMillis,
+      Runnable onAuthenticated) {
+    this.secret = secret;
+    this.protocol = protocol;
+    this.isServer = isServer;
+    this.timeoutMillis = timeoutMillis;
+    this.onAuthenticated = onAuthenticated;
+    this.localNonce = secret.createNonce();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    timeout =
+        context
+            .executor()
+            .schedule(() -> Transport.closeChannel(context.channel()), timeoutMillis, MILLISECONDS);
+    if (isServer) {
+      sendBytes(context, Unpooled.copyInt(MAGIC).writeBytes(localNonce));
+    }
+    context.fireChannelActive();
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (!context.channel().isActive()) {
+      input.skipBytes(input.readableBytes());
+    } else if (isServer) {
+      verifyClient(context, input);
+    } else if (expectedServerProof == null) {
+      answerChallenge(context, input);
+    } else if (input.isReadable(DIGEST_BYTES)) {
+      if (!MessageDigest.isEqual(expectedServerProof, readBytes(input, DIGEST_BYTES))) {
+        throw new CorruptedFrameException(
+            "the peer has a different cluster secret, or its port is not a " + protocol + " port");
+      }
+      completeHandshake(context);
+    }
+  }
+
+  private void answerChallenge(ChannelHandlerContext context, ByteBuf input) {
+    if (readMagic(input, NONCE_BYTES)) {
+      byte[] serverNonce = readBytes(input, NONCE_BYTES);
+      expectedServerProof = computeProof("server", serverNonce, localNonce);
+      byte[] proof = computeProof("client", serverNonce, localNonce);
+      sendBytes(context, Unpooled.copyInt(MAGIC).writeBytes(localNonce).writeBytes(proof));
+    }
+  }
+
+  private void verifyClient(ChannelHandlerContext context, ByteBuf input) {
+    if (!readMagic(input, NONCE_BYTES + DIGEST_BYTES)) {
+      return;
+    }
+    byte[] clientNonce = readBytes(input, NONCE_BYTES);
+    byte[] expectedProof = computeProof("client", localNonce, clientNonce);
+    if (!MessageDigest.isEqual(expectedProof, readBytes(input, DIGEST_BYTES))) {
+      sendBytes(context, Unpooled.wrappedBuffer(new byte[DIGEST_BYTES]));
+      throw new CorruptedFrameException("the client does not have the cluster secret");
+    }
+    sendBytes(context, Unpooled.wrappedBuffer(computeProof("server", localNonce, clientNonce)));
+    completeHandshake(context);
+  }
+
+  private void completeHandshake(ChannelHandlerContext context) {
+    onAuthenticated.run();
+    // Passes the bytes after the handshake to the handlers that were just added.
+    context.pipeline().remove(this);
+  }
+
+  private byte[] computeProof(String role, byte[] serverNonce, byte[] clientNonce) {
+    return secret.computeDigest(role + " " + protocol, serverNonce, clientNonce);
+  }
+
+  /** Consumes the magic number once {@code bodyBytes} more bytes have arrived. */
+  private static boolean readMagic(ByteBuf input, int bodyBytes) {
+    if (input.isReadable(Integer.BYTES) && input.getInt(input.readerIndex()) != MAGIC) {
+      throw new CorruptedFrameException("the peer does not use version 1 of the Lorvik protocol");
+    }
+    boolean isComplete = input.isReadable(Integer.BYTES + bodyBytes);
+    if (isComplete) {
+      input.skipBytes(Integer.BYTES);
+    }
+    return isComplete;
+  }
+
+  private static byte[] readBytes(ByteBuf input, int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    input.readBytes(bytes);
+    return bytes;
+  }
+
+  private static void sendBytes(ChannelHandlerContext context, ByteBuf bytes) {
+    var _ = context.writeAndFlush(bytes);
+  }
+}

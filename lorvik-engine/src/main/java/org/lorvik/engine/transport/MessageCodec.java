@@ -1,0 +1,58 @@
+package org.lorvik.engine.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Messages that are prefixed with their length as a big-endian int. */
+final class MessageCodec extends LengthFieldBasedFrameDecoder {
+  /** A 64 MiB message, with room for the Raft request that may contain it. */
+  static final int MAX_MESSAGE_BYTES = 72 << 20;
+
+  /** Receives messages on an I/O thread. An exception closes the connection. */
+  interface Receiver {
+    void receiveMessage(byte[] message) throws IOException;
+  }
+
+  private final Receiver receiver;
+
+  private MessageCodec(Receiver receiver) {
+    super(MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    this.receiver = receiver;
+  }
+
+  static void receiveMessages(Channel channel, Receiver receiver) {
+    Transport.addHandler(channel, new MessageCodec(receiver));
+  }
+
+  /** Sends the concatenation of {@code parts} as one message. Thread-safe. */
+  static void sendMessage(Channel channel, byte[]... parts) {
+    ByteBuf message = Unpooled.wrappedBuffer(parts);
+    channel
+        .writeAndFlush(Unpooled.wrappedBuffer(Unpooled.copyInt(message.readableBytes()), message))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  @Override
+  protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
+    if (super.decode(context, input) instanceof ByteBuf message) {
+      try {
+        receiver.receiveMessage(ByteBufUtil.getBytes(message));
+      } catch (IOException | RuntimeException exception) {
+        // Messages after a malformed one must not be delivered while the connection closes.
+        input.skipBytes(input.readableBytes());
+        throw new DecoderException("malformed message: " + exception, exception);
+      } finally {
+        message.release();
+      }
+    }
+    return null;
+  }
+}

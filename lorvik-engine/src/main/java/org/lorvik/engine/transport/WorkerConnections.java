@@ -1,0 +1,102 @@
+package org.lorvik.engine.transport;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.coordinator.CoordinatorEvents;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+
+/** A coordinator's connections from workers. Every method is called on the event thread. */
+public final class WorkerConnections {
+  private final Transport transport;
+  private final Executor eventThread;
+  private final AtomicLong lastConnectionId = new AtomicLong();
+  private final Map<Long, Channel> channelsById = new HashMap<>();
+
+  /** Null while this member does not lead. */
+  private @Nullable CoordinatorEvents leader;
+
+  /** Binds the worker port. Connections are closed until {@link #acceptConnections}. */
+  public WorkerConnections(Transport transport, InetSocketAddress bindAddress, Executor eventThread)
+      throws IOException {
+    this.transport = transport;
+    this.eventThread = eventThread;
+    transport.listen(
+        bindAddress, Transport.Protocol.CONTROL, channel -> () -> onAuthenticated(channel));
+  }
+
+  public void acceptConnections(CoordinatorEvents events) {
+    leader = events;
+  }
+
+  /** Closes the current and future connections, without callbacks. */
+  public void refuseConnections() {
+    leader = null;
+    channelsById.values().forEach(Transport::closeChannel);
+    channelsById.clear();
+  }
+
+  public void sendMessage(long connectionId, CoordinatorMessage message) {
+    Channel channel = channelsById.get(connectionId);
+    if (channel != null) {
+      MessageCodec.sendMessage(channel, message.toByteArray());
+    }
+  }
+
+  /** Closes a connection after the messages already sent, without further callbacks for it. */
+  public void closeConnection(long connectionId) {
+    Channel channel = channelsById.remove(connectionId);
+    if (channel != null) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  /** Runs {@code onRefused} on the event thread if no process listens on the worker's port. */
+  public void probeWorker(WorkerInfo worker, Runnable onRefused) {
+    if (!transport.isClosed()) {
+      WorkerProbe.startProbe(
+          transport.selectEventLoop(),
+          InetSocketAddress.createUnresolved(worker.getHost(), worker.getPort()),
+          () -> eventThread.execute(onRefused));
+    }
+  }
+
+  private void onAuthenticated(Channel channel) {
+    long connectionId = lastConnectionId.incrementAndGet();
+    eventThread.execute(
+        () -> {
+          if (leader == null) {
+            Transport.closeChannel(channel);
+          } else {
+            channelsById.put(connectionId, channel);
+          }
+        });
+    MessageCodec.receiveMessages(
+        channel,
+        bytes -> {
+          WorkerMessage message = WorkerMessage.parseFrom(bytes);
+          eventThread.execute(
+              () -> {
+                if (leader != null && channelsById.containsKey(connectionId)) {
+                  leader.onWorkerMessage(connectionId, message);
+                }
+              });
+        });
+    channel.closeFuture().addListener(_ -> eventThread.execute(() -> onClosed(connectionId)));
+  }
+
+  private void onClosed(long connectionId) {
+    if (channelsById.remove(connectionId) != null && leader != null) {
+      leader.onConnectionClosed(connectionId);
+    }
+  }
+}

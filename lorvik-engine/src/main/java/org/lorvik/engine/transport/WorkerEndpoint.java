@@ -1,0 +1,112 @@
+package org.lorvik.engine.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.worker.WorkerEvents;
+import org.lorvik.engine.worker.WorkerNetwork;
+
+/** The network of a worker process: its frame port, its peers and its coordinator connection. */
+public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
+  private final Transport transport;
+  private final Executor eventThread;
+  private final String advertisedHost;
+  private final PeerConnections peers;
+  private final int port;
+  private volatile @Nullable WorkerEvents events;
+  private volatile @Nullable CoordinatorConnection coordinator;
+
+  /** Binds the frame port. Closing this endpoint closes {@code transport}. */
+  public WorkerEndpoint(
+      Transport transport,
+      InetSocketAddress bindAddress,
+      String advertisedHost,
+      BufferPool bufferPool,
+      Executor eventThread)
+      throws IOException {
+    this.transport = transport;
+    this.eventThread = eventThread;
+    this.advertisedHost = advertisedHost;
+    peers =
+        new PeerConnections(
+            transport,
+            incarnation ->
+                eventThread.execute(() -> requireNonNull(events).onPeerUnreachable(incarnation)));
+    port =
+        transport.listen(
+            bindAddress,
+            Transport.Protocol.FRAMES,
+            channel -> {
+              FrameReceiver receiver = new FrameReceiver(bufferPool, this::deliverFrame);
+              channel.config().setRecvByteBufAllocator(receiver.createReadAllocator());
+              return () -> Transport.addHandler(channel, receiver);
+            });
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /** Starts to deliver events, and to search {@code coordinators} for the leader. */
+  public void start(WorkerEvents workerEvents, List<InetSocketAddress> coordinators) {
+    events = workerEvents;
+    var connection = new CoordinatorConnection(transport, coordinators, eventThread, workerEvents);
+    coordinator = connection;
+    connection.startConnecting();
+  }
+
+  @Override
+  public void sendToCoordinator(WorkerMessage message) {
+    CoordinatorConnection connection = coordinator;
+    if (connection != null) {
+      connection.sendMessage(message);
+    }
+  }
+
+  @Override
+  public void reconnectToCoordinator() {
+    CoordinatorConnection connection = coordinator;
+    if (connection != null) {
+      connection.closeConnection();
+    }
+  }
+
+  @Override
+  public void sendFrame(WorkerInfo peer, Frame frame) {
+    long payloadBytes = frame.payload().getSize();
+    if (payloadBytes > Frame.MAX_PAYLOAD_BYTES) {
+      frame.payload().close();
+      throw new IllegalArgumentException(
+          "a payload of " + payloadBytes + " bytes exceeds " + Frame.MAX_PAYLOAD_BYTES);
+    }
+    if (peer.getPort() == port && peer.getHost().equals(advertisedHost)) {
+      deliverFrame(frame);
+    } else {
+      peers.sendFrame(peer, frame);
+    }
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+    peers.discardFrames();
+  }
+
+  private void deliverFrame(Frame frame) {
+    WorkerEvents receiver = events;
+    if (receiver == null) {
+      // Only a frame for an earlier process on this port can arrive before the start.
+      frame.payload().close();
+    } else {
+      eventThread.execute(() -> receiver.onFrame(frame));
+    }
+  }
+}

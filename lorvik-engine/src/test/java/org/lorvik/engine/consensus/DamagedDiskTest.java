@@ -1,0 +1,181 @@
+package org.lorvik.engine.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lorvik.engine.process.RuntimeFixtures.TIMEOUT_SECONDS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.consensus.TestCluster.Member;
+
+class DamagedDiskTest {
+  /** Several election timeouts. A slow machine can only make the test miss a wrong election. */
+  private static final long OBSERVATION_MILLIS = 3000;
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rolledBackMemberElectsNoLaggingMember(boolean isEmpty) throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(3);
+      cluster.commitEntries(5);
+      cluster.awaitConvergence();
+      Member leader = cluster.awaitLeader();
+      String laggingId = cluster.listOtherIds(leader).getFirst();
+      String damagedId = cluster.listOtherIds(leader).getLast();
+      // The copy is taken while the member runs, so no record of its restarts could reveal it.
+      cluster.copyDirectory(damagedId, "copy");
+      cluster.stopMember(laggingId);
+      cluster.commitEntries(100);
+      cluster.stopMembers();
+      cluster.deleteDirectory(damagedId);
+      if (!isEmpty) {
+        cluster.copyDirectory("copy", damagedId);
+      }
+
+      cluster.startMember(damagedId);
+      cluster.startMember(laggingId);
+      Thread.sleep(OBSERVATION_MILLIS);
+      assertThat(cluster.streamLeaders()).isEmpty();
+
+      cluster.startMember(leader.id());
+      cluster.commitEntries(1);
+      cluster.awaitConvergence();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 1000})
+  void rolledBackMemberCatchesUpWithSameLeaderAndThenVotes(int snapshotInterval) throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.snapshotInterval = snapshotInterval;
+      cluster.startMembers(3);
+      cluster.commitEntries(3);
+      cluster.awaitConvergence();
+      Member leader = cluster.awaitLeader();
+      String damagedId = cluster.listOtherIds(leader).getFirst();
+      cluster.copyDirectory(damagedId, "copy");
+      cluster.commitEntries(100);
+      cluster.awaitConvergence();
+
+      cluster.stopMember(damagedId);
+      cluster.copyDirectory("copy", damagedId);
+      cluster.startMember(damagedId);
+      cluster.awaitConvergence();
+
+      cluster.stopMember(damagedId);
+      cluster.deleteDirectory(damagedId);
+      cluster.startMember(damagedId);
+      cluster.awaitConvergence();
+
+      cluster.stopMember(leader.id());
+      cluster.commitEntries(1);
+      cluster.awaitConvergence();
+    }
+  }
+
+  @Test
+  void onlyIntactMemberRestoresTheOthers() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.snapshotInterval = 8;
+      cluster.startMembers(3);
+      cluster.commitEntries(20);
+      Member leader = cluster.awaitLeader();
+      cluster.stopMembers();
+      for (String id : cluster.listOtherIds(leader)) {
+        cluster.deleteDirectory(id);
+      }
+
+      cluster.startMembers(3);
+
+      cluster.commitEntries(1);
+      cluster.awaitConvergence();
+    }
+  }
+
+  @Test
+  void commitsWithoutStorageOnlyWhileEveryMemberIsUp() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(3);
+      cluster.commitEntries(1);
+      cluster.awaitConvergence();
+      cluster.isStorageDown = true;
+      cluster.commitEntries(5);
+      Member leader = cluster.awaitLeader();
+      cluster.stopMember(cluster.listOtherIds(leader).getFirst());
+
+      CompletableFuture<Void> write = leader.proposeTexts(List.of("on two disks"));
+      Thread.sleep(OBSERVATION_MILLIS / 3);
+      assertThat(write).isNotDone();
+
+      cluster.isStorageDown = false;
+      write.get(TIMEOUT_SECONDS, SECONDS);
+    }
+  }
+
+  @Test
+  void singleMemberRefusesEmptyDiskEveryTime() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(1);
+      cluster.commitEntries(2);
+      cluster.stopMembers();
+      cluster.deleteDirectory("c0");
+
+      for (int attempt = 0; attempt < 5; attempt++) {
+        assertThatThrownBy(() -> cluster.startMember("c0"))
+            .hasMessageContaining("entry 2 was committed");
+        cluster.stopMembers();
+      }
+    }
+  }
+
+  @Test
+  void startsAfterTornWrite() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(1);
+      cluster.commitEntries(3);
+      cluster.stopMembers();
+      Path segment = cluster.listFiles("c0", "log_inprogress.*").getFirst();
+      byte[] content = Files.readAllBytes(segment);
+      byte[] tornContent = Arrays.copyOf(content, content.length + 4096);
+      // The length and the first field of an entry whose other bytes did not reach the disk.
+      System.arraycopy(new byte[] {40, 8, 1}, 0, tornContent, content.length, 3);
+      Files.write(segment, tornContent);
+
+      for (int restart = 0; restart < 2; restart++) {
+        cluster.startMember("c0");
+        cluster.commitEntries(1);
+        cluster.awaitConvergence();
+        cluster.stopMembers();
+      }
+    }
+  }
+
+  @Test
+  void namesCorruptSnapshot() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.snapshotInterval = 8;
+      cluster.startMembers(1);
+      cluster.commitEntries(10);
+      cluster.stopMembers();
+      Path snapshot = cluster.listFiles("c0", "snapshot\\.\\d+_\\d+").getFirst();
+      byte[] content = Files.readAllBytes(snapshot);
+      content[content.length / 2] ^= 1;
+      Files.write(snapshot, content);
+
+      assertThatThrownBy(() -> cluster.startMember("c0"))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining(snapshot + " is damaged");
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package org.lorvik.engine.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.engine.process.RuntimeFixtures.SECRET;
+import static org.lorvik.engine.process.RuntimeFixtures.TIMEOUT_SECONDS;
+import static org.lorvik.engine.process.RuntimeFixtures.encodeTexts;
+import static org.lorvik.engine.process.RuntimeFixtures.findFreeAddress;
+import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.lorvik.engine.process.EventThread;
+import org.lorvik.engine.process.RecordingCoordinator;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.transport.ClusterSecret;
+import org.lorvik.engine.transport.Transport;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** Members with real disks and sockets in this process. */
+final class TestCluster implements AutoCloseable {
+  record Member(
+      String id,
+      EventThread eventThread,
+      Transport transport,
+      ReplicatedLog log,
+      RecordingCoordinator state) {
+
+    /** Proposes the texts in one turn, and returns a future for the last of them. */
+    CompletableFuture<Void> proposeTexts(List<String> texts) {
+      CompletableFuture<Void> applied = new CompletableFuture<>();
+      eventThread.execute(
+          () -> {
+            for (String text : texts) {
+              log.proposeCommand(
+                  Command.newBuilder().setUnknownFields(encodeTexts(List.of(text))).build(),
+                  () -> {
+                    assertThat(state.getTexts().getLast()).isEqualTo(text);
+                    if (text.equals(texts.getLast())) {
+                      applied.complete(null);
+                    }
+                  });
+            }
+          });
+      return applied;
+    }
+
+    CompletableFuture<Void> confirmLeadership() {
+      CompletableFuture<Void> confirmation = new CompletableFuture<>();
+      log.confirmLeadership(confirmation);
+      return confirmation.orTimeout(TIMEOUT_SECONDS, SECONDS);
+    }
+  }
+
+  /** The texts that were confirmed as applied. */
+  final List<String> committedTexts = new ArrayList<>();
+
+  volatile boolean isStorageDown;
+  int snapshotInterval = 1000;
+
+  private final Path root;
+  private final Storage storage = createFailingStorage();
+  private final Map<String, InetSocketAddress> addressesById = new TreeMap<>();
+  private final Map<String, Member> membersById = new TreeMap<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  TestCluster(Path root) {
+    this.root = root;
+  }
+
+  void startMembers(int memberCount) throws IOException {
+    for (int index = 0; index < memberCount; index++) {
+      addressesById.putIfAbsent("c" + index, findFreeAddress());
+    }
+    for (String id : addressesById.keySet()) {
+      startMember(id);
+    }
+  }
+
+  Member startMember(String id) throws IOException {
+    var eventThread = new EventThread(1, failures::add);
+    var transport = new Transport(new ClusterSecret(SECRET), 1);
+    var options =
+        new ConsensusOptions(
+            id,
+            addressesById,
+            addressesById.get(id),
+            getDirectory(id),
+            "file:/m",
+            snapshotInterval);
+    var log = new ReplicatedLog(options, transport, storage, eventThread);
+    var member = new Member(id, eventThread, transport, log, new RecordingCoordinator());
+    membersById.put(id, member);
+    log.start(member.state(), () -> {});
+    return member;
+  }
+
+  void stopMember(String id) throws IOException {
+    Member member = membersById.remove(id);
+    member.transport().close();
+    member.log().close();
+    member.eventThread().close();
+  }
+
+  void stopMembers() throws IOException {
+    for (String id : List.copyOf(membersById.keySet())) {
+      stopMember(id);
+    }
+  }
+
+  Member awaitLeader() throws InterruptedException {
+    AtomicReference<Member> leader = new AtomicReference<>();
+    waitUntil(
+        "a leader is elected",
+        () -> {
+          streamLeaders().forEach(leader::set);
+          return leader.get() != null;
+        });
+    return leader.get();
+  }
+
+  Stream<Member> streamLeaders() {
+    return membersById.values().stream().filter(member -> member.state().isLeader);
+  }
+
+  List<String> listOtherIds(Member member) {
+    return addressesById.keySet().stream().filter(id -> !id.equals(member.id())).toList();
+  }
+
+  /** Commits {@code entryCount} log entries. */
+  void commitEntries(int entryCount) throws Exception {
+    Member leader = awaitLeader();
+    for (int index = 0; index < entryCount; index++) {
+      commitTexts(leader, List.of("command " + committedTexts.size()));
+    }
+  }
+
+  void commitTexts(Member leader, List<String> texts) throws Exception {
+    leader.proposeTexts(texts).get(TIMEOUT_SECONDS, SECONDS);
+    committedTexts.addAll(texts);
+  }
+
+  void awaitConvergence() throws InterruptedException {
+    for (Member member : membersById.values()) {
+      waitUntil(
+          member.id() + " has exactly the committed commands",
+          () -> member.state().getTexts().equals(committedTexts));
+    }
+  }
+
+  Path getDirectory(String id) {
+    return root.resolve(id);
+  }
+
+  List<Path> listFiles(String id, String namePattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(getDirectory(id))) {
+      return paths
+          .filter(path -> path.getFileName().toString().matches(namePattern))
+          .sorted()
+          .toList();
+    }
+  }
+
+  void deleteDirectory(String id) throws IOException {
+    FileUtils.deleteFully(getDirectory(id));
+  }
+
+  void copyDirectory(String sourceName, String targetName) throws IOException {
+    deleteDirectory(targetName);
+    Path source = getDirectory(sourceName);
+    for (Path path : listFiles(sourceName, ".*")) {
+      Files.copy(path, getDirectory(targetName).resolve(source.relativize(path)));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopMembers();
+    assertThat(failures).isEmpty();
+  }
+
+  private Storage createFailingStorage() {
+    Storage delegate = new InMemoryStorage();
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(),
+            new Class<?>[] {Storage.class},
+            (_, method, arguments) -> {
+              if (isStorageDown) {
+                throw new IOException("storage is down");
+              }
+              try {
+                return method.invoke(delegate, arguments);
+              } catch (InvocationTargetException exception) {
+                throw exception.getCause();
+              }
+            });
+  }
+}

@@ -1,0 +1,116 @@
+package org.lorvik.engine.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.engine.process.RuntimeFixtures.SECRET;
+import static org.lorvik.engine.process.RuntimeFixtures.findFreeAddress;
+import static org.lorvik.engine.process.RuntimeFixtures.takeNext;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.Frame;
+
+class FrameTransportTest {
+  @Provide
+  Arbitrary<List<Integer>> payloadSizes() {
+    return Arbitraries.oneOf(
+            Arbitraries.of(0, 1, Frame.MAX_PAYLOAD_BYTES),
+            Arbitraries.integers().between(8100, 16_500),
+            Arbitraries.integers().between(0, Frame.MAX_PAYLOAD_BYTES))
+        .list()
+        .ofMaxSize(40);
+  }
+
+  @Property(tries = 20, seed = "1")
+  void deliversFramesFromManyThreadsWithoutLeaks(
+      @ForAll("payloadSizes") List<Integer> sizes, @ForAll boolean isLocal) throws Exception {
+    long allocatedBytes = NativeAllocator.getAllocatedBytes();
+    try (var sender = new TestWorker(SECRET);
+        var peer = new TestWorker(SECRET)) {
+      TestWorker receiver = isLocal ? sender : peer;
+      sizes.parallelStream()
+          .forEach(size -> sender.endpoint.sendFrame(receiver.info, sender.createFrame(size)));
+
+      List<Integer> receivedSizes = new ArrayList<>();
+      while (receivedSizes.size() < sizes.size()) {
+        receivedSizes.add(takeNext(receiver.receivedFrameSizes));
+      }
+      assertThat(receivedSizes).containsExactlyInAnyOrderElementsOf(sizes);
+      assertThat(sender.unreachableIncarnations).isEmpty();
+    }
+    assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  @Property(tries = 50, seed = "1")
+  void decodesAnySplitAndReleasesIncompleteFrame(
+      @ForAll @IntRange(min = 1, max = 200) int chunkBytes) throws Exception {
+    long allocatedBytes = NativeAllocator.getAllocatedBytes();
+    try (var worker = new TestWorker(SECRET)) {
+      ByteBuf stream = Unpooled.buffer();
+      for (int size : List.of(0, 300, 0, 1, 77)) {
+        Frame frame = worker.createFrame(size);
+        FrameHeader.writeHeader(frame, stream)
+            .writeBytes(frame.payload().getSegment().asByteBuffer());
+        frame.payload().close();
+      }
+      stream.writerIndex(stream.writerIndex() - 1);
+      var channel = new EmbeddedChannel(new FrameReceiver(worker.bufferPool, worker::onFrame));
+      while (stream.isReadable()) {
+        channel.writeInbound(
+            stream.readRetainedSlice(Math.min(chunkBytes, stream.readableBytes())));
+      }
+      channel.finish();
+      assertThat(worker.receivedFrameSizes).containsExactly(0, 300, 0, 1);
+    }
+    assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  @Test
+  void reportsClosedAndRefusedConnectionsAndReconnects() throws Exception {
+    long allocatedBytes = NativeAllocator.getAllocatedBytes();
+    InetSocketAddress address = findFreeAddress();
+    try (var sender = new TestWorker(SECRET)) {
+      for (int restart = 0; restart < 3; restart++) {
+        WorkerInfo peer;
+        try (var receiver = new TestWorker(SECRET, address, List.of())) {
+          peer = receiver.info;
+          sender.endpoint.sendFrame(peer, sender.createFrame(restart));
+          assertThat(takeNext(receiver.receivedFrameSizes)).isEqualTo(restart);
+        }
+        assertThat(takeNext(sender.unreachableIncarnations)).isEqualTo(peer.getIncarnation());
+        sender.endpoint.sendFrame(peer, sender.createFrame(1000));
+        assertThat(takeNext(sender.unreachableIncarnations)).isEqualTo(peer.getIncarnation());
+      }
+    }
+    assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  @Test
+  void releasesPayloadsWhenReceiverClosesDuringTransfer() throws Exception {
+    long allocatedBytes = NativeAllocator.getAllocatedBytes();
+    try (var sender = new TestWorker(SECRET)) {
+      try (var receiver = new TestWorker(SECRET)) {
+        List<Frame> frames = new ArrayList<>();
+        while (frames.size() < 64) {
+          frames.add(sender.createFrame(Frame.MAX_PAYLOAD_BYTES));
+        }
+        frames.forEach(frame -> sender.endpoint.sendFrame(receiver.info, frame));
+        takeNext(receiver.receivedFrameSizes);
+      }
+      takeNext(sender.unreachableIncarnations);
+    }
+    assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+}

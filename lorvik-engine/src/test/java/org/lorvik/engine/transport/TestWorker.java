@@ -1,0 +1,124 @@
+package org.lorvik.engine.transport;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.engine.process.RuntimeFixtures.HOST;
+import static org.lorvik.engine.process.RuntimeFixtures.decodeTexts;
+import static org.lorvik.engine.process.RuntimeFixtures.encodeTexts;
+import static org.lorvik.engine.process.RuntimeFixtures.findFreeAddress;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.process.EventThread;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.worker.WorkerEvents;
+
+/** An endpoint whose state machine records its events, and says "hello" to each coordinator. */
+final class TestWorker implements WorkerEvents, AutoCloseable {
+  final BlockingQueue<Integer> receivedFrameSizes = new LinkedBlockingQueue<>();
+  final BlockingQueue<Long> unreachableIncarnations = new LinkedBlockingQueue<>();
+  final BlockingQueue<String> coordinatorTexts = new LinkedBlockingQueue<>();
+  final BufferPool bufferPool = new BufferPool();
+  final InetSocketAddress address;
+  final WorkerEndpoint endpoint;
+  final WorkerInfo info;
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final EventThread eventThread = new EventThread(1, failures::add);
+
+  /** Starts a worker whose coordinator is not running. */
+  TestWorker(String secret) throws IOException {
+    this(secret, findFreeAddress(), List.of());
+  }
+
+  TestWorker(String secret, InetSocketAddress address, List<InetSocketAddress> coordinators)
+      throws IOException {
+    this.address = address;
+    var transport = new Transport(new ClusterSecret(secret), 2);
+    endpoint = new WorkerEndpoint(transport, address, HOST, bufferPool, eventThread);
+    int port = address.getPort();
+    info = WorkerInfo.newBuilder().setHost(HOST).setPort(port).setIncarnation(port).build();
+    endpoint.start(this, coordinators.isEmpty() ? List.of(findFreeAddress()) : coordinators);
+  }
+
+  /** Returns a frame whose fields and bytes follow from its size. */
+  Frame createFrame(int payloadBytes) {
+    NativeBuffer payload = bufferPool.acquireBuffer(payloadBytes);
+    payload.getSegment().copyFrom(MemorySegment.ofArray(createBytes(payloadBytes)));
+    return createFrame(payload);
+  }
+
+  void sendText(String text) {
+    var message = WorkerMessage.newBuilder().setUnknownFields(encodeTexts(List.of(text))).build();
+    eventThread.execute(() -> endpoint.sendToCoordinator(message));
+  }
+
+  @Override
+  public void onCoordinatorConnected() {
+    sendText("hello");
+  }
+
+  @Override
+  public void onCoordinatorMessage(CoordinatorMessage message) {
+    String text = decodeTexts(message).getFirst();
+    coordinatorTexts.add(text);
+    if (text.equals("reconnect")) {
+      endpoint.reconnectToCoordinator();
+    }
+  }
+
+  @Override
+  public void onFrame(Frame frame) {
+    int payloadBytes = (int) frame.payload().getSize();
+    try (NativeBuffer payload = frame.payload()) {
+      assertThat(frame).isEqualTo(createFrame(payload));
+      assertThat(payload.getSegment().toArray(JAVA_BYTE)).isEqualTo(createBytes(payloadBytes));
+    } finally {
+      receivedFrameSizes.add(payloadBytes);
+    }
+  }
+
+  @Override
+  public void onPeerUnreachable(long peerIncarnation) {
+    unreachableIncarnations.add(peerIncarnation);
+  }
+
+  @Override
+  public void close() {
+    endpoint.close();
+    eventThread.close();
+    bufferPool.freeUnusedBuffers();
+    assertThat(failures).isEmpty();
+  }
+
+  private static Frame createFrame(NativeBuffer payload) {
+    Random random = new Random(payload.getSize());
+    return new Frame(
+        Frame.Kind.values()[random.nextInt(Frame.Kind.values().length)],
+        random.nextLong(),
+        random.nextLong(),
+        random.nextLong(),
+        random.nextInt(),
+        random.nextInt(),
+        random.nextInt(),
+        random.nextInt(),
+        random.nextInt(),
+        payload);
+  }
+
+  private static byte[] createBytes(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    new Random(byteCount).nextBytes(bytes);
+    return bytes;
+  }
+}
