@@ -16,13 +16,16 @@ final class FileOutput extends AtomicOutput {
   private final Path path;
   private final Path temporaryPath;
   private final Durability durability;
+  private final DirectorySync directorySync;
   private final FileChannel channel;
   private final MemorySegment buffer = MemorySegment.ofArray(new byte[BUFFER_SIZE]);
   private long bufferedSize;
 
-  FileOutput(String location, Path path, Durability durability) throws IOException {
+  FileOutput(String location, Path path, Durability durability, DirectorySync directorySync)
+      throws IOException {
     super(location);
     this.path = path;
+    this.directorySync = directorySync;
     this.durability = durability;
     temporaryPath = path.resolveSibling(TemporaryNames.createName());
     channel =
@@ -51,7 +54,7 @@ final class FileOutput extends AtomicOutput {
     channel.close();
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     if (durability == Durability.DURABLE) {
-      FileStorage.syncDirectoryAndAncestors(Objects.requireNonNull(path.getParent()));
+      directorySync.syncDirectoryAndAncestors(Objects.requireNonNull(path.getParent()));
     }
   }
 

@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -27,6 +26,8 @@ import java.util.Optional;
 public final class FileStorage implements Storage {
   private static final String PREFIX = "file:";
   private static final int MAX_DELETE_ATTEMPTS = 8;
+
+  private final DirectorySync directorySync = new DirectorySync();
 
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
@@ -97,10 +98,10 @@ public final class FileStorage implements Storage {
     Path path = toPath(location);
     try {
       try {
-        return new FileOutput(location, path, durability);
+        return new FileOutput(location, path, durability, directorySync);
       } catch (NoSuchFileException e) {
         Files.createDirectories(path.getParent());
-        return new FileOutput(location, path, durability);
+        return new FileOutput(location, path, durability, directorySync);
       }
     } catch (IOException e) {
       throw wrapException("create", location, e);
@@ -123,14 +124,14 @@ public final class FileStorage implements Storage {
           }
         }
       }
-      syncDirectoryAndAncestors(target);
+      directorySync.syncDirectoryAndAncestors(target);
     } catch (NoSuchFileException e) {
       throw e;
     } catch (IOException e) {
       throw wrapException("move files from " + sourceDirectory + " to", targetDirectory, e);
     }
     try {
-      syncDirectory(source);
+      DirectorySync.syncDirectory(source);
     } catch (NoSuchFileException e) {
       // An earlier move emptied the source directory, and it was deleted since.
     }
@@ -142,31 +143,6 @@ public final class FileStorage implements Storage {
       deleteTree(toPath(location));
     } catch (IOException e) {
       throw wrapException("delete", location, e);
-    }
-  }
-
-  /**
-   * Makes the entries of {@code directory} durable, and the path to it. Any ancestor may have been
-   * created without a sync, by a TEMPORARY file or by another process.
-   */
-  static void syncDirectoryAndAncestors(Path directory) throws IOException {
-    syncDirectory(directory);
-    for (Path path = directory.getParent(); path != null; path = path.getParent()) {
-      // A directory that this user cannot write has no entry that this user created.
-      if (!Files.isWritable(path)) {
-        return;
-      }
-      try {
-        syncDirectory(path);
-      } catch (AccessDeniedException e) {
-        // A write-only directory cannot be opened.
-      }
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
     }
   }
 

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- For HDFS servers; see docs/storage.md. Variables are system properties. -->
+<configuration>
+  <property name="fs.defaultFS" value="hdfs://${namenode}:8020"/>
+  <property name="dfs.namenode.http-address" value="${namenode}:0"/>
+  <property name="dfs.namenode.name.dir" value="file://${directory}/name"/>
+  <property name="dfs.datanode.data.dir" value="file://${directory}/data"/>
+  <property name="dfs.datanode.address" value="${address}:0"/>
+  <property name="dfs.datanode.ipc.address" value="${address}:0"/>
+  <property name="dfs.datanode.http.address" value="${address}:0"/>
+  <property name="dfs.namenode.datanode.registration.ip-hostname-check" value="false"/>
+
+  <!-- Avoid a silent DataNode after 3 s, and replicate its blocks after 40 s. -->
+  <property name="dfs.heartbeat.interval" value="1"/>
+  <property name="dfs.namenode.stale.datanode.interval" value="3000"/>
+  <property name="dfs.namenode.heartbeat.recheck-interval" value="15000"/>
+  <property name="dfs.namenode.avoid.read.stale.datanode" value="true"/>
+  <property name="dfs.namenode.avoid.write.stale.datanode" value="true"/>
+  <property name="dfs.namenode.redundancy.considerLoad" value="false"/>
+
+  <!-- A committed file survives the loss of one machine. -->
+  <property name="dfs.namenode.replication.min" value="2"/>
+  <property name="dfs.namenode.safemode.replication.min" value="1"/>
+  <property name="dfs.namenode.safemode.extension" value="0"/>
+
+  <!-- The same timeouts as the client, so that it learns which DataNode of a pipeline is silent. -->
+  <property name="dfs.client.socket-timeout" value="3000"/>
+  <property name="dfs.datanode.socket.write.timeout" value="10000"/>
+</configuration>
