@@ -80,6 +80,9 @@ final class LeaderConnection {
   String sendRequest(Request request, Duration timeout) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
       // Timeouts grow with the elapsed time, so that a slow leader is eventually awaited.
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       Duration extension = elapsed.dividedBy(2);

@@ -1,0 +1,80 @@
+package org.lorvik.cli;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.lorvik.storage.Locations;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Parses and validates option values. */
+final class Converters {
+  private Converters() {}
+
+  static final class PositiveInteger implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return (int) parseInteger(text, 1, Integer.MAX_VALUE);
+    }
+  }
+
+  static final class NonNegativeInteger implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return (int) parseInteger(text, 0, Integer.MAX_VALUE);
+    }
+  }
+
+  static final class PositiveLong implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return parseInteger(text, 1, Long.MAX_VALUE);
+    }
+  }
+
+  static final class Port implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return (int) parseInteger(text, 1, 65535);
+    }
+  }
+
+  /** A positive count of bytes, with an optional binary unit, such as {@code 512M} or {@code 4GiB}. */
+  static final class ByteSize implements ITypeConverter<Long> {
+    private static final Pattern SIZE = Pattern.compile("(\\d+)(?:([KMGT])I?)?B?");
+
+    @Override
+    public Long convert(String text) {
+      Matcher matcher = SIZE.matcher(text.toUpperCase(Locale.ROOT));
+      if (!matcher.matches()) {
+        throw new TypeConversionException("'" + text + "' is not a size such as 512M or 4G");
+      }
+      int shift = matcher.group(2) == null ? 0 : 10 * ("KMGT".indexOf(matcher.group(2)) + 1);
+      return parseInteger(matcher.group(1), 1, Long.MAX_VALUE >> shift) << shift;
+    }
+  }
+
+  static final class Location implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      try {
+        return Locations.normalizeLocation(text);
+      } catch (IllegalArgumentException exception) {
+        throw new TypeConversionException(exception.getMessage());
+      }
+    }
+  }
+
+  private static long parseInteger(String text, long minimum, long maximum) {
+    String message = "'" + text + "' is not an integer from " + minimum + " to " + maximum;
+    try {
+      long value = Long.parseLong(text);
+      if (value < minimum || value > maximum) {
+        throw new TypeConversionException(message);
+      }
+      return value;
+    } catch (NumberFormatException exception) {
+      throw new TypeConversionException(message);
+    }
+  }
+}

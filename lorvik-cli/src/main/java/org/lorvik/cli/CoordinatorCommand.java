@@ -1,0 +1,57 @@
+package org.lorvik.cli;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.cli.cluster.ClusterFiles;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.engine.http.HttpApiServer;
+import org.lorvik.engine.process.ClusterAddresses;
+import org.lorvik.engine.process.CoordinatorAddress;
+import org.lorvik.engine.process.CoordinatorOptions;
+import org.lorvik.engine.process.CoordinatorProcess;
+import org.lorvik.storage.Locations;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "coordinator",
+    description = "Runs one coordinator in the foreground, for systemd, Kubernetes or Slurm.",
+    footer = "%nExample:%n  lorvik coordinator --cluster cluster.json --id c0 --data-directory /var/lib/lorvik")
+final class CoordinatorCommand implements Callable<Integer> {
+  static final String HEARTBEAT_HELP =
+      "The silence after which a worker counts as lost. Default: " + CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS + ".";
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--id", required = true, paramLabel = "ID", description = "This coordinator's id in the cluster file, such as c0.")
+  private String id = "";
+
+  @Option(names = "--data-directory", required = true, paramLabel = "DIRECTORY", description = "A local directory for the replicated state.")
+  private Path dataDirectory = Path.of("");
+
+  @Option(names = "--bind-host", paramLabel = "HOST", description = "The address to listen on. Default: its host in the cluster file.")
+  private @Nullable String bindHost;
+
+  @Option(names = "--heartbeat-timeout-ms", paramLabel = "MS", converter = Converters.PositiveLong.class, description = HEARTBEAT_HELP)
+  private long heartbeatTimeoutMillis = CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFile file = ClusterFile.readFile(cluster.path);
+    ClusterAddresses addresses = ClusterFiles.getAddresses(file);
+    CoordinatorAddress address = addresses.getCoordinator(id);
+    String host = Objects.requireNonNullElse(bindHost, address.host());
+    String storage = Locations.normalizeLocation(file.storage());
+    var options = new CoordinatorOptions(id, addresses, host, dataDirectory.toAbsolutePath(), storage, file.secret(), heartbeatTimeoutMillis);
+    try (CoordinatorProcess process = CoordinatorProcess.start(options);
+        var _ = HttpApiServer.start(new InetSocketAddress(host, address.httpPort()), file.secret(), process.getService(), process.getStorage(), storage)) {
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,63 @@
+package org.lorvik.cli;
+
+import static org.lorvik.cli.UsageException.checkUsage;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.lorvik.client.JobRequest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "generate",
+    description = "Generates a synthetic graph. The same arguments give the same graph.",
+    footer = "%nExample:%n  lorvik generate web --vertices 1000000 --edges 20000000 --output edges")
+final class GenerateCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "MODEL", description = "web (mostly local links) or rmat (skewed, without locality).")
+  private String model = "";
+
+  @Option(names = "--vertices", required = true, paramLabel = "N", converter = Converters.PositiveLong.class, description = "The vertex count.")
+  private long vertexCount;
+
+  @Option(names = "--edges", required = true, paramLabel = "M", converter = Converters.PositiveLong.class, description = "The edge count.")
+  private long edgeCount;
+
+  @Option(names = "--output", required = true, paramLabel = "URI", converter = Converters.Location.class,
+      description = "A new or empty directory.")
+  private String outputLocation = "";
+
+  @Option(names = "--seed", paramLabel = "S", description = "The random seed. Default: 0.")
+  private long seed;
+
+  @Option(names = "--weighted", description = "Give each edge a weight.")
+  private boolean isWeighted;
+
+  @Option(names = "--shuffled-ids", description = "Permute the ids, which removes locality.")
+  private boolean hasShuffledIds;
+
+  @Option(names = "--stored-graph", description = "Write an imported graph instead of text.")
+  private boolean isStoredGraph;
+
+  @Option(names = "--partitions", paramLabel = "P", converter = Converters.PositiveInteger.class,
+      description = "The stored graph's partition count. Default: derived from its size.")
+  private int partitionCount;
+
+  @Mixin private JobSubmitter submitter = new JobSubmitter();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkUsage(model.equals("web") || model.equals("rmat"), "MODEL must be web or rmat, but is '" + model + "'");
+    checkUsage(isStoredGraph || partitionCount == 0, "--partitions requires --stored-graph");
+    JobRequest request =
+        JobRequest.createGenerate(model, vertexCount, edgeCount, outputLocation)
+            .setField("generate.seed", seed)
+            .setField("generate.weighted", isWeighted)
+            .setField("generate.shuffled_ids", hasShuffledIds)
+            .setField("generate.stored_graph", isStoredGraph)
+            .setField("generate.partition_count", partitionCount);
+    submitter.submitJob(request, null, 1);
+    return 0;
+  }
+}

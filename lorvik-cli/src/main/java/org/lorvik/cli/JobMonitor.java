@@ -1,0 +1,95 @@
+package org.lorvik.cli;
+
+import com.google.gson.JsonObject;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.lorvik.client.EventPage;
+import org.lorvik.client.JobEvent;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.client.LorvikException;
+
+/** Follows a job and shows its progress on stderr: as a bar on a terminal, otherwise as lines. */
+final class JobMonitor {
+  private static final Duration POLL_WAIT = Duration.ofMillis(250);
+  private static final Duration LINE_INTERVAL = Duration.ofSeconds(2);
+
+  /** Set by bin/lorvik, because Java can only tell whether stdin and stdout are terminals. */
+  private static final boolean IS_TERMINAL = Boolean.getBoolean("lorvik.stderr.terminal");
+
+  private static final String ERASE_LINE = "\r\033[K";
+  private static final String DISABLE_WRAP = "\033[?7l";
+  private static final String ENABLE_WRAP = "\033[?7h";
+
+  private String printedLine = "";
+  private JobState printedState = JobState.QUEUED;
+  private long printNanos = System.nanoTime();
+
+  private JobMonitor() {}
+
+  /** Follows the job, and prints its summary or throws its failure. */
+  static JobStatus awaitCompletion(LorvikClient client, String jobId, Consumer<JobEvent> listener)
+      throws InterruptedException {
+    JobStatus status = followJob(client, jobId, listener);
+    reportOutcome(status);
+    return status;
+  }
+
+  /** Returns the job's final status, without partitions. */
+  static JobStatus followJob(LorvikClient client, String jobId, Consumer<JobEvent> listener)
+      throws InterruptedException {
+    String iterations = client.getJobOverview(jobId).parameters().getOrDefault("iterations", "");
+    JobProgress progress = new JobProgress(iterations.matches("\\d{1,9}") ? Integer.parseInt(iterations) : 0);
+    JobMonitor monitor = new JobMonitor();
+    try {
+      EventPage page = new EventPage(List.of(), 0, false);
+      while (!page.ended()) {
+        page = client.getEventPage(jobId, page.nextIndex(), POLL_WAIT);
+        for (JsonObject json : page.events()) {
+          JobEvent event = new JobEvent(json);
+          progress.applyEvent(event).ifPresent(JobMonitor::printNotice);
+          listener.accept(event);
+        }
+        if (progress.getState() == JobState.LOADING) {
+          progress.setStage(client.getJobOverview(jobId).stage());
+        }
+        if (!page.ended()) {
+          monitor.showProgress(progress);
+        }
+      }
+    } finally {
+      System.err.print(IS_TERMINAL ? ERASE_LINE : "");
+    }
+    return client.getJobOverview(jobId);
+  }
+
+  /** Prints the summary of a completed job, and throws for any other. */
+  static void reportOutcome(JobStatus job) {
+    if (job.state() != JobState.COMPLETED) {
+      throw new LorvikException(
+          "job " + job.id() + (job.state() == JobState.FAILED ? " failed" : " was cancelled")
+              + (job.reason() == null ? "" : ": " + job.reason()));
+    }
+    System.err.println("Job " + job.id() + " completed" + (job.superstep() < 0 ? "" : " at superstep " + job.superstep()));
+    System.err.println(StatusText.formatSummary(job));
+  }
+
+  static void printNotice(String notice) {
+    System.err.println(IS_TERMINAL ? ERASE_LINE + notice : notice);
+  }
+
+  private void showProgress(JobProgress progress) {
+    String line = progress.formatLine(IS_TERMINAL);
+    if (IS_TERMINAL) {
+      System.err.print(ERASE_LINE + DISABLE_WRAP + line + ENABLE_WRAP);
+    } else if (progress.getState() != printedState
+        || (!line.equals(printedLine) && System.nanoTime() - printNanos >= LINE_INTERVAL.toNanos())) {
+      System.err.println(line);
+      printedLine = line;
+      printedState = progress.getState();
+      printNanos = System.nanoTime();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.lorvik.cli;
+
+import static org.lorvik.cli.UsageException.checkUsage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.cli.cluster.LocalCluster;
+import org.lorvik.cli.cluster.TemporaryCluster;
+import org.lorvik.cli.cluster.WorkerResources;
+import org.lorvik.client.JobRequest;
+import org.lorvik.client.LorvikClient;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that choose a cluster for a job, and the submission to it. */
+final class JobSubmitter {
+  @Option(names = "--cluster", paramLabel = "C",
+      description = "A cluster's directory or its cluster file. Default: a temporary local cluster.")
+  private @Nullable Path clusterPath;
+
+  @Option(names = "--workers", paramLabel = "N", converter = Converters.PositiveInteger.class,
+      description = "The temporary cluster's worker count. Default: a few that use all cores.")
+  private int workerCount;
+
+  @Mixin private ResourceOptions resources = new ResourceOptions();
+
+  @Option(names = "--detach", description = "Print the job id and return. Requires --cluster.")
+  private boolean isDetached;
+
+  /** Runs the job, with the program in {@code jar} if there is one. Throws unless it completes. */
+  void submitJob(JobRequest request, @Nullable Path jar, int minWorkerCount) throws IOException, InterruptedException {
+    if (clusterPath != null) {
+      checkUsage(
+          workerCount == 0 && resources.getResources().equals(WorkerResources.DEFAULTS),
+          "--workers, --threads, --worker-memory and --log-budget do not apply with --cluster");
+      submitToCluster(LorvikClient.forCluster(clusterPath), request, jar);
+      return;
+    }
+    checkUsage(!isDetached, "--detach requires --cluster, because a temporary cluster ends with the command");
+    int count = workerCount > 0 ? workerCount : Math.max(minWorkerCount, LocalCluster.getDefaultWorkerCount());
+    checkUsage(count >= minWorkerCount, "--min-workers " + minWorkerCount + " exceeds --workers " + count);
+    try (TemporaryCluster cluster = TemporaryCluster.start(count, resources.getResources())) {
+      System.err.println("Started a temporary cluster in " + cluster.getDirectory() + " (workers: " + count + ")");
+      submitToCluster(LorvikClient.forCluster(cluster.getDirectory()), request, jar);
+    }
+  }
+
+  private void submitToCluster(LorvikClient client, JobRequest request, @Nullable Path jar)
+      throws IOException, InterruptedException {
+    if (jar != null) {
+      request.setJarLocation(client.uploadJar(jar));
+    }
+    String jobId = client.submitJob(request);
+    if (isDetached) {
+      System.out.println(jobId);
+      return;
+    }
+    System.err.println("Submitted job " + jobId);
+    try {
+      JobMonitor.awaitCompletion(client, jobId, event -> {});
+    } catch (InterruptedException exception) {
+      System.err.println("Cancelling job " + jobId);
+      client.cancelJob(jobId);
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package org.lorvik.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.lorvik.client.LorvikException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+
+/** The entry point: dispatches to a command, and maps failures to messages and exit codes. */
+@Command(
+    name = "lorvik",
+    description = "Runs iterative graph algorithms on a cluster, and recovers from crashes without a rollback.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    scope = CommandLine.ScopeType.INHERIT,
+    sortOptions = false,
+    sortSynopsis = false,
+    abbreviateSynopsis = true,
+    usageHelpWidth = 100,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:Success", "1:A failed or cancelled job, or another error", "2:Bad usage"},
+    subcommands = {
+      DemoCommand.class,
+      RunCommand.class,
+      GenerateCommand.class,
+      ImportCommand.class,
+      JobCommands.class,
+      ClusterCommands.class,
+      CoordinatorCommand.class,
+      WorkerCommand.class
+    })
+public final class Main {
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
+  private static final int INTERRUPTED_EXIT_CODE = 130;
+
+  private static volatile boolean isShuttingDown;
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"lorvik " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    Thread commandThread = Thread.currentThread();
+    CountDownLatch commandEnd = new CountDownLatch(1);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptCommand(commandThread, commandEnd)));
+    int exitCode;
+    try {
+      exitCode = createCommandLine().execute(arguments);
+    } finally {
+      commandEnd.countDown();
+    }
+    if (!isShuttingDown) {
+      System.exit(exitCode);
+    }
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((exception, arguments) -> reportBadUsage(exception.getCommandLine(), exception))
+        .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(command, exception));
+  }
+
+  /** Turns SIGINT, SIGTERM and SIGHUP into an interrupt, and lets the command clean up. */
+  private static void interruptCommand(Thread commandThread, CountDownLatch commandEnd) {
+    isShuttingDown = true;
+    commandThread.interrupt();
+    try {
+      if (!commandEnd.await(CLEANUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+        System.err.println("lorvik: clean-up did not finish within " + CLEANUP_TIMEOUT.toSeconds() + " s");
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static int reportBadUsage(CommandLine command, Exception exception) {
+    command.getErr().println("lorvik: " + exception.getMessage());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().println("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    } else {
+      command.usage(command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(CommandLine command, Exception exception) throws Exception {
+    String message;
+    switch (exception) {
+      case UsageException _ -> {
+        return reportBadUsage(command, exception);
+      }
+      case InterruptedException _ -> {
+        command.getErr().println("lorvik: interrupted");
+        return INTERRUPTED_EXIT_CODE;
+      }
+      case LorvikException _, IllegalArgumentException _ -> message = exception.getMessage();
+      case IOException failure -> message = describeIoFailure(failure);
+      case UncheckedIOException failure -> message = describeIoFailure(Objects.requireNonNull(failure.getCause()));
+      default -> throw exception;
+    }
+    command.getErr().println("lorvik: " + message);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** The JDK's messages for these exceptions are only a path. */
+  private static String describeIoFailure(IOException exception) {
+    return switch (exception) {
+      case NoSuchFileException _ -> exception.getMessage() + ": no such file or directory";
+      case AccessDeniedException _ -> exception.getMessage() + ": permission denied";
+      case FileAlreadyExistsException _ -> exception.getMessage() + ": a file has this name";
+      default -> Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+    };
+  }
+}

@@ -1,0 +1,16 @@
+package org.lorvik.cli;
+
+/** A combination of arguments that makes no sense. The command exits with code 2. */
+final class UsageException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  UsageException(String message) {
+    super(message);
+  }
+
+  static void checkUsage(boolean condition, String message) {
+    if (!condition) {
+      throw new UsageException(message);
+    }
+  }
+}

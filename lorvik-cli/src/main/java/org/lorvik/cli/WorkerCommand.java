@@ -1,0 +1,76 @@
+package org.lorvik.cli;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.cli.cluster.ClusterFiles;
+import org.lorvik.cli.cluster.WorkerResources;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.engine.process.WorkerOptions;
+import org.lorvik.engine.process.WorkerProcess;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "worker",
+    description = "Runs one worker in the foreground, for systemd, Kubernetes or Slurm.",
+    footer = "%nExample:%n  lorvik worker --cluster cluster.json --data-directory /var/lib/lorvik")
+final class WorkerCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--data-directory", required = true, paramLabel = "DIRECTORY", description = "A local directory for this worker's message logs.")
+  private Path dataDirectory = Path.of("");
+
+  @Option(names = "--id", paramLabel = "ID", description = "A name that is unique in the cluster. Default: its host and a hash of its directory.")
+  private @Nullable String id;
+
+  @Option(names = "--host", paramLabel = "HOST", description = "The address at which other workers reach it. Default: the one that routes to the first coordinator.")
+  private @Nullable String advertisedHost;
+
+  @Option(names = "--bind-host", paramLabel = "HOST", description = "The address to listen on. Default: --host.")
+  private @Nullable String bindHost;
+
+  @Option(names = "--port", paramLabel = "PORT", converter = Converters.Port.class, description = "The port to listen on. Default: any free one.")
+  private int port;
+
+  @Mixin private ResourceOptions requestedResources = new ResourceOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFile file = ClusterFile.readFile(cluster.path);
+    Path directory = Files.createDirectories(dataDirectory).toRealPath();
+    WorkerResources resources = requestedResources.getResources().withFallback(WorkerResources.computeShare(1, directory));
+    String host = advertisedHost != null ? advertisedHost : findLocalAddress(file.coordinators().getFirst());
+    var options =
+        new WorkerOptions(
+            id != null ? id : "%s-%08x".formatted(host, directory.toString().hashCode()),
+            ClusterFiles.getAddresses(file),
+            Objects.requireNonNullElse(bindHost, host),
+            host,
+            port,
+            directory,
+            resources.threadCount(),
+            resources.memoryBytes(),
+            resources.logBudgetBytes(),
+            file.secret());
+    try (var _ = WorkerProcess.start(options)) {
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+
+  /** Connecting a datagram socket selects a route and sends nothing. */
+  private static String findLocalAddress(ClusterFile.Coordinator coordinator) throws IOException {
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.connect(new InetSocketAddress(InetAddress.getByName(coordinator.host()), coordinator.workerPort()));
+      return socket.getLocalAddress().getHostAddress();
+    }
+  }
+}

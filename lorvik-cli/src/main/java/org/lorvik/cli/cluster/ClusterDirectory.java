@@ -1,0 +1,121 @@
+package org.lorvik.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.client.LorvikException;
+
+/** The files of a local cluster. Records of processes lie outside their data directories. */
+public record ClusterDirectory(Path root) {
+  private static final String RECORD_SUFFIX = ".process.json";
+  private static final int LOG_TAIL_BYTES = 2000;
+
+  public ClusterDirectory {
+    root = root.toAbsolutePath().normalize();
+  }
+
+  /** Returns the directory of the cluster that {@code path} or its cluster file names. */
+  public static ClusterDirectory findExisting(Path path) {
+    var directory = new ClusterDirectory(path.endsWith(ClusterFile.FILE_NAME) ? path.resolve("..") : path);
+    if (!Files.exists(directory.getSettingsFile())) {
+      throw new LorvikException(path + " is not the directory of a cluster that 'cluster start' created");
+    }
+    return directory;
+  }
+
+  Path getClusterFile() {
+    return root.resolve(ClusterFile.FILE_NAME);
+  }
+
+  Path getSettingsFile() {
+    return getRunDirectory().resolve("settings.json");
+  }
+
+  Path getRunDirectory() {
+    return root.resolve("run");
+  }
+
+  Path getLogFile(String id) {
+    return root.resolve("logs").resolve(id + ".log");
+  }
+
+  Path getDataDirectory(String id) {
+    return root.resolve(isWorker(id) ? "workers" : "coordinators").resolve(id);
+  }
+
+  static boolean isWorker(String id) {
+    return id.startsWith("w");
+  }
+
+  /** Excludes other commands that start or stop processes here, until the result is closed. */
+  FileChannel acquireLock() throws IOException {
+    Files.createDirectories(getRunDirectory());
+    Files.createDirectories(root.resolve("logs"));
+    FileChannel channel =
+        FileChannel.open(getRunDirectory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      channel.lock();
+      return channel;
+    } catch (IOException exception) {
+      channel.close();
+      throw exception;
+    }
+  }
+
+  /** A record names its directory, so that a copy of the directory owns no process. */
+  private record ProcessRecord(String directory, ProcessIdentity process) {}
+
+  void recordProcess(String id, ProcessIdentity process) throws IOException {
+    ClusterFiles.writeDocument(
+        getRunDirectory().resolve(id + RECORD_SUFFIX),
+        new ProcessRecord(root.toRealPath().toString(), process),
+        StandardOpenOption.WRITE);
+  }
+
+  /** Returns the ids of all processes that were ever started here, coordinators first. */
+  List<String> listProcessIds() throws IOException {
+    try (Stream<Path> files = Files.list(getRunDirectory())) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.endsWith(RECORD_SUFFIX))
+          .map(name -> name.substring(0, name.length() - RECORD_SUFFIX.length()))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the live processes by id, coordinators first. */
+  public Map<String, ProcessIdentity> findLiveProcesses() throws IOException {
+    Map<String, ProcessIdentity> processes = new TreeMap<>();
+    String realRoot = root.toRealPath().toString();
+    for (String id : listProcessIds()) {
+      Path file = getRunDirectory().resolve(id + RECORD_SUFFIX);
+      // Records are not synced, so a power loss, which ends the process, may leave one empty.
+      if (Files.size(file) > 0) {
+        ProcessRecord record = ClusterFiles.readDocument(file, ProcessRecord.class);
+        boolean isCopy = !record.directory().equals(realRoot) && Files.exists(Path.of(record.directory()));
+        if (!isCopy && record.process().isAlive()) {
+          processes.put(id, record.process());
+        }
+      }
+    }
+    return processes;
+  }
+
+  String readLogTail(String id) throws IOException {
+    try (InputStream input = Files.newInputStream(getLogFile(id))) {
+      input.skipNBytes(Math.max(0, Files.size(getLogFile(id)) - LOG_TAIL_BYTES));
+      return new String(input.readAllBytes(), UTF_8).strip();
+    }
+  }
+}

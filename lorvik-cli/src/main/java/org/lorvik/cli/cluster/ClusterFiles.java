@@ -1,0 +1,67 @@
+package org.lorvik.cli.cluster;
+
+import com.google.gson.JsonParseException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.lorvik.client.ClusterFile.Coordinator;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.client.Json;
+import org.lorvik.client.LorvikException;
+import org.lorvik.engine.process.ClusterAddresses;
+import org.lorvik.engine.process.CoordinatorAddress;
+
+/** Creates and writes cluster files, and converts them for the engine. */
+public final class ClusterFiles {
+  private ClusterFiles() {}
+
+  /** Returns a cluster file with a new random secret. */
+  public static ClusterFile createCluster(String storage, List<Coordinator> coordinators) {
+    byte[] secret = new byte[32];
+    new SecureRandom().nextBytes(secret);
+    return new ClusterFile(
+        ClusterFile.FORMAT_VERSION, HexFormat.of().formatHex(secret), storage, coordinators);
+  }
+
+  public static ClusterAddresses getAddresses(ClusterFile cluster) {
+    return new ClusterAddresses(
+        cluster.coordinators().stream()
+            .map(
+                member ->
+                    new CoordinatorAddress(
+                        member.id(), member.host(), member.workerPort(), member.raftPort(), member.httpPort()))
+            .toList());
+  }
+
+  /** Replaces {@code file} atomically and durably with {@code document} as JSON, in mode 600. */
+  public static void writeDocument(Path file, Object document) throws IOException {
+    writeDocument(file, document, StandardOpenOption.SYNC);
+  }
+
+  static void writeDocument(Path file, Object document, StandardOpenOption option) throws IOException {
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    // A temporary file has mode 600 from its creation.
+    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+    String json = Json.GSON.newBuilder().setPrettyPrinting().create().toJson(document);
+    Files.writeString(temporaryFile, json + "\n", option);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  static <T> T readDocument(Path file, Class<T> type) throws IOException {
+    try {
+      T document = Json.GSON.fromJson(Files.readString(file), type);
+      if (document == null) {
+        throw new JsonParseException("the file is empty");
+      }
+      return document;
+    } catch (JsonParseException exception) {
+      throw new LorvikException("invalid file " + file + ": " + exception.getMessage(), exception);
+    }
+  }
+}

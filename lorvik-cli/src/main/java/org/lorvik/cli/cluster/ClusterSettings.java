@@ -1,0 +1,28 @@
+package org.lorvik.cli.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of {@code cluster start}. A 0 or null keeps an existing cluster's value, and selects
+ * the default for a new one.
+ */
+public record ClusterSettings(
+    int workerCount,
+    int coordinatorCount,
+    @Nullable String storage,
+    WorkerResources resources,
+    long heartbeatTimeoutMillis) {
+
+  public static ClusterSettings forWorkers(int workerCount, WorkerResources resources) {
+    return new ClusterSettings(workerCount, 0, null, resources, 0);
+  }
+
+  ClusterSettings withFallback(ClusterSettings fallback) {
+    return new ClusterSettings(
+        workerCount > 0 ? workerCount : fallback.workerCount,
+        coordinatorCount > 0 ? coordinatorCount : fallback.coordinatorCount,
+        storage != null ? storage : fallback.storage,
+        resources.withFallback(fallback.resources),
+        heartbeatTimeoutMillis > 0 ? heartbeatTimeoutMillis : fallback.heartbeatTimeoutMillis);
+  }
+}

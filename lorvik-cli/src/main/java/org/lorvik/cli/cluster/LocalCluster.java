@@ -1,0 +1,174 @@
+package org.lorvik.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.lorvik.client.ClusterFile.Coordinator;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.client.LorvikException;
+import org.lorvik.engine.process.CoordinatorOptions;
+import org.lorvik.storage.Locations;
+
+/** A cluster whose processes run on this machine, with all its files in one directory. */
+public final class LocalCluster {
+  private static final int MAX_PORT_ATTEMPT_COUNT = 5;
+
+  private final ClusterDirectory directory;
+
+  public LocalCluster(ClusterDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Returns a few workers: more than one where there are cores for it, so a crash is survived. */
+  public static int getDefaultWorkerCount() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return coreCount % 4 == 0 && coreCount >= 8 ? 4 : coreCount % 2 == 0 ? 2 : coreCount % 3 == 0 ? 3 : 1;
+  }
+
+  /** Starts the processes that are not running, and returns when all are ready. */
+  public void startCluster(ClusterSettings requested) throws IOException, InterruptedException {
+    try (var _ = directory.acquireLock()) {
+      ClusterSettings settings = updateSettings(requested);
+      for (int attempt = 1; ; attempt++) {
+        ClusterFile cluster = assignPorts(settings);
+        try {
+          launchMissingProcesses(cluster, settings);
+          return;
+        } catch (LorvikException exception) {
+          // Another process may have bound a port between its choice and the coordinator's bind.
+          if (attempt == MAX_PORT_ATTEMPT_COUNT || !hasPortConflict(cluster)) {
+            throw exception;
+          }
+        }
+      }
+    }
+  }
+
+  /** Starts workers with new ids, and returns the ids when the workers have registered. */
+  public List<String> addWorkers(int count, WorkerResources requested) throws IOException, InterruptedException {
+    try (var _ = directory.acquireLock()) {
+      LorvikClient.forCluster(directory.root()).getClusterStatus();
+      int firstIndex =
+          directory.listProcessIds().stream()
+              .filter(ClusterDirectory::isWorker)
+              .mapToInt(id -> Integer.parseInt(id.substring(1)) + 1)
+              .max()
+              .orElse(0);
+      List<String> ids = IntStream.range(firstIndex, firstIndex + count).mapToObj(index -> "w" + index).toList();
+      ClusterSettings settings =
+          resolveResources(ClusterSettings.forWorkers(0, requested).withFallback(readSettings()));
+      try (var launch = new ClusterLaunch(directory, ClusterFile.readFile(directory.root()), settings)) {
+        launch.startWorkers(ids, Map.of());
+      }
+      return ids;
+    }
+  }
+
+  /**
+   * Kills this cluster's processes, and returns their count. Every process tolerates a crash, so
+   * none needs a shutdown protocol. Coordinators go first, so that they record no worker as lost.
+   */
+  public int stopCluster() throws IOException, InterruptedException {
+    try (var _ = directory.acquireLock()) {
+      Collection<ProcessIdentity> processes = directory.findLiveProcesses().values();
+      ProcessIdentity.killProcesses(processes);
+      return processes.size();
+    }
+  }
+
+  /** Stores the explicit settings, and returns them with the defaults filled in. */
+  private ClusterSettings updateSettings(ClusterSettings requested) throws IOException {
+    ClusterSettings previous =
+        Files.exists(directory.getSettingsFile())
+            ? readSettings()
+            : new ClusterSettings(
+                getDefaultWorkerCount(), 1, null, WorkerResources.DEFAULTS, CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS);
+    ClusterSettings settings = requested.withFallback(previous);
+    if (Files.exists(directory.getClusterFile())) {
+      ClusterFile cluster = ClusterFile.readFile(directory.root());
+      checkUnchanged("--coordinators", cluster.coordinators().size(), settings.coordinatorCount());
+      checkUnchanged("--storage", cluster.storage(), getStorage(settings));
+    }
+    ClusterFiles.writeDocument(directory.getSettingsFile(), settings);
+    return resolveResources(settings);
+  }
+
+  private ClusterSettings readSettings() throws IOException {
+    return ClusterFiles.readDocument(directory.getSettingsFile(), ClusterSettings.class);
+  }
+
+  private ClusterSettings resolveResources(ClusterSettings settings) throws IOException {
+    WorkerResources share = WorkerResources.computeShare(settings.workerCount(), directory.root());
+    return settings.withFallback(ClusterSettings.forWorkers(0, share));
+  }
+
+  private String getStorage(ClusterSettings settings) throws IOException {
+    return Objects.requireNonNullElse(
+        settings.storage(), Locations.normalizeLocation(directory.root().toRealPath() + "/storage"));
+  }
+
+  private void checkUnchanged(String option, Object existing, Object requested) {
+    if (!existing.equals(requested)) {
+      throw new LorvikException(
+          "the cluster in %s was created with %s %s, which cannot change to %s"
+              .formatted(directory.root(), option, existing, requested));
+    }
+  }
+
+  private ClusterFile assignPorts(ClusterSettings settings) throws IOException, InterruptedException {
+    LoopbackPorts ports = new LoopbackPorts();
+    ClusterFile cluster;
+    if (Files.exists(directory.getClusterFile())) {
+      ClusterFile old = ClusterFile.readFile(directory.root());
+      if (!hasPortConflict(old)) {
+        return old;
+      }
+      // Every process reads the addresses once, so all of them restart.
+      ProcessIdentity.killProcesses(directory.findLiveProcesses().values());
+      List<Coordinator> coordinators = old.coordinators().stream().map(ports::replaceTakenPorts).toList();
+      cluster = new ClusterFile(old.formatVersion(), old.secret(), old.storage(), coordinators);
+    } else {
+      cluster =
+          ClusterFiles.createCluster(
+              getStorage(settings),
+              IntStream.range(0, settings.coordinatorCount()).mapToObj(index -> ports.createCoordinator("c" + index)).toList());
+    }
+    ClusterFiles.writeDocument(directory.getClusterFile(), cluster);
+    return cluster;
+  }
+
+  private boolean hasPortConflict(ClusterFile cluster) throws IOException {
+    Set<String> liveIds = directory.findLiveProcesses().keySet();
+    return cluster.coordinators().stream()
+        .anyMatch(coordinator -> !liveIds.contains(coordinator.id()) && !LoopbackPorts.hasFreePorts(coordinator));
+  }
+
+  private void launchMissingProcesses(ClusterFile cluster, ClusterSettings settings)
+      throws IOException, InterruptedException {
+    Map<String, ProcessIdentity> liveProcesses = directory.findLiveProcesses();
+    Map<String, ProcessIdentity> liveWorkers = new TreeMap<>(liveProcesses);
+    liveWorkers.keySet().removeIf(id -> !ClusterDirectory.isWorker(id));
+    List<String> missingWorkerIds =
+        Stream.iterate(0, index -> index + 1)
+            .map(index -> "w" + index)
+            .filter(id -> !liveWorkers.containsKey(id))
+            .limit(Math.max(0, settings.workerCount() - liveWorkers.size()))
+            .toList();
+    try (var launch = new ClusterLaunch(directory, cluster, settings)) {
+      for (Coordinator coordinator : cluster.coordinators()) {
+        if (!liveProcesses.containsKey(coordinator.id())) {
+          launch.startCoordinator(coordinator.id());
+        }
+      }
+      launch.startWorkers(missingWorkerIds, liveWorkers);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package org.lorvik.cli.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.lorvik.client.LorvikException;
+
+/**
+ * Identifies a process although pids are reused. Reads Linux's /proc, because ProcessHandle counts
+ * a zombie as alive and derives start times from the adjustable wall clock.
+ *
+ * @param startTicks the start time in clock ticks since the boot {@code bootId}
+ */
+public record ProcessIdentity(long pid, long startTicks, String bootId) {
+  // Indexes into /proc/PID/stat, counted from the field after the command name; see proc(5).
+  private static final int STATE_INDEX = 0;
+  private static final int THREAD_COUNT_INDEX = 17;
+  private static final int START_TIME_INDEX = 19;
+
+  /** Returns the identity of the process that has {@code pid} now, if there is one. */
+  public static Optional<ProcessIdentity> findProcess(long pid) {
+    return readStat(pid)
+        .map(stat -> new ProcessIdentity(pid, Long.parseLong(stat[START_TIME_INDEX]), readBootId()));
+  }
+
+  /** Returns whether the process exists, stopped or not, and may still hold files and ports. */
+  public boolean isAlive() {
+    return readOwnStat()
+        .filter(stat -> !stat[STATE_INDEX].matches("[ZX]") || Integer.parseInt(stat[THREAD_COUNT_INDEX]) > 1)
+        .isPresent();
+  }
+
+  /** Returns whether a signal such as SIGSTOP has suspended the process. */
+  public boolean isStopped() {
+    return readOwnStat().filter(stat -> stat[STATE_INDEX].equals("T")).isPresent();
+  }
+
+  /** Sends SIGKILL, unless the process has exited. */
+  public void sendKill() {
+    ProcessHandle.of(pid).filter(handle -> isAlive()).ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  /** Sends SIGKILL to the processes in order, and waits until all have exited. */
+  public static void killProcesses(Collection<ProcessIdentity> processes) throws InterruptedException {
+    processes.forEach(ProcessIdentity::sendKill);
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    for (ProcessIdentity process : processes) {
+      while (process.isAlive()) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new LorvikException("process " + process.pid + " is alive 60 s after SIGKILL");
+        }
+        Thread.sleep(5);
+      }
+    }
+  }
+
+  private Optional<String[]> readOwnStat() {
+    return readStat(pid)
+        .filter(stat -> Long.parseLong(stat[START_TIME_INDEX]) == startTicks && bootId.equals(readBootId()));
+  }
+
+  private static Optional<String[]> readStat(long pid) {
+    try {
+      String text = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+      return Optional.of(text.substring(text.lastIndexOf(')') + 2).split(" ", -1));
+    } catch (IOException exception) {
+      return Optional.empty();
+    }
+  }
+
+  private static String readBootId() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.lorvik.cli.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileLockInterruptionException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.client.LorvikException;
+import org.lorvik.engine.job.JobLocations;
+import org.lorvik.storage.Locations;
+import org.lorvik.storage.RoutingStorage;
+
+/**
+ * A local cluster that lasts as long as one command.
+ *
+ * <p>A shell process holds a pipe from the command. If the command dies without closing the
+ * cluster, as on SIGKILL, the shell reads the end of the pipe and runs {@code cluster dispose}.
+ */
+public final class TemporaryCluster implements AutoCloseable {
+  private static final String DIRECTORY_PREFIX = "lorvik-cluster-";
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Path directory;
+  private final Process watchdog;
+
+  private TemporaryCluster(Path directory) throws IOException {
+    this.directory = directory;
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "read -r line; exec \"$@\"", "lorvik-watchdog"));
+    command.addAll(JavaCommands.createCliCommand(List.of("cluster", "dispose", directory.toString())));
+    this.watchdog =
+        JavaCommands.createDetachedProcess(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+  }
+
+  /** Starts a cluster in a new directory under {@code java.io.tmpdir}. */
+  public static TemporaryCluster start(int workerCount, WorkerResources resources)
+      throws IOException, InterruptedException {
+    var cluster = new TemporaryCluster(Files.createTempDirectory(DIRECTORY_PREFIX).toAbsolutePath());
+    try {
+      new LocalCluster(new ClusterDirectory(cluster.directory))
+          .startCluster(ClusterSettings.forWorkers(workerCount, resources));
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException exception) {
+      cluster.close();
+      throw exception;
+    }
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      disposeCluster(directory);
+    } catch (InterruptedException | FileLockInterruptionException exception) {
+      // Ctrl-C must not leave the cluster running. A command is interrupted at most once.
+      Thread.interrupted();
+      close();
+    }
+    watchdog.destroyForcibly().onExit().join();
+  }
+
+  /** Cancels the jobs, kills the processes, and deletes the jobs' staged files and the directory. */
+  public static void disposeCluster(Path directory) throws IOException, InterruptedException {
+    if (!String.valueOf(directory.getFileName()).startsWith(DIRECTORY_PREFIX)) {
+      throw new LorvikException(directory + " is not the directory of a temporary cluster");
+    }
+    List<JobStatus> jobs = cancelJobs(directory);
+    new LocalCluster(new ClusterDirectory(directory)).stopCluster();
+    try (RoutingStorage storage = new RoutingStorage()) {
+      storage.deleteRecursively(Locations.normalizeLocation(directory.toString()));
+      for (JobStatus job : jobs) {
+        storage.deleteRecursively(JobLocations.forJob("", job.id(), job.output()).stagingDirectory());
+      }
+    }
+  }
+
+  /** Returns all jobs. A job that is publishing its output gets a short time to complete. */
+  private static List<JobStatus> cancelJobs(Path directory) throws InterruptedException {
+    List<JobStatus> jobs = List.of();
+    try {
+      LorvikClient client = new LorvikClient(ClusterFile.readFile(directory), Duration.ZERO);
+      long deadlineNanos = System.nanoTime() + CANCEL_TIMEOUT.toNanos();
+      while (true) {
+        jobs = client.listJobs();
+        List<JobStatus> activeJobs = jobs.stream().filter(job -> !job.state().isTerminal()).toList();
+        if (activeJobs.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
+          return jobs;
+        }
+        for (JobStatus job : activeJobs) {
+          client.cancelJob(job.id());
+        }
+        Thread.sleep(20);
+      }
+    } catch (LorvikException exception) {
+      // The coordinator never started or has died, so there is nothing to cancel.
+      return jobs;
+    }
+  }
+}
