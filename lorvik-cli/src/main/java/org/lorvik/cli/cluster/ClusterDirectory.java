@@ -49,7 +49,7 @@ public record ClusterDirectory(Path root) {
     return root.resolve("logs").resolve(id + ".log");
   }
 
-  Path getDataDirectory(String id) {
+  public Path getDataDirectory(String id) {
     return root.resolve(isWorker(id) ? "workers" : "coordinators").resolve(id);
   }
 

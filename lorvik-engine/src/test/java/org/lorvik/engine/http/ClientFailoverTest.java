@@ -1,0 +1,104 @@
+package org.lorvik.engine.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.client.JobRequest;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.StateChanged;
+
+/** Checks the Java client against real servers whose leader changes, pauses and dies. */
+@Timeout(120)
+final class ClientFailoverTest {
+  @AutoClose private final FakeCoordinators coordinators = new FakeCoordinators();
+  private final LorvikClient client = coordinators.createClient(FakeCoordinators.SECRET, Duration.ofSeconds(60));
+  private final JobRequest request = JobRequest.createRun("Program", "file:/input", "file:/output");
+
+  ClientFailoverTest() throws IOException {}
+
+  @Test
+  void retriedSubmissionCreatesOneJob() throws Exception {
+    coordinators.losesNextAnswer = true;
+    String jobId = client.submitJob(request);
+    assertThat(coordinators.leaderIndex).isEqualTo(1);
+    assertThat(client.listJobs()).extracting(JobStatus::id).containsExactly(jobId);
+    client.cancelJob(jobId);
+    assertThat(client.waitForJob(jobId).state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void followsEventsThroughFailoversWithoutGapsOrRepeats() throws Exception {
+    String jobId = client.submitJob(request);
+    List<Long> times = new ArrayList<>();
+    appendEvent(0, "RUNNING");
+    client.followEvents(
+        jobId,
+        event -> {
+          long time = event.getLong("time_ms");
+          times.add(time);
+          switch ((int) time) {
+            case 1 -> coordinators.leaderIndex = 1;
+            case 3 -> {
+              coordinators.pausedIndex = 1;
+              coordinators.leaderIndex = 2;
+            }
+            case 5 -> {
+              coordinators.servers.get(2).close();
+              coordinators.leaderIndex = 0;
+            }
+            default -> {}
+          }
+          if (time < 7) {
+            appendEvent(time + 1, time == 6 ? "COMPLETED" : "RUNNING");
+          }
+        });
+    assertThat(times).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void longPollReturnsEventThatArrivesLater() throws Exception {
+    String jobId = client.submitJob(request);
+    assertThat(client.getEventPage(jobId, 0, Duration.ofMillis(10)).events()).isEmpty();
+    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(() -> appendEvent(1, "RUNNING"));
+    assertThat(client.getEventPage(jobId, 0, Duration.ofSeconds(30)).nextIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void storesJarByContentHash(@TempDir Path directory) throws Exception {
+    String location = client.uploadJar(Files.writeString(directory.resolve("a.jar"), "abc"));
+    assertThat(location).isEqualTo("file:/storage/jars/ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad.jar");
+    assertThat(coordinators.storage.readFile(location)).asString(UTF_8).isEqualTo("abc");
+  }
+
+  @Test
+  void namesCauseOfEachFailure() {
+    assertThatThrownBy(() -> client.getJobStatus("a/b c?")).hasMessage("the cluster has no job 'a/b c?'");
+    assertThatThrownBy(coordinators.createClient("wrong", Duration.ofSeconds(60))::listJobs).hasMessageContaining("secret is wrong");
+    LorvikClient clientWithoutRetries = coordinators.createClient(FakeCoordinators.SECRET, Duration.ZERO);
+    coordinators.leaderIndex = -1;
+    assertThatThrownBy(clientWithoutRetries::listJobs).hasMessageContaining("no leader");
+    coordinators.close();
+    assertThatThrownBy(clientWithoutRetries::listJobs).hasMessageContaining("no coordinator answers");
+  }
+
+  private void appendEvent(long timeMillis, String state) {
+    StateChanged.Builder change = StateChanged.newBuilder().setState(org.lorvik.engine.proto.JobState.valueOf(state));
+    coordinators.appendEvent(JobEvent.newBuilder().setTimeMs(timeMillis).setStateChanged(change).build());
+  }
+}

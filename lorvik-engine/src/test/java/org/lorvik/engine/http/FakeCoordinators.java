@@ -1,0 +1,154 @@
+package org.lorvik.engine.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.engine.coordinator.ClientRequests;
+import org.lorvik.engine.coordinator.CoordinatorService;
+import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** Three real HTTP servers on loopback over one in-memory replicated state. */
+final class FakeCoordinators implements ClientRequests, AutoCloseable {
+  static final String SECRET = "test-secret";
+  static final String STORAGE_LOCATION = "file:/storage";
+
+  final Storage storage = new InMemoryStorage();
+  final List<WorkerStatus> workers = new CopyOnWriteArrayList<>();
+  final List<HttpApiServer> servers = new ArrayList<>();
+  volatile int leaderIndex;
+
+  /** This member accepts requests and never answers, like a process after SIGSTOP. */
+  volatile int pausedIndex = -1;
+
+  /** The next submission is stored, but its leader steps down before it answers. */
+  volatile boolean losesNextAnswer;
+
+  private final Map<String, JobStatus> jobs = new LinkedHashMap<>();
+  private final List<JobEvent> events = new ArrayList<>();
+  private final List<ClusterFile.Coordinator> addresses = new ArrayList<>();
+  private CompletableFuture<Void> nextEvent = new CompletableFuture<>();
+
+  private final class Member implements CoordinatorService {
+    private final int index;
+
+    Member(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> callLeader(Function<ClientRequests, CompletableFuture<T>> request) {
+      if (index == pausedIndex) {
+        return new CompletableFuture<>();
+      }
+      synchronized (FakeCoordinators.this) {
+        return index == leaderIndex
+            ? request.apply(FakeCoordinators.this)
+            : CompletableFuture.failedFuture(new NotLeaderException());
+      }
+    }
+
+    @Override
+    public List<MemberStatus> listMembers() {
+      return List.of(new MemberStatus("c0", 101, true, true), new MemberStatus("c1", 0, false, false));
+    }
+  }
+
+  FakeCoordinators() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      HttpApiServer server =
+          HttpApiServer.start(new InetSocketAddress("127.0.0.1", 0), SECRET, new Member(index), storage, STORAGE_LOCATION);
+      servers.add(server);
+      int port = server.getPort();
+      addresses.add(new ClusterFile.Coordinator("c" + index, "127.0.0.1", port, port, port));
+    }
+  }
+
+  LorvikClient createClient(String secret, Duration timeout) {
+    return new LorvikClient(new ClusterFile(1, secret, STORAGE_LOCATION, addresses), timeout);
+  }
+
+  synchronized void putJob(JobStatus job) {
+    jobs.put(job.getId(), job);
+  }
+
+  synchronized void appendEvent(JobEvent event) {
+    events.add(event);
+    if (event.hasStateChanged()) {
+      jobs.replaceAll((id, job) -> job.toBuilder().setState(event.getStateChanged().getState()).build());
+    }
+    nextEvent.complete(null);
+    nextEvent = new CompletableFuture<>();
+  }
+
+  @Override
+  public CompletableFuture<String> submitJob(JobSpec spec) {
+    jobs.computeIfAbsent(spec.getSubmissionKey(), id -> JobStatus.newBuilder().setId(id).setSpec(spec).build());
+    if (losesNextAnswer) {
+      losesNextAnswer = false;
+      leaderIndex = (leaderIndex + 1) % servers.size();
+      return CompletableFuture.failedFuture(new NotLeaderException());
+    }
+    return completedFuture(spec.getSubmissionKey());
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelJob(String jobId) {
+    putJob(jobs.get(jobId).toBuilder().setState(JobState.CANCELLED).build());
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> drainWorker(String workerId) {
+    workers.replaceAll(worker -> worker.toBuilder().setDraining(worker.getInfo().getId().equals(workerId)).build());
+    return completedFuture(null);
+  }
+
+  @Override
+  public synchronized List<JobStatus> listJobs() {
+    return jobs.values().stream().map(job -> job.toBuilder().clearPartitions().build()).toList();
+  }
+
+  @Override
+  public Optional<JobStatus> getJobStatus(String jobId) {
+    return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  @Override
+  public List<JobEvent> getJobEvents(String jobId, int firstIndex) {
+    return events.stream().skip(firstIndex).toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitNextEvent() {
+    return nextEvent;
+  }
+
+  @Override
+  public List<WorkerStatus> listWorkers() {
+    return workers;
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(HttpApiServer::close);
+  }
+}
