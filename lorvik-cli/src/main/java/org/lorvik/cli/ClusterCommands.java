@@ -111,7 +111,7 @@ final class ClusterCommands {
   }
 
   @Command(name = "dispose", hidden = true, description = "Removes a temporary cluster whose command has died.")
-  void disposeCluster(@Parameters(paramLabel = "DIRECTORY") Path directory) throws IOException, InterruptedException {
+  void disposeCluster(@Parameters(paramLabel = "C", description = "Its directory.") Path directory) throws IOException, InterruptedException {
     TemporaryCluster.disposeCluster(directory);
   }
 }

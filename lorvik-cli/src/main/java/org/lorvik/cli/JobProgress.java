@@ -89,7 +89,7 @@ final class JobProgress {
       line.append(" superstep ").append(superstep).append(iterationCount > 0 ? "/" + iterationCount : "");
       if (state == JobState.RUNNING) {
         double meanMillis = recentDurationsMillis.stream().mapToDouble(Double::doubleValue).average().orElse(0);
-        line.append(String.format(Locale.ROOT, ", %.3g supersteps/s", 1000 / Math.max(meanMillis, 1.01)));
+        line.append(String.format(Locale.ROOT, ", %.2f supersteps/s", 1000 / meanMillis));
         line.append(
             iterationCount >= superstep && iterationCount > 0
                 ? ", ETA " + StatusText.formatDuration(meanMillis * (iterationCount - superstep))

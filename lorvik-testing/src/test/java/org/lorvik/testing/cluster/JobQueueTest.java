@@ -1,0 +1,76 @@
+package org.lorvik.testing.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.Json;
+
+/** A cluster runs a queue of jobs, and keeps nothing of them. */
+final class JobQueueTest {
+  @TempDir private Path directory;
+
+  @Test
+  void releasesMemoryAndFilesOfCompletedFailedAndCancelledJobs() throws Exception {
+    Path input = Files.write(directory.resolve("edges.txt"), TestGraphs.createLayeredEdges());
+    try (TestCluster cluster = TestCluster.startCluster(directory.resolve("cluster"), 3, "--threads", 2)) {
+      List<Path> initialFiles = listJobFiles(cluster);
+      String endlessId = cluster.submitJob(input, directory.resolve("cancelled"), TestGraphs.getEndlessArguments());
+      List<String> jobIds = new ArrayList<>(List.of(endlessId));
+      jobIds.add(cluster.submitJob(input, directory.resolve("failed"), "bfs", "--source", 5));
+      for (String algorithm : TestGraphs.ALGORITHMS) {
+        jobIds.add(cluster.submitJob(input, directory.resolve(algorithm), TestGraphs.getLayeredArguments(algorithm)));
+      }
+      cluster.awaitStatus(endlessId, status -> status.checkpointSuperstep() != null);
+      Polling.waitUntil("the workers report memory", () -> sumMetric(cluster, "native_memory_bytes") > 0);
+      assertThat(cluster.createClient().listJobs().stream().skip(1)).allMatch(job -> job.state() == JobState.QUEUED);
+
+      cluster.runOnCluster("job", "cancel", endlessId).requireSuccess();
+      assertThat(cluster.runOnCluster("job", "wait", endlessId).exitCode()).isEqualTo(1);
+      cluster.awaitCompletion(jobIds.getLast());
+
+      List<JobStatus> jobs =
+          List.of(Json.GSON.fromJson(cluster.runOnCluster("job", "list", "--json").stdout(), JobStatus[].class));
+      assertThat(jobs).extracting(JobStatus::id).isEqualTo(jobIds);
+      assertThat(jobs).extracting(JobStatus::state).startsWith(JobState.CANCELLED, JobState.FAILED);
+      assertThat(jobs.subList(2, jobs.size())).allMatch(job -> job.state() == JobState.COMPLETED);
+      Polling.waitUntil("the native memory is released", () -> sumMetric(cluster, "native_memory_bytes") == 0);
+      Polling.waitUntil("the logs are released", () -> sumMetric(cluster, "log_bytes") == 0);
+      Polling.waitUntil("the jobs' files are deleted", () -> hasOnlyFiles(cluster, initialFiles));
+      for (String algorithm : TestGraphs.ALGORITHMS) {
+        Path output = directory.resolve(algorithm);
+        assertThat(output.toFile().list()).hasSize(new JobOutput(output).listPartFiles().size() + 1);
+      }
+      cluster.runJob(input, directory.resolve("cancelled"), "wcc");
+    }
+  }
+
+  private static long sumMetric(TestCluster cluster, String name) throws InterruptedException {
+    return cluster.listLiveWorkers().stream().mapToLong(worker -> worker.metrics().get(name)).sum();
+  }
+
+  private static boolean hasOnlyFiles(TestCluster cluster, List<Path> files) throws IOException {
+    try {
+      return files.containsAll(listJobFiles(cluster));
+    } catch (UncheckedIOException exception) {
+      // A directory was deleted during the listing.
+      return false;
+    }
+  }
+
+  private static List<Path> listJobFiles(TestCluster cluster) throws IOException {
+    try (Stream<Path> storage = Files.walk(cluster.getDirectory().resolve("storage"));
+        Stream<Path> workers = Files.walk(cluster.getDirectory().resolve("workers"))) {
+      return Stream.concat(storage, workers).filter(Files::isRegularFile).toList();
+    }
+  }
+}
