@@ -24,79 +24,161 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cluster", description = "Starts, inspects, resizes and stops clusters.", synopsisSubcommandLabel = "COMMAND")
+@Command(
+    name = "cluster",
+    description = "Starts, inspects, resizes and stops clusters.",
+    synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommands {
   @Command(
       name = "start",
       description = {
         "Starts a cluster on this machine, and returns when every process is ready.",
-        "On an existing directory, starts the processes that are not running, and the jobs resume. Omitted options keep their values."
+        "On an existing directory, starts the processes that are not running, and the jobs resume."
+            + " Omitted options keep their values."
       },
       footer = "%nExample:%n  lorvik cluster start --directory cluster --workers 4")
   void startCluster(
-      @Option(names = "--directory", required = true, paramLabel = "C",
-              description = "The directory for the cluster's secret, logs and data.") Path directory,
-      @Option(names = "--workers", paramLabel = "N", converter = Converters.PositiveInteger.class,
-              description = "The worker count. Default: a few that use all cores.") int workerCount,
-      @Option(names = "--coordinators", paramLabel = "N", converter = Converters.PositiveInteger.class,
-              description = "1 (default), 3 or 5.") int coordinatorCount,
-      @Option(names = "--storage", paramLabel = "URI", converter = Converters.Location.class,
-              description = "Durable storage for checkpoints. Default: C/storage.") @Nullable String storage,
+      @Option(
+              names = "--directory",
+              required = true,
+              paramLabel = "C",
+              description = "The directory for the cluster's secret, logs and data.")
+          Path directory,
+      @Option(
+              names = "--workers",
+              paramLabel = "N",
+              converter = Converters.PositiveInteger.class,
+              description = "The worker count. Default: a few that use all cores.")
+          int workerCount,
+      @Option(
+              names = "--coordinators",
+              paramLabel = "N",
+              converter = Converters.PositiveInteger.class,
+              description = "1 (default), 3 or 5.")
+          int coordinatorCount,
+      @Option(
+              names = "--storage",
+              paramLabel = "URI",
+              converter = Converters.Location.class,
+              description = "Durable storage for checkpoints. Default: C/storage.")
+          @Nullable String storage,
       @Mixin ResourceOptions resources,
-      @Option(names = "--heartbeat-timeout-ms", paramLabel = "MS", converter = Converters.PositiveLong.class,
-              description = CoordinatorCommand.HEARTBEAT_HELP) long heartbeatTimeoutMillis)
+      @Option(
+              names = "--heartbeat-timeout-ms",
+              paramLabel = "MS",
+              converter = Converters.PositiveLong.class,
+              description = CoordinatorCommand.HEARTBEAT_HELP)
+          long heartbeatTimeoutMillis)
       throws IOException, InterruptedException {
-    checkUsage(Set.of(0, 1, 3, 5).contains(coordinatorCount), "--coordinators must be 1, 3 or 5, but is " + coordinatorCount);
+    checkUsage(
+        Set.of(0, 1, 3, 5).contains(coordinatorCount),
+        "--coordinators must be 1, 3 or 5, but is " + coordinatorCount);
     new LocalCluster(new ClusterDirectory(directory))
-        .startCluster(new ClusterSettings(workerCount, coordinatorCount, storage, resources.getResources(), heartbeatTimeoutMillis));
+        .startCluster(
+            new ClusterSettings(
+                workerCount,
+                coordinatorCount,
+                storage,
+                resources.getResources(),
+                heartbeatTimeoutMillis));
     System.err.println("The cluster in " + directory + " is ready");
   }
 
   @Command(name = "status", description = "Shows the coordinators and workers.")
-  void showStatus(@Mixin ClusterOption cluster, @Option(names = "--json", description = "Print JSON.") boolean isJson)
+  void showStatus(
+      @Mixin ClusterOption cluster,
+      @Option(names = "--json", description = "Print JSON.") boolean isJson)
       throws InterruptedException {
     ClusterStatus status = cluster.createClient().getClusterStatus();
     System.out.println(isJson ? Json.GSON.toJson(status) : StatusText.formatCluster(status));
   }
 
-  @Command(name = "add-workers", description = "Starts more workers, with new ids, in a cluster on this machine.")
+  @Command(
+      name = "add-workers",
+      description = "Starts more workers, with new ids, in a cluster on this machine.")
   void addWorkers(
       @Mixin ClusterOption cluster,
-      @Option(names = "--count", required = true, paramLabel = "N", converter = Converters.PositiveInteger.class,
-              description = "How many workers to add.") int count,
+      @Option(
+              names = "--count",
+              required = true,
+              paramLabel = "N",
+              converter = Converters.PositiveInteger.class,
+              description = "How many workers to add.")
+          int count,
       @Mixin ResourceOptions resources)
       throws IOException, InterruptedException {
-    List<String> ids = new LocalCluster(ClusterDirectory.findExisting(cluster.path)).addWorkers(count, resources.getResources());
+    List<String> ids =
+        new LocalCluster(ClusterDirectory.findExisting(cluster.path))
+            .addWorkers(count, resources.getResources());
     System.err.println("Added " + String.join(", ", ids));
   }
 
-  @Command(name = "drain", description = "Moves a worker's partitions away at the next barrier, and assigns it no more work.")
-  void drainWorker(@Parameters(paramLabel = "WORKER", description = "The worker id.") String workerId, @Mixin ClusterOption cluster)
+  @Command(
+      name = "drain",
+      description =
+          "Moves a worker's partitions away at the next barrier, and assigns it no more work.")
+  void drainWorker(
+      @Parameters(paramLabel = "WORKER", description = "The worker id.") String workerId,
+      @Mixin ClusterOption cluster)
       throws InterruptedException {
     cluster.createClient().drainWorker(workerId);
-    System.err.println("Draining " + workerId + "; it can be stopped once 'cluster status' shows no partitions on it");
+    System.err.println(
+        "Draining "
+            + workerId
+            + "; it can be stopped once 'cluster status' shows no partitions on it");
   }
 
-  @Command(name = "stop", description = "Stops a cluster on this machine. Its jobs resume at the next 'cluster start'.")
+  @Command(
+      name = "stop",
+      description = "Stops a cluster on this machine. Its jobs resume at the next 'cluster start'.")
   void stopCluster(@Mixin ClusterOption cluster) throws IOException, InterruptedException {
     int count = new LocalCluster(ClusterDirectory.findExisting(cluster.path)).stopCluster();
-    System.err.println(count == 0 ? "The cluster is not running" : "Stopped " + count + " processes");
+    System.err.println(
+        count == 0 ? "The cluster is not running" : "Stopped " + count + " processes");
   }
 
   @Command(
       name = "init",
-      description = "Writes a cluster file with a new secret, for 'coordinator' and 'worker' on any machines.",
-      footer = "%nExample:%n  lorvik cluster init --file cluster.json --hosts host1,host2,host3 --storage /mnt/shared/lorvik")
+      description =
+          "Writes a cluster file with a new secret, for 'coordinator' and 'worker' on any"
+              + " machines.",
+      footer =
+          "%nExample:%n  lorvik cluster init --file cluster.json --hosts host1,host2,host3"
+              + " --storage /mnt/shared/lorvik")
   void writeClusterFile(
-      @Option(names = "--file", required = true, paramLabel = "FILE", description = "The file to create, with mode 600.") Path file,
-      @Option(names = "--hosts", required = true, split = ",", paramLabel = "HOST",
-              description = "The hosts of coordinators c0, c1, ...: 1, 3 or 5 of them.") List<String> hosts,
-      @Option(names = "--storage", required = true, paramLabel = "URI", converter = Converters.Location.class,
-              description = "Durable storage that every machine reaches.") String storage,
-      @Option(names = "--base-port", paramLabel = "PORT", defaultValue = "7400", converter = Converters.Port.class,
-              description = "The first of a coordinator's 3 ports: HTTP, workers, Raft. Default: ${DEFAULT-VALUE}.") int basePort)
+      @Option(
+              names = "--file",
+              required = true,
+              paramLabel = "FILE",
+              description = "The file to create, with mode 600.")
+          Path file,
+      @Option(
+              names = "--hosts",
+              required = true,
+              split = ",",
+              paramLabel = "HOST",
+              description = "The hosts of coordinators c0, c1, ...: 1, 3 or 5 of them.")
+          List<String> hosts,
+      @Option(
+              names = "--storage",
+              required = true,
+              paramLabel = "URI",
+              converter = Converters.Location.class,
+              description = "Durable storage that every machine reaches.")
+          String storage,
+      @Option(
+              names = "--base-port",
+              paramLabel = "PORT",
+              defaultValue = "7400",
+              converter = Converters.Port.class,
+              description =
+                  "The first of a coordinator's 3 ports: HTTP, workers, Raft. Default:"
+                      + " ${DEFAULT-VALUE}.")
+          int basePort)
       throws IOException {
-    checkUsage(Set.of(1, 3, 5).contains(hosts.size()) && !hosts.contains(""), "--hosts must name 1, 3 or 5 hosts, but is " + hosts);
+    checkUsage(
+        Set.of(1, 3, 5).contains(hosts.size()) && !hosts.contains(""),
+        "--hosts must name 1, 3 or 5 hosts, but is " + hosts);
     if (Files.exists(file)) {
       throw new LorvikException(file + " exists; replacing it would discard its secret");
     }
@@ -110,8 +192,12 @@ final class ClusterCommands {
     System.err.println("Wrote " + file);
   }
 
-  @Command(name = "dispose", hidden = true, description = "Removes a temporary cluster whose command has died.")
-  void disposeCluster(@Parameters(paramLabel = "C", description = "Its directory.") Path directory) throws IOException, InterruptedException {
+  @Command(
+      name = "dispose",
+      hidden = true,
+      description = "Removes a temporary cluster whose command has died.")
+  void disposeCluster(@Parameters(paramLabel = "C", description = "Its directory.") Path directory)
+      throws IOException, InterruptedException {
     TemporaryCluster.disposeCluster(directory);
   }
 }

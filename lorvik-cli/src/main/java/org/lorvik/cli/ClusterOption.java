@@ -6,7 +6,11 @@ import picocli.CommandLine.Option;
 
 /** The option of commands that address an existing cluster. */
 final class ClusterOption {
-  @Option(names = "--cluster", required = true, paramLabel = "C", description = "A cluster's directory or its cluster file.")
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "C",
+      description = "A cluster's directory or its cluster file.")
   Path path = Path.of("");
 
   LorvikClient createClient() {

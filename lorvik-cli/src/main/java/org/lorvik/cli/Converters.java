@@ -39,7 +39,9 @@ final class Converters {
     }
   }
 
-  /** A positive count of bytes, with an optional binary unit, such as {@code 512M} or {@code 4GiB}. */
+  /**
+   * A positive count of bytes, with an optional binary unit, such as {@code 512M} or {@code 4GiB}.
+   */
   static final class ByteSize implements ITypeConverter<Long> {
     private static final Pattern SIZE = Pattern.compile("(\\d+)(?:([KMGT])I?)?B?");
 

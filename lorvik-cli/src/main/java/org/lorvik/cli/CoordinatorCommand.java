@@ -21,23 +21,42 @@ import picocli.CommandLine.Option;
 @Command(
     name = "coordinator",
     description = "Runs one coordinator in the foreground, for systemd, Kubernetes or Slurm.",
-    footer = "%nExample:%n  lorvik coordinator --cluster cluster.json --id c0 --data-directory /var/lib/lorvik")
+    footer =
+        "%nExample:%n  lorvik coordinator --cluster cluster.json --id c0 --data-directory"
+            + " /var/lib/lorvik")
 final class CoordinatorCommand implements Callable<Integer> {
   static final String HEARTBEAT_HELP =
-      "The silence after which a worker counts as lost. Default: " + CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS + ".";
+      "The silence after which a worker counts as lost. Default: "
+          + CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS
+          + ".";
 
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--id", required = true, paramLabel = "ID", description = "This coordinator's id in the cluster file, such as c0.")
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "ID",
+      description = "This coordinator's id in the cluster file, such as c0.")
   private String id = "";
 
-  @Option(names = "--data-directory", required = true, paramLabel = "DIRECTORY", description = "A local directory for the replicated state.")
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "A local directory for the replicated state.")
   private Path dataDirectory = Path.of("");
 
-  @Option(names = "--bind-host", paramLabel = "HOST", description = "The address to listen on. Default: its host in the cluster file.")
+  @Option(
+      names = "--bind-host",
+      paramLabel = "HOST",
+      description = "The address to listen on. Default: its host in the cluster file.")
   private @Nullable String bindHost;
 
-  @Option(names = "--heartbeat-timeout-ms", paramLabel = "MS", converter = Converters.PositiveLong.class, description = HEARTBEAT_HELP)
+  @Option(
+      names = "--heartbeat-timeout-ms",
+      paramLabel = "MS",
+      converter = Converters.PositiveLong.class,
+      description = HEARTBEAT_HELP)
   private long heartbeatTimeoutMillis = CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
 
   @Override
@@ -47,9 +66,23 @@ final class CoordinatorCommand implements Callable<Integer> {
     CoordinatorAddress address = addresses.getCoordinator(id);
     String host = Objects.requireNonNullElse(bindHost, address.host());
     String storage = Locations.normalizeLocation(file.storage());
-    var options = new CoordinatorOptions(id, addresses, host, dataDirectory.toAbsolutePath(), storage, file.secret(), heartbeatTimeoutMillis);
+    var options =
+        new CoordinatorOptions(
+            id,
+            addresses,
+            host,
+            dataDirectory.toAbsolutePath(),
+            storage,
+            file.secret(),
+            heartbeatTimeoutMillis);
     try (CoordinatorProcess process = CoordinatorProcess.start(options);
-        var _ = HttpApiServer.start(new InetSocketAddress(host, address.httpPort()), file.secret(), process.getService(), process.getStorage(), storage)) {
+        var _ =
+            HttpApiServer.start(
+                new InetSocketAddress(host, address.httpPort()),
+                file.secret(),
+                process.getService(),
+                process.getStorage(),
+                storage)) {
       Thread.currentThread().join();
     }
     return 0;

@@ -15,16 +15,32 @@ import picocli.CommandLine.Parameters;
     description = "Generates a synthetic graph. The same arguments give the same graph.",
     footer = "%nExample:%n  lorvik generate web --vertices 1000000 --edges 20000000 --output edges")
 final class GenerateCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "MODEL", description = "web (mostly local links) or rmat (skewed, without locality).")
+  @Parameters(
+      paramLabel = "MODEL",
+      description = "web (mostly local links) or rmat (skewed, without locality).")
   private String model = "";
 
-  @Option(names = "--vertices", required = true, paramLabel = "N", converter = Converters.PositiveLong.class, description = "The vertex count.")
+  @Option(
+      names = "--vertices",
+      required = true,
+      paramLabel = "N",
+      converter = Converters.PositiveLong.class,
+      description = "The vertex count.")
   private long vertexCount;
 
-  @Option(names = "--edges", required = true, paramLabel = "M", converter = Converters.PositiveLong.class, description = "The edge count.")
+  @Option(
+      names = "--edges",
+      required = true,
+      paramLabel = "M",
+      converter = Converters.PositiveLong.class,
+      description = "The edge count.")
   private long edgeCount;
 
-  @Option(names = "--output", required = true, paramLabel = "URI", converter = Converters.Location.class,
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "URI",
+      converter = Converters.Location.class,
       description = "A new or empty directory.")
   private String outputLocation = "";
 
@@ -40,7 +56,10 @@ final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--stored-graph", description = "Write an imported graph instead of text.")
   private boolean isStoredGraph;
 
-  @Option(names = "--partitions", paramLabel = "P", converter = Converters.PositiveInteger.class,
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      converter = Converters.PositiveInteger.class,
       description = "The stored graph's partition count. Default: derived from its size.")
   private int partitionCount;
 
@@ -48,7 +67,9 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    checkUsage(model.equals("web") || model.equals("rmat"), "MODEL must be web or rmat, but is '" + model + "'");
+    checkUsage(
+        model.equals("web") || model.equals("rmat"),
+        "MODEL must be web or rmat, but is '" + model + "'");
     checkUsage(isStoredGraph || partitionCount == 0, "--partitions requires --stored-graph");
     JobRequest request =
         JobRequest.createGenerate(model, vertexCount, edgeCount, outputLocation)

@@ -14,7 +14,11 @@ import picocli.CommandLine.Option;
 final class ImportCommand implements Callable<Integer> {
   @Mixin private InputOptions input = new InputOptions();
 
-  @Option(names = "--output", required = true, paramLabel = "GRAPH", converter = Converters.Location.class,
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "GRAPH",
+      converter = Converters.Location.class,
       description = "A new or empty directory for the graph.")
   private String outputLocation = "";
 

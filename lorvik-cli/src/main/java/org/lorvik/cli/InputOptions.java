@@ -8,32 +8,48 @@ import picocli.CommandLine.Option;
 
 /** The options that describe a job's input. */
 final class InputOptions {
-  @Option(names = "--input", required = true, paramLabel = "URI", converter = Converters.Location.class,
-      description = "A file or directory with lines 'source target [weight]', or an imported graph.")
+  @Option(
+      names = "--input",
+      required = true,
+      paramLabel = "URI",
+      converter = Converters.Location.class,
+      description =
+          "A file or directory with lines 'source target [weight]', or an imported graph.")
   String location = "";
 
-  @Option(names = "--vertex-file", paramLabel = "URI", converter = Converters.Location.class,
+  @Option(
+      names = "--vertex-file",
+      paramLabel = "URI",
+      converter = Converters.Location.class,
       description = "Further vertex ids, one per line.")
   private String vertexFileLocation = "";
 
   @Option(names = "--undirected", description = "Each line is an edge in both directions.")
   private boolean isUndirected;
 
-  @Option(names = "--partitions", paramLabel = "P", converter = Converters.PositiveInteger.class,
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      converter = Converters.PositiveInteger.class,
       description = "The partition count. Default: derived from the graph's size.")
   private int partitionCount;
 
   @Option(names = "--format", paramLabel = "NAME", description = "The input's format.")
   private @Nullable String format;
 
-  @Option(names = "--input-option", paramLabel = "KEY=VALUE", description = "An option of the input's format. Repeatable.")
+  @Option(
+      names = "--input-option",
+      paramLabel = "KEY=VALUE",
+      description = "An option of the input's format. Repeatable.")
   private Map<String, String> formatOptions = new LinkedHashMap<>();
 
   /** Sets the input's fields under {@code path}. */
   void addFields(JobRequest request, String path) {
     Map<String, String> options = new LinkedHashMap<>(formatOptions);
     if (format != null) {
-      UsageException.checkUsage(options.put("format", format) == null, "--format and --input-option format=... exclude each other");
+      UsageException.checkUsage(
+          options.put("format", format) == null,
+          "--format and --input-option format=... exclude each other");
     }
     request
         .setField(path + ".vertex_file_location", vertexFileLocation)

@@ -13,7 +13,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "job", description = "Lists, inspects, follows and cancels a cluster's jobs.", synopsisSubcommandLabel = "COMMAND")
+@Command(
+    name = "job",
+    description = "Lists, inspects, follows and cancels a cluster's jobs.",
+    synopsisSubcommandLabel = "COMMAND")
 final class JobCommands {
   private static final String JSON_HELP = "Print JSON.";
 
@@ -29,7 +32,9 @@ final class JobCommands {
   }
 
   @Command(name = "list", description = "Lists the jobs in submission order.")
-  void listJobs(@Mixin ClusterOption cluster, @Option(names = "--json", description = JSON_HELP) boolean isJson)
+  void listJobs(
+      @Mixin ClusterOption cluster,
+      @Option(names = "--json", description = JSON_HELP) boolean isJson)
       throws InterruptedException {
     List<JobStatus> jobs = cluster.createClient().listJobs();
     System.out.println(isJson ? Json.GSON.toJson(jobs) : StatusText.formatJobs(jobs));
@@ -38,7 +43,10 @@ final class JobCommands {
   @Command(name = "status", description = "Shows a job's state, progress and summary.")
   void showStatus(
       @Mixin JobArguments job,
-      @Option(names = "--follow", description = "Show progress until the job ends, then its status.") boolean isFollowing)
+      @Option(
+              names = "--follow",
+              description = "Show progress until the job ends, then its status.")
+          boolean isFollowing)
       throws InterruptedException {
     LorvikClient client = job.cluster.createClient();
     if (isFollowing) {
@@ -68,7 +76,9 @@ final class JobCommands {
     }
   }
 
-  @Command(name = "wait", description = "Shows progress until a job ends. Exits with 0 only if it completed.")
+  @Command(
+      name = "wait",
+      description = "Shows progress until a job ends. Exits with 0 only if it completed.")
   void waitForJob(@Mixin JobArguments job) throws InterruptedException {
     LorvikClient client = job.cluster.createClient();
     JobStatus status = JobMonitor.followJob(client, job.id, event -> {});
@@ -78,7 +88,9 @@ final class JobCommands {
     JobMonitor.reportOutcome(status);
   }
 
-  @Command(name = "cancel", description = "Cancels a job. Exits with 1 if it has already completed or failed.")
+  @Command(
+      name = "cancel",
+      description = "Cancels a job. Exits with 1 if it has already completed or failed.")
   void cancelJob(@Mixin JobArguments job) throws InterruptedException {
     LorvikClient client = job.cluster.createClient();
     client.cancelJob(job.id);
@@ -87,7 +99,8 @@ final class JobCommands {
       System.out.println(Json.GSON.toJson(status));
     }
     if (status.state() != JobState.CANCELLED) {
-      throw new LorvikException("job " + job.id + " is " + status.state() + " and cannot be cancelled");
+      throw new LorvikException(
+          "job " + job.id + " is " + status.state() + " and cannot be cancelled");
     }
     System.err.println("Cancelled job " + job.id);
   }

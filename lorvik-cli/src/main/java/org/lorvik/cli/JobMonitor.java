@@ -41,7 +41,8 @@ final class JobMonitor {
   static JobStatus followJob(LorvikClient client, String jobId, Consumer<JobEvent> listener)
       throws InterruptedException {
     String iterations = client.getJobOverview(jobId).parameters().getOrDefault("iterations", "");
-    JobProgress progress = new JobProgress(iterations.matches("\\d{1,9}") ? Integer.parseInt(iterations) : 0);
+    JobProgress progress =
+        new JobProgress(iterations.matches("\\d{1,9}") ? Integer.parseInt(iterations) : 0);
     JobMonitor monitor = new JobMonitor();
     try {
       EventPage page = new EventPage(List.of(), 0, false);
@@ -69,10 +70,16 @@ final class JobMonitor {
   static void reportOutcome(JobStatus job) {
     if (job.state() != JobState.COMPLETED) {
       throw new LorvikException(
-          "job " + job.id() + (job.state() == JobState.FAILED ? " failed" : " was cancelled")
+          "job "
+              + job.id()
+              + (job.state() == JobState.FAILED ? " failed" : " was cancelled")
               + (job.reason() == null ? "" : ": " + job.reason()));
     }
-    System.err.println("Job " + job.id() + " completed" + (job.superstep() < 0 ? "" : " at superstep " + job.superstep()));
+    System.err.println(
+        "Job "
+            + job.id()
+            + " completed"
+            + (job.superstep() < 0 ? "" : " at superstep " + job.superstep()));
     System.err.println(StatusText.formatSummary(job));
   }
 
@@ -85,7 +92,8 @@ final class JobMonitor {
     if (IS_TERMINAL) {
       System.err.print(ERASE_LINE + DISABLE_WRAP + line + ENABLE_WRAP);
     } else if (progress.getState() != printedState
-        || (!line.equals(printedLine) && System.nanoTime() - printNanos >= LINE_INTERVAL.toNanos())) {
+        || (!line.equals(printedLine)
+            && System.nanoTime() - printNanos >= LINE_INTERVAL.toNanos())) {
       System.err.println(line);
       printedLine = line;
       printedState = progress.getState();

@@ -53,26 +53,37 @@ final class JobProgress {
         }
       }
       case "worker_lost" -> {
-        return Optional.of("Lost worker %s with %d partitions: %s"
-            .formatted(event.getString("worker"), event.getPartitions("partitions").size(), event.getString("cause")));
+        return Optional.of(
+            "Lost worker %s with %d partitions: %s"
+                .formatted(
+                    event.getString("worker"),
+                    event.getPartitions("partitions").size(),
+                    event.getString("cause")));
       }
       case "recovery_started" -> {
         recoveryText =
             "from %s to superstep %d on %d workers"
                 .formatted(
-                    event.hasField("checkpoint_superstep") ? "checkpoint " + event.getLong("checkpoint_superstep") : "the input",
+                    event.hasField("checkpoint_superstep")
+                        ? "checkpoint " + event.getLong("checkpoint_superstep")
+                        : "the input",
                     event.getLong("target_superstep"),
                     event.json().getAsJsonObject("assignments").size());
         return Optional.of("Recovering " + recoveryText);
       }
       case "recovery_completed" -> {
         recoveryText = "";
-        return Optional.of("Recovered %d partitions: reload %s, redo %s"
-            .formatted(event.getPartitions("recomputed_partitions").size(),
-                StatusText.formatDuration(event.getDouble("reload_ms")), StatusText.formatDuration(event.getDouble("redo_ms"))));
+        return Optional.of(
+            "Recovered %d partitions: reload %s, redo %s"
+                .formatted(
+                    event.getPartitions("recomputed_partitions").size(),
+                    StatusText.formatDuration(event.getDouble("reload_ms")),
+                    StatusText.formatDuration(event.getDouble("redo_ms"))));
       }
       case "partitions_moved" -> {
-        return Optional.of("Moved partitions to " + String.join(", ", event.json().getAsJsonObject("assignments").keySet()));
+        return Optional.of(
+            "Moved partitions to "
+                + String.join(", ", event.json().getAsJsonObject("assignments").keySet()));
       }
       default -> {}
     }
@@ -86,9 +97,12 @@ final class JobProgress {
       line.append(' ').append(StatusText.formatStage(stage));
     } else if (superstep >= 0) {
       appendBar(line, includesBar, superstep, iterationCount);
-      line.append(" superstep ").append(superstep).append(iterationCount > 0 ? "/" + iterationCount : "");
+      line.append(" superstep ")
+          .append(superstep)
+          .append(iterationCount > 0 ? "/" + iterationCount : "");
       if (state == JobState.RUNNING) {
-        double meanMillis = recentDurationsMillis.stream().mapToDouble(Double::doubleValue).average().orElse(0);
+        double meanMillis =
+            recentDurationsMillis.stream().mapToDouble(Double::doubleValue).average().orElse(0);
         line.append(String.format(Locale.ROOT, ", %.2f supersteps/s", 1000 / meanMillis));
         line.append(
             iterationCount >= superstep && iterationCount > 0
@@ -102,7 +116,8 @@ final class JobProgress {
     return line.toString();
   }
 
-  private static void appendBar(StringBuilder line, boolean includesBar, long completed, long total) {
+  private static void appendBar(
+      StringBuilder line, boolean includesBar, long completed, long total) {
     if (includesBar && total > 0) {
       int filledWidth = Math.clamp(completed * BAR_WIDTH / total, 0, BAR_WIDTH);
       line.append(" [").repeat('#', filledWidth).repeat('-', BAR_WIDTH - filledWidth).append(']');

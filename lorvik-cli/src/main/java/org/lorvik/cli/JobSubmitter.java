@@ -15,11 +15,17 @@ import picocli.CommandLine.Option;
 
 /** The options that choose a cluster for a job, and the submission to it. */
 final class JobSubmitter {
-  @Option(names = "--cluster", paramLabel = "C",
-      description = "A cluster's directory or its cluster file. Default: a temporary local cluster.")
+  @Option(
+      names = "--cluster",
+      paramLabel = "C",
+      description =
+          "A cluster's directory or its cluster file. Default: a temporary local cluster.")
   private @Nullable Path clusterPath;
 
-  @Option(names = "--workers", paramLabel = "N", converter = Converters.PositiveInteger.class,
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      converter = Converters.PositiveInteger.class,
       description = "The temporary cluster's worker count. Default: a few that use all cores.")
   private int workerCount;
 
@@ -29,7 +35,8 @@ final class JobSubmitter {
   private boolean isDetached;
 
   /** Runs the job, with the program in {@code jar} if there is one. Throws unless it completes. */
-  void submitJob(JobRequest request, @Nullable Path jar, int minWorkerCount) throws IOException, InterruptedException {
+  void submitJob(JobRequest request, @Nullable Path jar, int minWorkerCount)
+      throws IOException, InterruptedException {
     if (clusterPath != null) {
       checkUsage(
           workerCount == 0 && resources.getResources().equals(WorkerResources.DEFAULTS),
@@ -37,11 +44,18 @@ final class JobSubmitter {
       submitToCluster(LorvikClient.forCluster(clusterPath), request, jar);
       return;
     }
-    checkUsage(!isDetached, "--detach requires --cluster, because a temporary cluster ends with the command");
-    int count = workerCount > 0 ? workerCount : Math.max(minWorkerCount, LocalCluster.getDefaultWorkerCount());
-    checkUsage(count >= minWorkerCount, "--min-workers " + minWorkerCount + " exceeds --workers " + count);
+    checkUsage(
+        !isDetached,
+        "--detach requires --cluster, because a temporary cluster ends with the command");
+    int count =
+        workerCount > 0
+            ? workerCount
+            : Math.max(minWorkerCount, LocalCluster.getDefaultWorkerCount());
+    checkUsage(
+        count >= minWorkerCount, "--min-workers " + minWorkerCount + " exceeds --workers " + count);
     try (TemporaryCluster cluster = TemporaryCluster.start(count, resources.getResources())) {
-      System.err.println("Started a temporary cluster in " + cluster.getDirectory() + " (workers: " + count + ")");
+      System.err.println(
+          "Started a temporary cluster in " + cluster.getDirectory() + " (workers: " + count + ")");
       submitToCluster(LorvikClient.forCluster(cluster.getDirectory()), request, jar);
     }
   }

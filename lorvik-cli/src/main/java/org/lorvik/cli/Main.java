@@ -10,13 +10,15 @@ import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.lorvik.client.LorvikException;
-import picocli.CommandLine.Command;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 
 /** The entry point: dispatches to a command, and maps failures to messages and exit codes. */
 @Command(
     name = "lorvik",
-    description = "Runs iterative graph algorithms on a cluster, and recovers from crashes without a rollback.",
+    description =
+        "Runs iterative graph algorithms on a cluster, and recovers from crashes without a"
+            + " rollback.",
     mixinStandardHelpOptions = true,
     versionProvider = Main.VersionProvider.class,
     scope = CommandLine.ScopeType.INHERIT,
@@ -55,7 +57,8 @@ public final class Main {
   public static void main(String[] arguments) {
     Thread commandThread = Thread.currentThread();
     CountDownLatch commandEnd = new CountDownLatch(1);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptCommand(commandThread, commandEnd)));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> interruptCommand(commandThread, commandEnd)));
     int exitCode;
     try {
       exitCode = createCommandLine().execute(arguments);
@@ -70,8 +73,10 @@ public final class Main {
   static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
-        .setParameterExceptionHandler((exception, arguments) -> reportBadUsage(exception.getCommandLine(), exception))
-        .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(command, exception));
+        .setParameterExceptionHandler(
+            (exception, arguments) -> reportBadUsage(exception.getCommandLine(), exception))
+        .setExecutionExceptionHandler(
+            (exception, command, parseResult) -> reportFailure(command, exception));
   }
 
   /** Turns SIGINT, SIGTERM and SIGHUP into an interrupt, and lets the command clean up. */
@@ -80,7 +85,8 @@ public final class Main {
     commandThread.interrupt();
     try {
       if (!commandEnd.await(CLEANUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-        System.err.println("lorvik: clean-up did not finish within " + CLEANUP_TIMEOUT.toSeconds() + " s");
+        System.err.println(
+            "lorvik: clean-up did not finish within " + CLEANUP_TIMEOUT.toSeconds() + " s");
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
@@ -109,7 +115,8 @@ public final class Main {
       }
       case LorvikException _, IllegalArgumentException _ -> message = exception.getMessage();
       case IOException failure -> message = describeIoFailure(failure);
-      case UncheckedIOException failure -> message = describeIoFailure(Objects.requireNonNull(failure.getCause()));
+      case UncheckedIOException failure ->
+          message = describeIoFailure(Objects.requireNonNull(failure.getCause()));
       default -> throw exception;
     }
     command.getErr().println("lorvik: " + message);

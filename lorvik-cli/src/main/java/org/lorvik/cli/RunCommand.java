@@ -28,7 +28,8 @@ import picocli.CommandLine.Parameters;
     description = "Runs a built-in algorithm, or a vertex program from a jar.",
     customSynopsis = {
       "lorvik run ALGORITHM --input URI --output URI [OPTIONS]",
-      "       lorvik run --jar FILE --class NAME [--param KEY=VALUE]... --input URI --output URI [OPTIONS]"
+      "       lorvik run --jar FILE --class NAME [--param KEY=VALUE]... --input URI --output URI"
+          + " [OPTIONS]"
     },
     footer = "%nExample:%n  lorvik run pagerank --input edges.txt --output ranks --iterations 20")
 final class RunCommand implements Callable<Integer> {
@@ -44,53 +45,96 @@ final class RunCommand implements Callable<Integer> {
   private static final List<String> RECOVERY_STRATEGIES =
       List.of("planned", "even-scatter", "one-replacement", "global-rollback");
 
-  @Parameters(arity = "0..1", paramLabel = "ALGORITHM", description = "pagerank, sssp, cdlp (label propagation), wcc or bfs.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "ALGORITHM",
+      description = "pagerank, sssp, cdlp (label propagation), wcc or bfs.")
   private @Nullable String algorithm;
 
   @Mixin private InputOptions input = new InputOptions();
 
-  @Option(names = "--output", required = true, paramLabel = "URI", converter = Converters.Location.class,
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "URI",
+      converter = Converters.Location.class,
       description = "A new or empty directory for part-* files with lines 'id<TAB>value'.")
   private String outputLocation = "";
 
-  @Option(names = "--iterations", paramLabel = "N", converter = Converters.NonNegativeInteger.class,
-      description = "pagerank and cdlp: run exactly N iterations. Others: fail if N supersteps are not enough.")
+  @Option(
+      names = "--iterations",
+      paramLabel = "N",
+      converter = Converters.NonNegativeInteger.class,
+      description =
+          "pagerank and cdlp: run exactly N iterations. Others: fail if N supersteps are not"
+              + " enough.")
   private @Nullable Integer iterationCount;
 
-  @Option(names = "--tolerance", paramLabel = "T", description = "pagerank: stop when the ranks' L1 change is below T.")
+  @Option(
+      names = "--tolerance",
+      paramLabel = "T",
+      description = "pagerank: stop when the ranks' L1 change is below T.")
   private @Nullable Double tolerance;
 
-  @Option(names = "--damping", paramLabel = "D", description = "pagerank: the damping factor. Default: 0.85.")
+  @Option(
+      names = "--damping",
+      paramLabel = "D",
+      description = "pagerank: the damping factor. Default: 0.85.")
   private @Nullable Double damping;
 
-  @Option(names = "--source", paramLabel = "ID", description = "sssp and bfs: the source vertex. Required.")
+  @Option(
+      names = "--source",
+      paramLabel = "ID",
+      description = "sssp and bfs: the source vertex. Required.")
   private @Nullable Long sourceId;
 
   @Option(names = "--jar", paramLabel = "FILE", description = "A local jar with a vertex program.")
   private @Nullable Path jar;
 
-  @Option(names = "--class", paramLabel = "NAME", description = "The vertex program's class in the jar.")
+  @Option(
+      names = "--class",
+      paramLabel = "NAME",
+      description = "The vertex program's class in the jar.")
   private @Nullable String className;
 
-  @Option(names = "--param", paramLabel = "KEY=VALUE", description = "A parameter of the jar's program. Repeatable.")
+  @Option(
+      names = "--param",
+      paramLabel = "KEY=VALUE",
+      description = "A parameter of the jar's program. Repeatable.")
   private Map<String, String> jarParameters = new LinkedHashMap<>();
 
-  @Option(names = "--seed", paramLabel = "S", description = "The seed of the program's random numbers. Default: 0.")
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "The seed of the program's random numbers. Default: 0.")
   private long seed;
 
-  @Option(names = "--checkpoint-interval", paramLabel = "N", converter = Converters.NonNegativeInteger.class,
-      description = "Supersteps between checkpoints; 0 turns checkpoints and the message log off. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--checkpoint-interval",
+      paramLabel = "N",
+      converter = Converters.NonNegativeInteger.class,
+      description =
+          "Supersteps between checkpoints; 0 turns checkpoints and the message log off. Default:"
+              + " ${DEFAULT-VALUE}.")
   private int checkpointInterval = JobRequest.DEFAULT_CHECKPOINT_INTERVAL;
 
-  @Option(names = "--recovery-strategy", paramLabel = "NAME",
+  @Option(
+      names = "--recovery-strategy",
+      paramLabel = "NAME",
       description = "planned (default), even-scatter, one-replacement or global-rollback.")
   private String recoveryStrategy = "planned";
 
-  @Option(names = "--min-workers", paramLabel = "N", converter = Converters.PositiveInteger.class,
+  @Option(
+      names = "--min-workers",
+      paramLabel = "N",
+      converter = Converters.PositiveInteger.class,
       description = "Pause while fewer workers are alive. Default: 1.")
   private int minWorkerCount = 1;
 
-  @Option(names = "--min-superstep-ms", paramLabel = "MS", converter = Converters.NonNegativeInteger.class,
+  @Option(
+      names = "--min-superstep-ms",
+      paramLabel = "MS",
+      converter = Converters.NonNegativeInteger.class,
       description = "Stretch every superstep to MS, for fault drills and demos.")
   private int minSuperstepMillis;
 
@@ -104,16 +148,24 @@ final class RunCommand implements Callable<Integer> {
   }
 
   JobRequest createRequest() throws IOException {
-    checkUsage(RECOVERY_STRATEGIES.contains(recoveryStrategy),
-        "--recovery-strategy must be one of " + RECOVERY_STRATEGIES + ", but is '" + recoveryStrategy + "'");
+    checkUsage(
+        RECOVERY_STRATEGIES.contains(recoveryStrategy),
+        "--recovery-strategy must be one of "
+            + RECOVERY_STRATEGIES
+            + ", but is '"
+            + recoveryStrategy
+            + "'");
     Map<String, String> parameters = collectNumericParameters();
-    String programClass = algorithm != null ? resolveAlgorithm(algorithm, parameters) : resolveJarClass(parameters);
+    String programClass =
+        algorithm != null ? resolveAlgorithm(algorithm, parameters) : resolveJarClass(parameters);
     JobRequest request = JobRequest.createRun(programClass, input.location, outputLocation);
     if (iterationCount != null) {
-      if (algorithm != null && PARAMETER_NAMES.getOrDefault(algorithm, Set.of()).contains("iterations")) {
+      if (algorithm != null
+          && PARAMETER_NAMES.getOrDefault(algorithm, Set.of()).contains("iterations")) {
         parameters.put("iterations", iterationCount.toString());
       } else {
-        checkUsage(iterationCount > 0, "--iterations must be positive when it is a superstep limit");
+        checkUsage(
+            iterationCount > 0, "--iterations must be positive when it is a superstep limit");
         request.setField("run.superstep_limit", iterationCount);
       }
     }
@@ -122,7 +174,8 @@ final class RunCommand implements Callable<Integer> {
         .setParameters(parameters)
         .setField("run.program.seed", seed)
         .setField("run.checkpoint_interval", checkpointInterval)
-        .setField("run.recovery_strategy", recoveryStrategy.toUpperCase(Locale.ROOT).replace('-', '_'))
+        .setField(
+            "run.recovery_strategy", recoveryStrategy.toUpperCase(Locale.ROOT).replace('-', '_'))
         .setField("run.min_workers", minWorkerCount)
         .setField("run.min_superstep_ms", minSuperstepMillis);
   }
@@ -130,7 +183,9 @@ final class RunCommand implements Callable<Integer> {
   private Map<String, String> collectNumericParameters() {
     Map<String, String> parameters = new TreeMap<>();
     if (tolerance != null) {
-      checkUsage(tolerance > 0 && Double.isFinite(tolerance), "--tolerance must be positive and finite, but is " + tolerance);
+      checkUsage(
+          tolerance > 0 && Double.isFinite(tolerance),
+          "--tolerance must be positive and finite, but is " + tolerance);
       parameters.put("tolerance", tolerance.toString());
     }
     if (damping != null) {
@@ -144,13 +199,20 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private String resolveAlgorithm(String name, Map<String, String> parameters) {
-    checkUsage(jar == null && className == null && jarParameters.isEmpty(),
+    checkUsage(
+        jar == null && className == null && jarParameters.isEmpty(),
         "--jar, --class and --param do not apply to a built-in algorithm");
     Set<String> names = PARAMETER_NAMES.get(name);
     if (names == null) {
-      throw new UsageException("unknown algorithm '" + name + "'; choose one of " + new TreeSet<>(PARAMETER_NAMES.keySet()));
+      throw new UsageException(
+          "unknown algorithm '"
+              + name
+              + "'; choose one of "
+              + new TreeSet<>(PARAMETER_NAMES.keySet()));
     }
-    parameters.keySet().forEach(key -> checkUsage(names.contains(key), "--" + key + " does not apply to " + name));
+    parameters
+        .keySet()
+        .forEach(key -> checkUsage(names.contains(key), "--" + key + " does not apply to " + name));
     checkUsage(sourceId != null || !names.contains("source"), name + " requires --source");
     return Algorithms.findProgramClass(name).orElseThrow().getName();
   }
@@ -160,7 +222,8 @@ final class RunCommand implements Callable<Integer> {
       throw new UsageException("give an ALGORITHM, or both --jar and --class");
     }
     jarParameters.forEach(
-        (key, value) -> checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
+        (key, value) ->
+            checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
     try (ZipFile archive = new ZipFile(jar.toFile())) {
       if (archive.getEntry(className.replace('.', '/') + ".class") == null) {
         throw new LorvikException(jar + " has no class " + className);

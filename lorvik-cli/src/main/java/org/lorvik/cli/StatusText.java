@@ -24,8 +24,14 @@ final class StatusText {
     List<List<Object>> rows = new ArrayList<>();
     rows.add(List.of("JOB", "STATE", "PROGRAM", "SUPERSTEP", "SUBMITTED", "OUTPUT"));
     for (JobStatus job : jobs) {
-      rows.add(List.of(job.id(), job.state(), getProgramName(job), formatSuperstep(job.superstep()),
-          Instant.ofEpochSecond(job.submitTimeMs() / 1000), job.output()));
+      rows.add(
+          List.of(
+              job.id(),
+              job.state(),
+              getProgramName(job),
+              formatSuperstep(job.superstep()),
+              Instant.ofEpochSecond(job.submitTimeMs() / 1000),
+              job.output()));
     }
     return formatTable(rows);
   }
@@ -56,16 +62,29 @@ final class StatusText {
     List<List<Object>> coordinatorRows = new ArrayList<>();
     coordinatorRows.add(List.of("COORDINATOR", "PID", "STATE"));
     for (ClusterStatus.Coordinator member : cluster.coordinators()) {
-      coordinatorRows.add(List.of(member.id(), Objects.toString(member.pid(), "-"), member.alive() ? member.role() : "dead"));
+      coordinatorRows.add(
+          List.of(
+              member.id(),
+              Objects.toString(member.pid(), "-"),
+              member.alive() ? member.role() : "dead"));
     }
     List<List<Object>> workerRows = new ArrayList<>();
-    workerRows.add(List.of("WORKER", "PID", "STATE", "HOST", "THREADS", "MEMORY", "LOG", "PARTITIONS"));
+    workerRows.add(
+        List.of("WORKER", "PID", "STATE", "HOST", "THREADS", "MEMORY", "LOG", "PARTITIONS"));
     for (ClusterStatus.Worker worker : cluster.workers()) {
       workerRows.add(
-          List.of(worker.id(), worker.pid(), !worker.alive() ? "dead" : worker.draining() ? "draining" : "alive",
-              worker.host(), worker.threadCount(),
-              (worker.metrics().getOrDefault("native_memory_bytes", 0L) >> 20) + "/" + (worker.memoryBytes() >> 20) + " MiB",
-              (worker.metrics().getOrDefault("log_bytes", 0L) >> 20) + " MiB", worker.partitions().size()));
+          List.of(
+              worker.id(),
+              worker.pid(),
+              !worker.alive() ? "dead" : worker.draining() ? "draining" : "alive",
+              worker.host(),
+              worker.threadCount(),
+              (worker.metrics().getOrDefault("native_memory_bytes", 0L) >> 20)
+                  + "/"
+                  + (worker.memoryBytes() >> 20)
+                  + " MiB",
+              (worker.metrics().getOrDefault("log_bytes", 0L) >> 20) + " MiB",
+              worker.partitions().size()));
     }
     return formatTable(coordinatorRows) + "\n\n" + formatTable(workerRows);
   }
@@ -78,7 +97,10 @@ final class StatusText {
         JsonElement value = event.json().get(name);
         String json = value.toString();
         boolean isShortened = !value.isJsonPrimitive() && json.length() > MAX_EVENT_VALUE_LENGTH;
-        text.append(' ').append(name).append('=').append(isShortened ? json.substring(0, MAX_EVENT_VALUE_LENGTH) + "..." : json);
+        text.append(' ')
+            .append(name)
+            .append('=')
+            .append(isShortened ? json.substring(0, MAX_EVENT_VALUE_LENGTH) + "..." : json);
       }
     }
     return text.toString();
@@ -91,7 +113,8 @@ final class StatusText {
     }
     return seconds < 60
         ? String.format(Locale.ROOT, "%.1f s", millis / 1000)
-        : String.format(Locale.ROOT, "%d:%02d:%02d", seconds / 3600, seconds / 60 % 60, seconds % 60);
+        : String.format(
+            Locale.ROOT, "%d:%02d:%02d", seconds / 3600, seconds / 60 % 60, seconds % 60);
   }
 
   private static List<List<Object>> getSummaryRows(JobStatus job) {
@@ -102,7 +125,9 @@ final class StatusText {
     }
     summary.putAll(job.summary());
     summary.put("output", job.output());
-    return summary.entrySet().stream().map(entry -> List.of(entry.getKey(), entry.getValue())).toList();
+    return summary.entrySet().stream()
+        .map(entry -> List.of(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   private static String getProgramName(JobStatus job) {
@@ -118,10 +143,13 @@ final class StatusText {
     StringBuilder format = new StringBuilder();
     for (int index = 0; index < rows.getFirst().size() - 1; index++) {
       int column = index;
-      int width = rows.stream().mapToInt(row -> row.get(column).toString().length()).max().orElse(0);
+      int width =
+          rows.stream().mapToInt(row -> row.get(column).toString().length()).max().orElse(0);
       format.append("%-").append(width + 2).append('s');
     }
     String rowFormat = format + "%s";
-    return rows.stream().map(row -> rowFormat.formatted(row.toArray())).collect(Collectors.joining("\n"));
+    return rows.stream()
+        .map(row -> rowFormat.formatted(row.toArray()))
+        .collect(Collectors.joining("\n"));
   }
 }

@@ -25,19 +25,39 @@ import picocli.CommandLine.Option;
 final class WorkerCommand implements Callable<Integer> {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--data-directory", required = true, paramLabel = "DIRECTORY", description = "A local directory for this worker's message logs.")
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "A local directory for this worker's message logs.")
   private Path dataDirectory = Path.of("");
 
-  @Option(names = "--id", paramLabel = "ID", description = "A name that is unique in the cluster. Default: its host and a hash of its directory.")
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description =
+          "A name that is unique in the cluster. Default: its host and a hash of its directory.")
   private @Nullable String id;
 
-  @Option(names = "--host", paramLabel = "HOST", description = "The address at which other workers reach it. Default: the one that routes to the first coordinator.")
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description =
+          "The address at which other workers reach it. Default: the one that routes to the first"
+              + " coordinator.")
   private @Nullable String advertisedHost;
 
-  @Option(names = "--bind-host", paramLabel = "HOST", description = "The address to listen on. Default: --host.")
+  @Option(
+      names = "--bind-host",
+      paramLabel = "HOST",
+      description = "The address to listen on. Default: --host.")
   private @Nullable String bindHost;
 
-  @Option(names = "--port", paramLabel = "PORT", converter = Converters.Port.class, description = "The port to listen on. Default: any free one.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      converter = Converters.Port.class,
+      description = "The port to listen on. Default: any free one.")
   private int port;
 
   @Mixin private ResourceOptions requestedResources = new ResourceOptions();
@@ -46,8 +66,10 @@ final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterFile file = ClusterFile.readFile(cluster.path);
     Path directory = Files.createDirectories(dataDirectory).toRealPath();
-    WorkerResources resources = requestedResources.getResources().withFallback(WorkerResources.computeShare(1, directory));
-    String host = advertisedHost != null ? advertisedHost : findLocalAddress(file.coordinators().getFirst());
+    WorkerResources resources =
+        requestedResources.getResources().withFallback(WorkerResources.computeShare(1, directory));
+    String host =
+        advertisedHost != null ? advertisedHost : findLocalAddress(file.coordinators().getFirst());
     var options =
         new WorkerOptions(
             id != null ? id : "%s-%08x".formatted(host, directory.toString().hashCode()),
@@ -69,7 +91,9 @@ final class WorkerCommand implements Callable<Integer> {
   /** Connecting a datagram socket selects a route and sends nothing. */
   private static String findLocalAddress(ClusterFile.Coordinator coordinator) throws IOException {
     try (DatagramSocket socket = new DatagramSocket()) {
-      socket.connect(new InetSocketAddress(InetAddress.getByName(coordinator.host()), coordinator.workerPort()));
+      socket.connect(
+          new InetSocketAddress(
+              InetAddress.getByName(coordinator.host()), coordinator.workerPort()));
       return socket.getLocalAddress().getHostAddress();
     }
   }

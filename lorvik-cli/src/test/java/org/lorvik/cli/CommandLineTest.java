@@ -26,32 +26,36 @@ final class CommandLineTest {
   private final StringWriter stderr = new StringWriter();
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
-      job                                            | Missing required subcommand
-      job status --cluster c                         | JOB
-      run pagerank --input i                         | --output
-      run IO                                         | give an ALGORITHM
-      run louvain IO                                 | unknown algorithm
-      run sssp IO                                    | requires --source
-      run wcc IO --source 1                          | --source does not apply to wcc
-      run cdlp IO --tolerance 1e-3                   | --tolerance does not apply to cdlp
-      run pagerank IO --tolerance NaN                | --tolerance
-      run pagerank IO --iterations -1                | --iterations
-      run bfs IO --source 1 --iterations 0           | --iterations must be positive
-      run pagerank IO --param a=b                    | do not apply
-      run --jar a.jar IO                             | both --jar and --class
-      run pagerank IO --detach                       | --detach requires --cluster
-      run pagerank IO --cluster c --workers 2        | do not apply with --cluster
-      run pagerank IO --workers 0                    | --workers
-      run pagerank IO --workers 2 --min-workers 3    | --min-workers 3 exceeds --workers 2
-      run pagerank IO --worker-memory 99999999999T   | --worker-memory
-      run pagerank IO --recovery-strategy none       | --recovery-strategy
-      import --input ftp://h/i --output o            | no supported scheme
-      generate grid --vertices 1 --edges 1 --output o | web or rmat
-      cluster start --directory c --coordinators 2   | 1, 3 or 5
-      """)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          job                                            | Missing required subcommand
+          job status --cluster c                         | JOB
+          run pagerank --input i                         | --output
+          run IO                                         | give an ALGORITHM
+          run louvain IO                                 | unknown algorithm
+          run sssp IO                                    | requires --source
+          run wcc IO --source 1                          | --source does not apply to wcc
+          run cdlp IO --tolerance 1e-3                   | --tolerance does not apply to cdlp
+          run pagerank IO --tolerance NaN                | --tolerance
+          run pagerank IO --iterations -1                | --iterations
+          run bfs IO --source 1 --iterations 0           | --iterations must be positive
+          run pagerank IO --param a=b                    | do not apply
+          run --jar a.jar IO                             | both --jar and --class
+          run pagerank IO --detach                       | --detach requires --cluster
+          run pagerank IO --cluster c --workers 2        | do not apply with --cluster
+          run pagerank IO --workers 0                    | --workers
+          run pagerank IO --workers 2 --min-workers 3    | --min-workers 3 exceeds --workers 2
+          run pagerank IO --worker-memory 99999999999T   | --worker-memory
+          run pagerank IO --recovery-strategy none       | --recovery-strategy
+          import --input ftp://h/i --output o            | no supported scheme
+          generate grid --vertices 1 --edges 1 --output o | web or rmat
+          cluster start --directory c --coordinators 2   | 1, 3 or 5
+          """)
   void badUsageExitsWithTwo(String arguments, String expectedMessage) {
-    assertThat(executeCommand(arguments.replace("IO", "--input i --output o").split(" ", -1))).isEqualTo(2);
+    assertThat(executeCommand(arguments.replace("IO", "--input i --output o").split(" ", -1)))
+        .isEqualTo(2);
     assertThat(stderr.toString()).contains(expectedMessage).doesNotContain("Exception");
     assertThat(stdout.toString()).isEmpty();
   }
@@ -63,52 +67,84 @@ final class CommandLineTest {
 
   @Test
   void iterationsAreParameterOrSuperstepLimit() throws IOException {
-    JsonObject pageRank = createRunSpec("pagerank --iterations 7 --recovery-strategy global-rollback --format csv");
-    assertThat(pageRank.getAsJsonObject("program").get("parameters")).hasToString("{\"iterations\":\"7\"}");
-    assertThat(pageRank.getAsJsonObject("input").get("options")).hasToString("{\"format\":\"csv\"}");
+    JsonObject pageRank =
+        createRunSpec("pagerank --iterations 7 --recovery-strategy global-rollback --format csv");
+    assertThat(pageRank.getAsJsonObject("program").get("parameters"))
+        .hasToString("{\"iterations\":\"7\"}");
+    assertThat(pageRank.getAsJsonObject("input").get("options"))
+        .hasToString("{\"format\":\"csv\"}");
     assertThat(pageRank.get("recovery_strategy").getAsString()).isEqualTo("GLOBAL_ROLLBACK");
     assertThat(pageRank.has("superstep_limit")).isFalse();
 
     JsonObject search = createRunSpec("bfs --source -9223372036854775808 --iterations 7");
-    assertThat(search.getAsJsonObject("program").get("parameters")).hasToString("{\"source\":\"-9223372036854775808\"}");
+    assertThat(search.getAsJsonObject("program").get("parameters"))
+        .hasToString("{\"source\":\"-9223372036854775808\"}");
     assertThat(search.get("superstep_limit").getAsInt()).isEqualTo(7);
   }
 
   @Test
   void initWritesPrivateFileOnce(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("file.json");
-    String[] arguments = {"cluster", "init", "--file", file.toString(), "--hosts", "a,b,a", "--storage", "/s"};
+    String[] arguments = {
+      "cluster", "init", "--file", file.toString(), "--hosts", "a,b,a", "--storage", "/s"
+    };
     assertThat(executeCommand(arguments)).isZero();
     ClusterFile cluster = ClusterFile.readFile(file);
-    assertThat(cluster.coordinators()).extracting(ClusterFile.Coordinator::httpPort).containsExactly(7400, 7400, 7403);
-    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    assertThat(cluster.coordinators())
+        .extracting(ClusterFile.Coordinator::httpPort)
+        .containsExactly(7400, 7400, 7403);
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(executeCommand(arguments)).isEqualTo(1);
     assertThat(ClusterFile.readFile(file)).isEqualTo(cluster);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "[]", "text", "{\"format_version\": 2, \"secret\": \"hidden\"}", "{\"format_version\": 1, \"secret\": \"hidden\"}"})
-  void reportsInvalidClusterFileWithoutItsSecret(String content, @TempDir Path directory) throws IOException {
+  @ValueSource(
+      strings = {
+        "",
+        "[]",
+        "text",
+        "{\"format_version\": 2, \"secret\": \"hidden\"}",
+        "{\"format_version\": 1, \"secret\": \"hidden\"}"
+      })
+  void reportsInvalidClusterFileWithoutItsSecret(String content, @TempDir Path directory)
+      throws IOException {
     Path file = Files.writeString(directory.resolve("file.json"), content);
     assertThat(executeCommand("job", "list", "--cluster", file.toString())).isEqualTo(1);
-    assertThat(stderr.toString()).startsWith("lorvik: invalid cluster file " + file).doesNotContain("hidden").hasLineCount(1);
+    assertThat(stderr.toString())
+        .startsWith("lorvik: invalid cluster file " + file)
+        .doesNotContain("hidden")
+        .hasLineCount(1);
   }
 
   private void assertHasHelp(CommandLine command, List<String> names) {
-    assertThat(executeCommand(Stream.concat(names.stream(), Stream.of("--help")).toArray(String[]::new))).isZero();
+    assertThat(
+            executeCommand(
+                Stream.concat(names.stream(), Stream.of("--help")).toArray(String[]::new)))
+        .isZero();
     assertThat(stdout.toString()).contains(command.getCommandSpec().qualifiedName());
-    assertThat(command.getCommandSpec().args()).allMatch(argument -> argument.description().length > 0);
-    command.getSubcommands().forEach(
-        (name, subcommand) -> assertHasHelp(subcommand, Stream.concat(names.stream(), Stream.of(name)).toList()));
+    assertThat(command.getCommandSpec().args())
+        .allMatch(argument -> argument.description().length > 0);
+    command
+        .getSubcommands()
+        .forEach(
+            (name, subcommand) ->
+                assertHasHelp(subcommand, Stream.concat(names.stream(), Stream.of(name)).toList()));
   }
 
   private static JsonObject createRunSpec(String arguments) throws IOException {
     RunCommand command = new RunCommand();
     new CommandLine(command).parseArgs((arguments + " --input i --output o").split(" ", -1));
-    return JsonParser.parseString(command.createRequest().toJson()).getAsJsonObject().getAsJsonObject("run");
+    return JsonParser.parseString(command.createRequest().toJson())
+        .getAsJsonObject()
+        .getAsJsonObject("run");
   }
 
   private int executeCommand(String... arguments) {
-    return Main.createCommandLine().setOut(new PrintWriter(stdout)).setErr(new PrintWriter(stderr)).execute(arguments);
+    return Main.createCommandLine()
+        .setOut(new PrintWriter(stdout))
+        .setErr(new PrintWriter(stderr))
+        .execute(arguments);
   }
 }

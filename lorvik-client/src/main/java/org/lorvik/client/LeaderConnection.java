@@ -50,7 +50,13 @@ final class LeaderConnection {
 
     String describeFailure() {
       String cause = status > 0 ? getErrorMessage() : body;
-      return coordinator.id() + " at " + coordinator.host() + ":" + coordinator.httpPort() + ": " + cause;
+      return coordinator.id()
+          + " at "
+          + coordinator.host()
+          + ":"
+          + coordinator.httpPort()
+          + ": "
+          + cause;
     }
 
     String getErrorMessage() {
@@ -117,7 +123,8 @@ final class LeaderConnection {
     boolean isRejected =
         statuses.contains(HttpURLConnection.HTTP_UNAUTHORIZED)
             && !statuses.contains(HttpURLConnection.HTTP_UNAVAILABLE);
-    if (isRejected || elapsed.compareTo(timeout) >= 0
+    if (isRejected
+        || elapsed.compareTo(timeout) >= 0
         || (!hasConnected && elapsed.compareTo(REFUSED_TIMEOUT) >= 0)) {
       String summary;
       if (isRejected) {
@@ -158,9 +165,11 @@ final class LeaderConnection {
   // HttpURLConnection rather than HttpClient, which initializes TLS and so delays every command.
   private Response exchangeRequest(Coordinator coordinator, Request request, Duration timeout) {
     try {
-      URI root = new URI("http", null, coordinator.host(), coordinator.httpPort(), "/api/v1/", null, null);
+      URI root =
+          new URI("http", null, coordinator.host(), coordinator.httpPort(), "/api/v1/", null, null);
       var connection =
-          (HttpURLConnection) URI.create(root + request.path()).toURL().openConnection(Proxy.NO_PROXY);
+          (HttpURLConnection)
+              URI.create(root + request.path()).toURL().openConnection(Proxy.NO_PROXY);
       connection.setRequestMethod(request.method());
       connection.setRequestProperty("Authorization", authorization);
       connection.setInstanceFollowRedirects(false);
@@ -184,7 +193,8 @@ final class LeaderConnection {
         return new Response(coordinator, status, new String(body, UTF_8));
       }
     } catch (IOException | URISyntaxException exception) {
-      String cause = exception instanceof UnknownHostException ? "unknown host" : exception.getMessage();
+      String cause =
+          exception instanceof UnknownHostException ? "unknown host" : exception.getMessage();
       return new Response(coordinator, Response.UNANSWERED, String.valueOf(cause));
     }
   }

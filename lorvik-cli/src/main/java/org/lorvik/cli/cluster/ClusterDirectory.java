@@ -26,9 +26,11 @@ public record ClusterDirectory(Path root) {
 
   /** Returns the directory of the cluster that {@code path} or its cluster file names. */
   public static ClusterDirectory findExisting(Path path) {
-    var directory = new ClusterDirectory(path.endsWith(ClusterFile.FILE_NAME) ? path.resolve("..") : path);
+    var directory =
+        new ClusterDirectory(path.endsWith(ClusterFile.FILE_NAME) ? path.resolve("..") : path);
     if (!Files.exists(directory.getSettingsFile())) {
-      throw new LorvikException(path + " is not the directory of a cluster that 'cluster start' created");
+      throw new LorvikException(
+          path + " is not the directory of a cluster that 'cluster start' created");
     }
     return directory;
   }
@@ -62,7 +64,8 @@ public record ClusterDirectory(Path root) {
     Files.createDirectories(getRunDirectory());
     Files.createDirectories(root.resolve("logs"));
     FileChannel channel =
-        FileChannel.open(getRunDirectory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(
+            getRunDirectory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       channel.lock();
       return channel;
@@ -103,7 +106,8 @@ public record ClusterDirectory(Path root) {
       // Records are not synced, so a power loss, which ends the process, may leave one empty.
       if (Files.size(file) > 0) {
         ProcessRecord record = ClusterFiles.readDocument(file, ProcessRecord.class);
-        boolean isCopy = !record.directory().equals(realRoot) && Files.exists(Path.of(record.directory()));
+        boolean isCopy =
+            !record.directory().equals(realRoot) && Files.exists(Path.of(record.directory()));
         if (!isCopy && record.process().isAlive()) {
           processes.put(id, record.process());
         }

@@ -10,8 +10,8 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.ClusterAddresses;
@@ -35,7 +35,11 @@ public final class ClusterFiles {
             .map(
                 member ->
                     new CoordinatorAddress(
-                        member.id(), member.host(), member.workerPort(), member.raftPort(), member.httpPort()))
+                        member.id(),
+                        member.host(),
+                        member.workerPort(),
+                        member.raftPort(),
+                        member.httpPort()))
             .toList());
   }
 
@@ -44,7 +48,8 @@ public final class ClusterFiles {
     writeDocument(file, document, StandardOpenOption.SYNC);
   }
 
-  static void writeDocument(Path file, Object document, StandardOpenOption option) throws IOException {
+  static void writeDocument(Path file, Object document, StandardOpenOption option)
+      throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     // A temporary file has mode 600 from its creation.
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");

@@ -52,7 +52,9 @@ final class ClusterLaunch implements AutoCloseable {
                 "--heartbeat-timeout-ms=" + settings.heartbeatTimeoutMillis())));
   }
 
-  /** Starts the workers, and waits for them, for {@code runningWorkers} and for the coordinators. */
+  /**
+   * Starts the workers, and waits for them, for {@code runningWorkers} and for the coordinators.
+   */
   void startWorkers(List<String> ids, Map<String, ProcessIdentity> runningWorkers)
       throws IOException, InterruptedException {
     LorvikClient client = new LorvikClient(cluster, Duration.ZERO);
@@ -64,7 +66,8 @@ final class ClusterLaunch implements AutoCloseable {
     String lastFailure = "";
     while (!pendingPids.isEmpty() || !unstartedIds.isEmpty()) {
       while (!unstartedIds.isEmpty()
-          && pendingPids.keySet().stream().filter(ClusterDirectory::isWorker).count() < MAX_STARTING_WORKER_COUNT) {
+          && pendingPids.keySet().stream().filter(ClusterDirectory::isWorker).count()
+              < MAX_STARTING_WORKER_COUNT) {
         String id = unstartedIds.remove();
         pendingPids.put(id, startWorker(id).pid());
       }
@@ -84,9 +87,11 @@ final class ClusterLaunch implements AutoCloseable {
       } catch (LorvikException exception) {
         lastFailure = exception.getMessage() + "; ";
       }
-      if (!pendingPids.isEmpty() && System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+      if (!pendingPids.isEmpty()
+          && System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
         String id = pendingPids.keySet().iterator().next();
-        throw createFailure(id, lastFailure + id + " is not ready after " + PROGRESS_TIMEOUT.toSeconds() + " s");
+        throw createFailure(
+            id, lastFailure + id + " is not ready after " + PROGRESS_TIMEOUT.toSeconds() + " s");
       }
     }
     isComplete = true;
@@ -116,14 +121,21 @@ final class ClusterLaunch implements AutoCloseable {
       if (!entry.getValue().isAlive()) {
         throw createFailure(
             entry.getKey(),
-            entry.getKey() + " exited with code " + entry.getValue().exitValue() + " during start-up");
+            entry.getKey()
+                + " exited with code "
+                + entry.getValue().exitValue()
+                + " during start-up");
       }
     }
   }
 
   private LorvikException createFailure(String id, String message) throws IOException {
     return new LorvikException(
-        message + ". Its log " + directory.getLogFile(id) + " ends with:\n" + directory.readLogTail(id));
+        message
+            + ". Its log "
+            + directory.getLogFile(id)
+            + " ends with:\n"
+            + directory.readLogTail(id));
   }
 
   private Process startWorker(String id) throws IOException {

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.CoordinatorOptions;
@@ -30,7 +30,9 @@ public final class LocalCluster {
   /** Returns a few workers: more than one where there are cores for it, so a crash is survived. */
   public static int getDefaultWorkerCount() {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    return coreCount % 4 == 0 && coreCount >= 8 ? 4 : coreCount % 2 == 0 ? 2 : coreCount % 3 == 0 ? 3 : 1;
+    return coreCount % 4 == 0 && coreCount >= 8
+        ? 4
+        : coreCount % 2 == 0 ? 2 : coreCount % 3 == 0 ? 3 : 1;
   }
 
   /** Starts the processes that are not running, and returns when all are ready. */
@@ -53,7 +55,8 @@ public final class LocalCluster {
   }
 
   /** Starts workers with new ids, and returns the ids when the workers have registered. */
-  public List<String> addWorkers(int count, WorkerResources requested) throws IOException, InterruptedException {
+  public List<String> addWorkers(int count, WorkerResources requested)
+      throws IOException, InterruptedException {
     try (var _ = directory.acquireLock()) {
       LorvikClient.forCluster(directory.root()).getClusterStatus();
       int firstIndex =
@@ -62,10 +65,12 @@ public final class LocalCluster {
               .mapToInt(id -> Integer.parseInt(id.substring(1)) + 1)
               .max()
               .orElse(0);
-      List<String> ids = IntStream.range(firstIndex, firstIndex + count).mapToObj(index -> "w" + index).toList();
+      List<String> ids =
+          IntStream.range(firstIndex, firstIndex + count).mapToObj(index -> "w" + index).toList();
       ClusterSettings settings =
           resolveResources(ClusterSettings.forWorkers(0, requested).withFallback(readSettings()));
-      try (var launch = new ClusterLaunch(directory, ClusterFile.readFile(directory.root()), settings)) {
+      try (var launch =
+          new ClusterLaunch(directory, ClusterFile.readFile(directory.root()), settings)) {
         launch.startWorkers(ids, Map.of());
       }
       return ids;
@@ -90,7 +95,11 @@ public final class LocalCluster {
         Files.exists(directory.getSettingsFile())
             ? readSettings()
             : new ClusterSettings(
-                getDefaultWorkerCount(), 1, null, WorkerResources.DEFAULTS, CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS);
+                getDefaultWorkerCount(),
+                1,
+                null,
+                WorkerResources.DEFAULTS,
+                CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS);
     ClusterSettings settings = requested.withFallback(previous);
     if (Files.exists(directory.getClusterFile())) {
       ClusterFile cluster = ClusterFile.readFile(directory.root());
@@ -112,7 +121,8 @@ public final class LocalCluster {
 
   private String getStorage(ClusterSettings settings) throws IOException {
     return Objects.requireNonNullElse(
-        settings.storage(), Locations.normalizeLocation(directory.root().toRealPath() + "/storage"));
+        settings.storage(),
+        Locations.normalizeLocation(directory.root().toRealPath() + "/storage"));
   }
 
   private void checkUnchanged(String option, Object existing, Object requested) {
@@ -123,7 +133,8 @@ public final class LocalCluster {
     }
   }
 
-  private ClusterFile assignPorts(ClusterSettings settings) throws IOException, InterruptedException {
+  private ClusterFile assignPorts(ClusterSettings settings)
+      throws IOException, InterruptedException {
     LoopbackPorts ports = new LoopbackPorts();
     ClusterFile cluster;
     if (Files.exists(directory.getClusterFile())) {
@@ -133,13 +144,16 @@ public final class LocalCluster {
       }
       // Every process reads the addresses once, so all of them restart.
       ProcessIdentity.killProcesses(directory.findLiveProcesses().values());
-      List<Coordinator> coordinators = old.coordinators().stream().map(ports::replaceTakenPorts).toList();
+      List<Coordinator> coordinators =
+          old.coordinators().stream().map(ports::replaceTakenPorts).toList();
       cluster = new ClusterFile(old.formatVersion(), old.secret(), old.storage(), coordinators);
     } else {
       cluster =
           ClusterFiles.createCluster(
               getStorage(settings),
-              IntStream.range(0, settings.coordinatorCount()).mapToObj(index -> ports.createCoordinator("c" + index)).toList());
+              IntStream.range(0, settings.coordinatorCount())
+                  .mapToObj(index -> ports.createCoordinator("c" + index))
+                  .toList());
     }
     ClusterFiles.writeDocument(directory.getClusterFile(), cluster);
     return cluster;
@@ -148,7 +162,9 @@ public final class LocalCluster {
   private boolean hasPortConflict(ClusterFile cluster) throws IOException {
     Set<String> liveIds = directory.findLiveProcesses().keySet();
     return cluster.coordinators().stream()
-        .anyMatch(coordinator -> !liveIds.contains(coordinator.id()) && !LoopbackPorts.hasFreePorts(coordinator));
+        .anyMatch(
+            coordinator ->
+                !liveIds.contains(coordinator.id()) && !LoopbackPorts.hasFreePorts(coordinator));
   }
 
   private void launchMissingProcesses(ClusterFile cluster, ClusterSettings settings)

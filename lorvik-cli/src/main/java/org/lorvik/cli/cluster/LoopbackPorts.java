@@ -30,11 +30,17 @@ final class LoopbackPorts {
   /** Replaces those of a coordinator's ports that another process has taken. */
   Coordinator replaceTakenPorts(Coordinator old) {
     return new Coordinator(
-        old.id(), HOST, keepIfFree(old.workerPort()), keepIfFree(old.raftPort()), keepIfFree(old.httpPort()));
+        old.id(),
+        HOST,
+        keepIfFree(old.workerPort()),
+        keepIfFree(old.raftPort()),
+        keepIfFree(old.httpPort()));
   }
 
   static boolean hasFreePorts(Coordinator coordinator) {
-    return isFree(coordinator.workerPort()) && isFree(coordinator.raftPort()) && isFree(coordinator.httpPort());
+    return isFree(coordinator.workerPort())
+        && isFree(coordinator.raftPort())
+        && isFree(coordinator.httpPort());
   }
 
   private int keepIfFree(int port) {
@@ -48,7 +54,8 @@ final class LoopbackPorts {
         return port;
       }
     }
-    throw new LorvikException("no port from " + FIRST_PORT + " to " + END_PORT + " is free on " + HOST);
+    throw new LorvikException(
+        "no port from " + FIRST_PORT + " to " + END_PORT + " is free on " + HOST);
   }
 
   private static boolean isFree(int port) {

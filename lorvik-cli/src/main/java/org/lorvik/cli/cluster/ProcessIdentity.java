@@ -25,13 +25,17 @@ public record ProcessIdentity(long pid, long startTicks, String bootId) {
   /** Returns the identity of the process that has {@code pid} now, if there is one. */
   public static Optional<ProcessIdentity> findProcess(long pid) {
     return readStat(pid)
-        .map(stat -> new ProcessIdentity(pid, Long.parseLong(stat[START_TIME_INDEX]), readBootId()));
+        .map(
+            stat -> new ProcessIdentity(pid, Long.parseLong(stat[START_TIME_INDEX]), readBootId()));
   }
 
   /** Returns whether the process exists, stopped or not, and may still hold files and ports. */
   public boolean isAlive() {
     return readOwnStat()
-        .filter(stat -> !stat[STATE_INDEX].matches("[ZX]") || Integer.parseInt(stat[THREAD_COUNT_INDEX]) > 1)
+        .filter(
+            stat ->
+                !stat[STATE_INDEX].matches("[ZX]")
+                    || Integer.parseInt(stat[THREAD_COUNT_INDEX]) > 1)
         .isPresent();
   }
 
@@ -46,7 +50,8 @@ public record ProcessIdentity(long pid, long startTicks, String bootId) {
   }
 
   /** Sends SIGKILL to the processes in order, and waits until all have exited. */
-  public static void killProcesses(Collection<ProcessIdentity> processes) throws InterruptedException {
+  public static void killProcesses(Collection<ProcessIdentity> processes)
+      throws InterruptedException {
     processes.forEach(ProcessIdentity::sendKill);
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
     for (ProcessIdentity process : processes) {
@@ -61,12 +66,16 @@ public record ProcessIdentity(long pid, long startTicks, String bootId) {
 
   private Optional<String[]> readOwnStat() {
     return readStat(pid)
-        .filter(stat -> Long.parseLong(stat[START_TIME_INDEX]) == startTicks && bootId.equals(readBootId()));
+        .filter(
+            stat ->
+                Long.parseLong(stat[START_TIME_INDEX]) == startTicks
+                    && bootId.equals(readBootId()));
   }
 
   private static Optional<String[]> readStat(long pid) {
     try {
-      String text = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+      String text =
+          Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
       return Optional.of(text.substring(text.lastIndexOf(')') + 2).split(" ", -1));
     } catch (IOException exception) {
       return Optional.empty();

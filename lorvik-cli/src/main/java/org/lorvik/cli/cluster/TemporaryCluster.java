@@ -30,8 +30,10 @@ public final class TemporaryCluster implements AutoCloseable {
 
   private TemporaryCluster(Path directory) throws IOException {
     this.directory = directory;
-    List<String> command = new ArrayList<>(List.of("sh", "-c", "read -r line; exec \"$@\"", "lorvik-watchdog"));
-    command.addAll(JavaCommands.createCliCommand(List.of("cluster", "dispose", directory.toString())));
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "read -r line; exec \"$@\"", "lorvik-watchdog"));
+    command.addAll(
+        JavaCommands.createCliCommand(List.of("cluster", "dispose", directory.toString())));
     this.watchdog =
         JavaCommands.createDetachedProcess(command)
             .redirectErrorStream(true)
@@ -42,7 +44,8 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Starts a cluster in a new directory under {@code java.io.tmpdir}. */
   public static TemporaryCluster start(int workerCount, WorkerResources resources)
       throws IOException, InterruptedException {
-    var cluster = new TemporaryCluster(Files.createTempDirectory(DIRECTORY_PREFIX).toAbsolutePath());
+    var cluster =
+        new TemporaryCluster(Files.createTempDirectory(DIRECTORY_PREFIX).toAbsolutePath());
     try {
       new LocalCluster(new ClusterDirectory(cluster.directory))
           .startCluster(ClusterSettings.forWorkers(workerCount, resources));
@@ -69,7 +72,9 @@ public final class TemporaryCluster implements AutoCloseable {
     watchdog.destroyForcibly().onExit().join();
   }
 
-  /** Cancels the jobs, kills the processes, and deletes the jobs' staged files and the directory. */
+  /**
+   * Cancels the jobs, kills the processes, and deletes the jobs' staged files and the directory.
+   */
   public static void disposeCluster(Path directory) throws IOException, InterruptedException {
     if (!String.valueOf(directory.getFileName()).startsWith(DIRECTORY_PREFIX)) {
       throw new LorvikException(directory + " is not the directory of a temporary cluster");
@@ -79,7 +84,8 @@ public final class TemporaryCluster implements AutoCloseable {
     try (RoutingStorage storage = new RoutingStorage()) {
       storage.deleteRecursively(Locations.normalizeLocation(directory.toString()));
       for (JobStatus job : jobs) {
-        storage.deleteRecursively(JobLocations.forJob("", job.id(), job.output()).stagingDirectory());
+        storage.deleteRecursively(
+            JobLocations.forJob("", job.id(), job.output()).stagingDirectory());
       }
     }
   }
@@ -92,7 +98,8 @@ public final class TemporaryCluster implements AutoCloseable {
       long deadlineNanos = System.nanoTime() + CANCEL_TIMEOUT.toNanos();
       while (true) {
         jobs = client.listJobs();
-        List<JobStatus> activeJobs = jobs.stream().filter(job -> !job.state().isTerminal()).toList();
+        List<JobStatus> activeJobs =
+            jobs.stream().filter(job -> !job.state().isTerminal()).toList();
         if (activeJobs.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
           return jobs;
         }

@@ -38,7 +38,8 @@ final class ApiRoutes {
   private static final int LEADER_TIMEOUT_SECONDS = 30;
 
   /** Events and the signal of their successor, read in one step so that no wake-up is missed. */
-  private record EventPoll(List<JobEvent> events, boolean ended, CompletableFuture<Void> nextEvent) {}
+  private record EventPoll(
+      List<JobEvent> events, boolean ended, CompletableFuture<Void> nextEvent) {}
 
   private final CoordinatorService service;
   private final JarStore jarStore;
@@ -65,7 +66,8 @@ final class ApiRoutes {
     return switch (route) {
       case "GET leader" -> confirmLeader();
       case "GET cluster" ->
-          StatusDocuments.convertCluster(readLeader(ClientRequests::listWorkers), service.listMembers());
+          StatusDocuments.convertCluster(
+              readLeader(ClientRequests::listWorkers), service.listMembers());
       case "POST workers/{id}/drain" -> drainWorker(id);
       case "GET jobs" ->
           readLeader(ClientRequests::listJobs).stream().map(StatusDocuments::convertJob).toList();
@@ -81,7 +83,8 @@ final class ApiRoutes {
         yield Map.of("location", jarStore.storeJar(id, content));
       }
       default ->
-          throw new HttpStatusException(HTTP_NOT_FOUND, "no route for " + method + " " + uri.getRawPath());
+          throw new HttpStatusException(
+              HTTP_NOT_FOUND, "no route for " + method + " " + uri.getRawPath());
     };
   }
 
@@ -94,13 +97,16 @@ final class ApiRoutes {
     return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
   }
 
-  private Object getJobStatus(String jobId, boolean includesPartitions) throws InterruptedException {
+  private Object getJobStatus(String jobId, boolean includesPartitions)
+      throws InterruptedException {
     Optional<JobStatus> status =
         readLeader(
             requests ->
                 includesPartitions
                     ? requests.getJobStatus(jobId)
-                    : requests.listJobs().stream().filter(job -> job.getId().equals(jobId)).findAny());
+                    : requests.listJobs().stream()
+                        .filter(job -> job.getId().equals(jobId))
+                        .findAny());
     return StatusDocuments.convertJob(status.orElseThrow(() -> createNotFound("job", jobId)));
   }
 
@@ -127,7 +133,9 @@ final class ApiRoutes {
       EventPoll poll =
           readLeader(requests -> readEvents(requests, jobId, firstIndex))
               .orElseThrow(() -> createNotFound("job", jobId));
-      if (poll.ended() || !poll.events().isEmpty() || !awaitSignal(poll.nextEvent(), deadlineNanos)) {
+      if (poll.ended()
+          || !poll.events().isEmpty()
+          || !awaitSignal(poll.nextEvent(), deadlineNanos)) {
         return new EventPage(
             poll.events().stream().map(EventDocuments::convertEvent).toList(),
             firstIndex + poll.events().size(),
@@ -136,7 +144,8 @@ final class ApiRoutes {
     }
   }
 
-  private static Optional<EventPoll> readEvents(ClientRequests requests, String jobId, int firstIndex) {
+  private static Optional<EventPoll> readEvents(
+      ClientRequests requests, String jobId, int firstIndex) {
     return requests.listJobs().stream()
         .filter(job -> job.getId().equals(jobId))
         .findAny()

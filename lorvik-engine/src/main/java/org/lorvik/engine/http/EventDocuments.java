@@ -49,7 +49,8 @@ final class EventDocuments {
       case RECOVERY_STARTED -> {
         var started = event.getRecoveryStarted();
         json.addProperty("epoch", started.getEpoch());
-        json.addProperty("checkpoint_superstep", convertCheckpoint(started.getCheckpointSuperstep()));
+        json.addProperty(
+            "checkpoint_superstep", convertCheckpoint(started.getCheckpointSuperstep()));
         json.addProperty("target_superstep", started.getTargetSuperstep());
         json.add("assignments", convertAssignments(started.getAssignmentsList()));
         json.addProperty("predicted_ms", started.getPredictedMs());
@@ -62,7 +63,8 @@ final class EventDocuments {
         json.addProperty("redo_ms", completed.getRedoMs());
       }
       case PARTITIONS_MOVED ->
-          json.add("assignments", convertAssignments(event.getPartitionsMoved().getAssignmentsList()));
+          json.add(
+              "assignments", convertAssignments(event.getPartitionsMoved().getAssignmentsList()));
       case TYPE_NOT_SET -> {}
     }
     return json;
@@ -75,7 +77,9 @@ final class EventDocuments {
   private static JsonObject convertAssignments(List<ShardAssignment> shards) {
     JsonObject json = new JsonObject();
     shards.stream()
-        .collect(Collectors.groupingBy(ShardAssignment::getWorkerId, LinkedHashMap::new, Collectors.toList()))
+        .collect(
+            Collectors.groupingBy(
+                ShardAssignment::getWorkerId, LinkedHashMap::new, Collectors.toList()))
         .forEach((workerId, assigned) -> json.add(workerId, convertPartitions(assigned)));
     return json;
   }

@@ -88,7 +88,9 @@ public final class HttpApiServer implements AutoCloseable {
         if (status == HTTP_INTERNAL_ERROR) {
           logger.error("Request {} failed", exchange.getRequestURI(), exception);
         }
-        result = Map.of("error", Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
+        result =
+            Map.of(
+                "error", Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
       }
       byte[] body = (Json.GSON.toJson(result) + "\n").getBytes(UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "application/json");

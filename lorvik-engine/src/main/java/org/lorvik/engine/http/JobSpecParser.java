@@ -30,7 +30,8 @@ final class JobSpecParser {
       case GENERATE -> checkNonNegative("partition_count", spec.getGenerate().getPartitionCount());
       case IMPORT_GRAPH -> normalizeInput(spec.getImportGraphBuilder());
       case RUN -> normalizeRun(spec.getRunBuilder(), json);
-      case ACTION_NOT_SET -> checkCondition(false, "one of run, import_graph and generate is required");
+      case ACTION_NOT_SET ->
+          checkCondition(false, "one of run, import_graph and generate is required");
     }
     return spec.build();
   }
@@ -56,7 +57,8 @@ final class JobSpecParser {
   private static void normalizeInput(InputSpec.Builder input) {
     input.setLocation(normalizeLocation("the input's location", input.getLocation()));
     if (!input.getVertexFileLocation().isEmpty()) {
-      input.setVertexFileLocation(normalizeLocation("vertex_file_location", input.getVertexFileLocation()));
+      input.setVertexFileLocation(
+          normalizeLocation("vertex_file_location", input.getVertexFileLocation()));
     }
     checkNonNegative("partition_count", input.getPartitionCount());
   }

@@ -91,7 +91,8 @@ final class StatusDocuments {
         .flatMapToInt(
             shard ->
                 IntStream.range(
-                    shard.getFirstPartition(), shard.getFirstPartition() + shard.getPartitionCount()))
+                    shard.getFirstPartition(),
+                    shard.getFirstPartition() + shard.getPartitionCount()))
         .sorted()
         .distinct()
         .boxed()

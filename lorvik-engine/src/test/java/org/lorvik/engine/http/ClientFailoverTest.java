@@ -27,7 +27,8 @@ import org.lorvik.engine.proto.StateChanged;
 @Timeout(120)
 final class ClientFailoverTest {
   @AutoClose private final FakeCoordinators coordinators = new FakeCoordinators();
-  private final LorvikClient client = coordinators.createClient(FakeCoordinators.SECRET, Duration.ofSeconds(60));
+  private final LorvikClient client =
+      coordinators.createClient(FakeCoordinators.SECRET, Duration.ofSeconds(60));
   private final JobRequest request = JobRequest.createRun("Program", "file:/input", "file:/output");
 
   ClientFailoverTest() throws IOException {}
@@ -75,30 +76,39 @@ final class ClientFailoverTest {
   void longPollReturnsEventThatArrivesLater() throws Exception {
     String jobId = client.submitJob(request);
     assertThat(client.getEventPage(jobId, 0, Duration.ofMillis(10)).events()).isEmpty();
-    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(() -> appendEvent(1, "RUNNING"));
+    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
+        .execute(() -> appendEvent(1, "RUNNING"));
     assertThat(client.getEventPage(jobId, 0, Duration.ofSeconds(30)).nextIndex()).isEqualTo(1);
   }
 
   @Test
   void storesJarByContentHash(@TempDir Path directory) throws Exception {
     String location = client.uploadJar(Files.writeString(directory.resolve("a.jar"), "abc"));
-    assertThat(location).isEqualTo("file:/storage/jars/ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad.jar");
+    assertThat(location)
+        .isEqualTo(
+            "file:/storage/jars/ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad.jar");
     assertThat(coordinators.storage.readFile(location)).asString(UTF_8).isEqualTo("abc");
   }
 
   @Test
   void namesCauseOfEachFailure() {
-    assertThatThrownBy(() -> client.getJobStatus("a/b c?")).hasMessage("the cluster has no job 'a/b c?'");
-    assertThatThrownBy(coordinators.createClient("wrong", Duration.ofSeconds(60))::listJobs).hasMessageContaining("secret is wrong");
-    LorvikClient clientWithoutRetries = coordinators.createClient(FakeCoordinators.SECRET, Duration.ZERO);
+    assertThatThrownBy(() -> client.getJobStatus("a/b c?"))
+        .hasMessage("the cluster has no job 'a/b c?'");
+    assertThatThrownBy(coordinators.createClient("wrong", Duration.ofSeconds(60))::listJobs)
+        .hasMessageContaining("secret is wrong");
+    LorvikClient clientWithoutRetries =
+        coordinators.createClient(FakeCoordinators.SECRET, Duration.ZERO);
     coordinators.leaderIndex = -1;
     assertThatThrownBy(clientWithoutRetries::listJobs).hasMessageContaining("no leader");
     coordinators.close();
-    assertThatThrownBy(clientWithoutRetries::listJobs).hasMessageContaining("no coordinator answers");
+    assertThatThrownBy(clientWithoutRetries::listJobs)
+        .hasMessageContaining("no coordinator answers");
   }
 
   private void appendEvent(long timeMillis, String state) {
-    StateChanged.Builder change = StateChanged.newBuilder().setState(org.lorvik.engine.proto.JobState.valueOf(state));
-    coordinators.appendEvent(JobEvent.newBuilder().setTimeMs(timeMillis).setStateChanged(change).build());
+    StateChanged.Builder change =
+        StateChanged.newBuilder().setState(org.lorvik.engine.proto.JobState.valueOf(state));
+    coordinators.appendEvent(
+        JobEvent.newBuilder().setTimeMs(timeMillis).setStateChanged(change).build());
   }
 }

@@ -55,7 +55,8 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
     }
 
     @Override
-    public <T> CompletableFuture<T> callLeader(Function<ClientRequests, CompletableFuture<T>> request) {
+    public <T> CompletableFuture<T> callLeader(
+        Function<ClientRequests, CompletableFuture<T>> request) {
       if (index == pausedIndex) {
         return new CompletableFuture<>();
       }
@@ -68,14 +69,20 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
     @Override
     public List<MemberStatus> listMembers() {
-      return List.of(new MemberStatus("c0", 101, true, true), new MemberStatus("c1", 0, false, false));
+      return List.of(
+          new MemberStatus("c0", 101, true, true), new MemberStatus("c1", 0, false, false));
     }
   }
 
   FakeCoordinators() throws IOException {
     for (int index = 0; index < 3; index++) {
       HttpApiServer server =
-          HttpApiServer.start(new InetSocketAddress("127.0.0.1", 0), SECRET, new Member(index), storage, STORAGE_LOCATION);
+          HttpApiServer.start(
+              new InetSocketAddress("127.0.0.1", 0),
+              SECRET,
+              new Member(index),
+              storage,
+              STORAGE_LOCATION);
       servers.add(server);
       int port = server.getPort();
       addresses.add(new ClusterFile.Coordinator("c" + index, "127.0.0.1", port, port, port));
@@ -93,7 +100,8 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   synchronized void appendEvent(JobEvent event) {
     events.add(event);
     if (event.hasStateChanged()) {
-      jobs.replaceAll((id, job) -> job.toBuilder().setState(event.getStateChanged().getState()).build());
+      jobs.replaceAll(
+          (id, job) -> job.toBuilder().setState(event.getStateChanged().getState()).build());
     }
     nextEvent.complete(null);
     nextEvent = new CompletableFuture<>();
@@ -101,7 +109,8 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
   @Override
   public CompletableFuture<String> submitJob(JobSpec spec) {
-    jobs.computeIfAbsent(spec.getSubmissionKey(), id -> JobStatus.newBuilder().setId(id).setSpec(spec).build());
+    jobs.computeIfAbsent(
+        spec.getSubmissionKey(), id -> JobStatus.newBuilder().setId(id).setSpec(spec).build());
     if (losesNextAnswer) {
       losesNextAnswer = false;
       leaderIndex = (leaderIndex + 1) % servers.size();
@@ -118,7 +127,9 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> drainWorker(String workerId) {
-    workers.replaceAll(worker -> worker.toBuilder().setDraining(worker.getInfo().getId().equals(workerId)).build());
+    workers.replaceAll(
+        worker ->
+            worker.toBuilder().setDraining(worker.getInfo().getId().equals(workerId)).build());
     return completedFuture(null);
   }
 

@@ -30,8 +30,16 @@ final class HttpApiTest {
   HttpApiTest() throws IOException {}
 
   @ParameterizedTest
-  @CsvSource({"GET,/", "GET,/unknown", "GET,/api/v1/leader", "GET,/api/v1/cluster", "GET,/api/v1/jobs",
-    "POST,/api/v1/jobs", "PUT,/api/v1/jars/0", "POST,/api/v1/jobs/j/cancel"})
+  @CsvSource({
+    "GET,/",
+    "GET,/unknown",
+    "GET,/api/v1/leader",
+    "GET,/api/v1/cluster",
+    "GET,/api/v1/jobs",
+    "POST,/api/v1/jobs",
+    "PUT,/api/v1/jars/0",
+    "POST,/api/v1/jobs/j/cancel"
+  })
   void requiresTokenOnEveryPath(String method, String path) throws Exception {
     for (String token : List.of("", FakeCoordinators.SECRET, TOKEN + "0", TOKEN.substring(1))) {
       assertThat(sendRequest(method, path, "", token).statusCode()).isEqualTo(401);
@@ -45,17 +53,22 @@ final class HttpApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-      {                                                                  | invalid job
-      {'color':1}                                                        | color
-      {'output_location':'/o'}                                           | submission_key
-      {'submission_key':'k','output_location':'relative'}                | output_location
-      {'submission_key':'k','output_location':'/o'}                      | one of run
-      {'submission_key':'k','output_location':'/o','run':{}}             | location
-      {'submission_key':'k','output_location':'/o','import_graph':{'location':'/i','partition_count':-1}} | partition_count
-      """)
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {                                                                  | invalid job
+          {'color':1}                                                        | color
+          {'output_location':'/o'}                                           | submission_key
+          {'submission_key':'k','output_location':'relative'}                | output_location
+          {'submission_key':'k','output_location':'/o'}                      | one of run
+          {'submission_key':'k','output_location':'/o','run':{}}             | location
+          {'submission_key':'k','output_location':'/o','import_graph':{'location':'/i','partition_count':-1}} | partition_count
+          """)
   void refusesInvalidJob(String body, String expectedMessage) throws Exception {
-    HttpResponse<String> response = sendRequest("POST", "/api/v1/jobs", body.replace('\'', '"'), TOKEN);
+    HttpResponse<String> response =
+        sendRequest("POST", "/api/v1/jobs", body.replace('\'', '"'), TOKEN);
     assertThat(response.statusCode()).isEqualTo(400);
     assertThat(response.body()).contains(expectedMessage);
     assertThat(coordinators.listJobs()).isEmpty();
@@ -63,7 +76,8 @@ final class HttpApiTest {
 
   @Test
   void refusesOversizedJob() throws Exception {
-    assertThat(sendRequest("POST", "/api/v1/jobs", " ".repeat((256 << 10) + 1), TOKEN).statusCode()).isEqualTo(413);
+    assertThat(sendRequest("POST", "/api/v1/jobs", " ".repeat((256 << 10) + 1), TOKEN).statusCode())
+        .isEqualTo(413);
   }
 
   @Test
@@ -74,66 +88,91 @@ final class HttpApiTest {
 
   @Test
   void enablesCheckpointsUnlessIntervalIsZero() throws Exception {
-    String template = """
+    String template =
+        """
         {"submission_key":"%s","output_location":"/o",
          "run":{%s"input":{"location":"/i"},"program":{"class_name":"P"}}}
         """;
     sendRequest("POST", "/api/v1/jobs", template.formatted("a", ""), TOKEN);
-    sendRequest("POST", "/api/v1/jobs", template.formatted("b", "\"checkpoint_interval\":0,"), TOKEN);
-    assertThat(coordinators.listJobs()).extracting(job -> job.getSpec().getRun().getCheckpointInterval()).containsExactly(10, 0);
+    sendRequest(
+        "POST", "/api/v1/jobs", template.formatted("b", "\"checkpoint_interval\":0,"), TOKEN);
+    assertThat(coordinators.listJobs())
+        .extracting(job -> job.getSpec().getRun().getCheckpointInterval())
+        .containsExactly(10, 0);
   }
 
   @Test
   void encodesJobStatus() throws Exception {
-    coordinators.putJob(TextFormat.parse("""
-        id: "j" state: RUNNING superstep: 4 checkpoint_superstep: -1
-        partitions { id: 48 worker: "w3" completed_superstep: 4 compute_count: 5 }
-        """, JobStatus.class));
-    assertHasFields(getDocument("/api/v1/jobs/j"), """
+    coordinators.putJob(
+        TextFormat.parse(
+            """
+            id: "j" state: RUNNING superstep: 4 checkpoint_superstep: -1
+            partitions { id: 48 worker: "w3" completed_superstep: 4 compute_count: 5 }
+            """,
+            JobStatus.class));
+    assertHasFields(
+        getDocument("/api/v1/jobs/j"),
+        """
         {"id": "j", "state": "RUNNING", "reason": null, "superstep": 4, "checkpoint_superstep": null,
          "partitions": [{"id": 48, "worker": "w3", "completed_superstep": 4, "compute_count": 5}]}
         """);
     assertThat(sendRequest("GET", "/api/v1/jobs/other", "", TOKEN).statusCode()).isEqualTo(404);
-    assertThat(sendRequest("GET", "/api/v1/jobs/j/events?from=-1", "", TOKEN).statusCode()).isEqualTo(400);
+    assertThat(sendRequest("GET", "/api/v1/jobs/j/events?from=-1", "", TOKEN).statusCode())
+        .isEqualTo(400);
   }
 
   @Test
   void encodesClusterStatus() throws Exception {
-    coordinators.workers.add(TextFormat.parse("""
-        info { id: "w3" pid: 107 data_directory: "/d" } alive: true
-        shards { first_partition: 48 partition_count: 2 } metrics { log_bytes: 7 }
-        """, WorkerStatus.class));
+    coordinators.workers.add(
+        TextFormat.parse(
+            """
+            info { id: "w3" pid: 107 data_directory: "/d" } alive: true
+            shards { first_partition: 48 partition_count: 2 } metrics { log_bytes: 7 }
+            """,
+            WorkerStatus.class));
     sendRequest("POST", "/api/v1/workers/w3/drain", "", TOKEN);
     JsonObject status = getDocument("/api/v1/cluster");
-    assertHasFields(status, """
+    assertHasFields(
+        status,
+        """
         {"coordinators": [{"id": "c0", "pid": 101, "role": "leader", "alive": true},
                           {"id": "c1", "pid": null, "role": "follower", "alive": false}]}
         """);
     JsonObject worker = status.getAsJsonArray("workers").get(0).getAsJsonObject();
-    assertHasFields(worker, """
+    assertHasFields(
+        worker,
+        """
         {"id": "w3", "pid": 107, "alive": true, "draining": true, "data_directory": "/d", "partitions": [48, 49]}
         """);
-    assertHasFields(worker.getAsJsonObject("metrics"), "{\"log_bytes\": 7, \"native_memory_bytes\": 0}");
+    assertHasFields(
+        worker.getAsJsonObject("metrics"), "{\"log_bytes\": 7, \"native_memory_bytes\": 0}");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-      state_changed { state: QUEUED } | {type: state_changed, time_ms: 9, state: QUEUED, reason: null}
-      superstep_completed { superstep: 2 duration_ms: 1.5 active_vertex_count: 3 network_bytes: 5000000000 log_bytes: 4 time_ms: 8 } | {type: superstep_completed, time_ms: 8, superstep: 2, duration_ms: 1.5, active_vertex_count: 3, network_bytes: 5000000000, log_bytes: 4}
-      checkpoint_committed { superstep: 10 bytes: 6 } | {type: checkpoint_committed, superstep: 10, bytes: 6}
-      worker_lost { worker: 'w1' cause: 'c' shards { first_partition: 3 partition_count: 2 } } | {type: worker_lost, worker: w1, partitions: [3, 4], cause: c}
-      recovery_started { epoch: 2 checkpoint_superstep: -1 target_superstep: 5 assignments { worker_id: 'w0' first_partition: 7 partition_count: 1 } assignments { worker_id: 'w0' partition_count: 2 } } | {type: recovery_started, epoch: 2, checkpoint_superstep: null, target_superstep: 5, assignments: {w0: [0, 1, 7]}}
-      recovery_completed { epoch: 2 reload_ms: 3 redo_ms: 4 recomputed { partition_count: 1 } } | {type: recovery_completed, epoch: 2, recomputed_partitions: [0], reload_ms: 3, redo_ms: 4}
-      partitions_moved { assignments { worker_id: 'w2' partition_count: 1 } } | {type: partitions_moved, assignments: {w2: [0]}}
-      """)
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          state_changed { state: QUEUED } | {type: state_changed, time_ms: 9, state: QUEUED, reason: null}
+          superstep_completed { superstep: 2 duration_ms: 1.5 active_vertex_count: 3 network_bytes: 5000000000 log_bytes: 4 time_ms: 8 } | {type: superstep_completed, time_ms: 8, superstep: 2, duration_ms: 1.5, active_vertex_count: 3, network_bytes: 5000000000, log_bytes: 4}
+          checkpoint_committed { superstep: 10 bytes: 6 } | {type: checkpoint_committed, superstep: 10, bytes: 6}
+          worker_lost { worker: 'w1' cause: 'c' shards { first_partition: 3 partition_count: 2 } } | {type: worker_lost, worker: w1, partitions: [3, 4], cause: c}
+          recovery_started { epoch: 2 checkpoint_superstep: -1 target_superstep: 5 assignments { worker_id: 'w0' first_partition: 7 partition_count: 1 } assignments { worker_id: 'w0' partition_count: 2 } } | {type: recovery_started, epoch: 2, checkpoint_superstep: null, target_superstep: 5, assignments: {w0: [0, 1, 7]}}
+          recovery_completed { epoch: 2 reload_ms: 3 redo_ms: 4 recomputed { partition_count: 1 } } | {type: recovery_completed, epoch: 2, recomputed_partitions: [0], reload_ms: 3, redo_ms: 4}
+          partitions_moved { assignments { worker_id: 'w2' partition_count: 1 } } | {type: partitions_moved, assignments: {w2: [0]}}
+          """)
   void encodesEvent(String eventText, String expectedJson) throws Exception {
     coordinators.putJob(JobStatus.newBuilder().setId("j").build());
     coordinators.appendEvent(TextFormat.parse("time_ms: 9 " + eventText, JobEvent.class));
-    assertHasFields(getDocument("/api/v1/jobs/j/events").getAsJsonArray("events").get(0).getAsJsonObject(), expectedJson);
+    assertHasFields(
+        getDocument("/api/v1/jobs/j/events").getAsJsonArray("events").get(0).getAsJsonObject(),
+        expectedJson);
   }
 
   private static void assertHasFields(JsonObject actual, String expectedJson) {
-    assertThat(actual.asMap()).containsAllEntriesOf(JsonParser.parseString(expectedJson).getAsJsonObject().asMap());
+    assertThat(actual.asMap())
+        .containsAllEntriesOf(JsonParser.parseString(expectedJson).getAsJsonObject().asMap());
   }
 
   private JsonObject getDocument(String path) throws Exception {
@@ -142,9 +181,11 @@ final class HttpApiTest {
     return JsonParser.parseString(response.body()).getAsJsonObject();
   }
 
-  private HttpResponse<String> sendRequest(String method, String path, String body, String token) throws Exception {
+  private HttpResponse<String> sendRequest(String method, String path, String body, String token)
+      throws Exception {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + coordinators.servers.getFirst().getPort() + path))
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + coordinators.servers.getFirst().getPort() + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);

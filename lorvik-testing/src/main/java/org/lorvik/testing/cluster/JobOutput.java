@@ -21,7 +21,10 @@ public record JobOutput(Path directory) {
       throw new AssertionError(directory + " has no _SUCCESS");
     }
     try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> String.valueOf(file.getFileName()).startsWith("part-")).sorted().toList();
+      return files
+          .filter(file -> String.valueOf(file.getFileName()).startsWith("part-"))
+          .sorted()
+          .toList();
     }
   }
 

@@ -16,7 +16,8 @@ public final class Polling {
 
   private Polling() {}
 
-  public static void waitUntil(String description, Condition condition) throws InterruptedException {
+  public static void waitUntil(String description, Condition condition)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     try {
       while (!condition.isMet()) {

@@ -22,13 +22,16 @@ public final class RunningCommand implements AutoCloseable {
   private final Path stderrFile = Files.createTempFile("lorvik-command-", ".err");
   private final Process process;
 
-  private RunningCommand(List<String> arguments, Map<String, String> environment) throws IOException {
+  private RunningCommand(List<String> arguments, Map<String, String> environment)
+      throws IOException {
     this.arguments = arguments;
     // A background build ignores SIGINT, and a child would inherit that.
     List<String> command = new ArrayList<>(List.of("env", "--default-signal=INT"));
     command.addAll(JavaCommands.createCliCommand(arguments));
     ProcessBuilder builder =
-        new ProcessBuilder(command).redirectOutput(stdoutFile.toFile()).redirectError(stderrFile.toFile());
+        new ProcessBuilder(command)
+            .redirectOutput(stdoutFile.toFile())
+            .redirectError(stderrFile.toFile());
     builder.environment().put("LC_ALL", "C.UTF-8");
     builder.environment().putAll(environment);
     this.process = builder.start();
@@ -39,13 +42,14 @@ public final class RunningCommand implements AutoCloseable {
     return startWithEnvironment(Map.of(), arguments);
   }
 
-  public static RunningCommand startWithEnvironment(Map<String, String> environment, Object... arguments)
-      throws IOException {
+  public static RunningCommand startWithEnvironment(
+      Map<String, String> environment, Object... arguments) throws IOException {
     return new RunningCommand(flattenArguments(Arrays.asList(arguments)).toList(), environment);
   }
 
   /** Runs a command to its end. */
-  public static CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
+  public static CommandResult runCommand(Object... arguments)
+      throws IOException, InterruptedException {
     try (RunningCommand command = startCommand(arguments)) {
       return command.awaitExit();
     }
@@ -63,7 +67,8 @@ public final class RunningCommand implements AutoCloseable {
     try {
       String stderr = Files.readString(stderrFile);
       if (!stderr.contains(text)) {
-        throw new AssertionError("lorvik " + arguments + " exited without '" + text + "':\n" + stderr);
+        throw new AssertionError(
+            "lorvik " + arguments + " exited without '" + text + "':\n" + stderr);
       }
       return stderr;
     } catch (IOException exception) {
@@ -74,9 +79,15 @@ public final class RunningCommand implements AutoCloseable {
   public CommandResult awaitExit() throws IOException, InterruptedException {
     if (!process.waitFor(EXIT_TIMEOUT)) {
       throw new AssertionError(
-          "lorvik " + arguments + " did not exit within " + EXIT_TIMEOUT + ":\n" + Files.readString(stderrFile));
+          "lorvik "
+              + arguments
+              + " did not exit within "
+              + EXIT_TIMEOUT
+              + ":\n"
+              + Files.readString(stderrFile));
     }
-    return new CommandResult(arguments, process.exitValue(), Files.readString(stdoutFile), Files.readString(stderrFile));
+    return new CommandResult(
+        arguments, process.exitValue(), Files.readString(stdoutFile), Files.readString(stderrFile));
   }
 
   @Override

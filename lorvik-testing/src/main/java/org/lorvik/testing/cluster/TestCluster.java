@@ -35,7 +35,15 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster startCluster(Path directory, int workerCount, Object... options)
       throws IOException, InterruptedException {
     TestCluster cluster = new TestCluster(directory);
-    runCommand("cluster", "start", "--directory", directory, "--workers", workerCount, List.of(options)).requireSuccess();
+    runCommand(
+            "cluster",
+            "start",
+            "--directory",
+            directory,
+            "--workers",
+            workerCount,
+            List.of(options))
+        .requireSuccess();
     return cluster;
   }
 
@@ -54,13 +62,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Runs {@code lorvik run} to completion. */
-  public JobOutput runJob(Path input, Path output, Object... arguments) throws IOException, InterruptedException {
+  public JobOutput runJob(Path input, Path output, Object... arguments)
+      throws IOException, InterruptedException {
     runOnCluster("run", List.of(arguments), "--input", input, "--output", output).requireSuccess();
     return new JobOutput(output);
   }
 
   /** Runs {@code lorvik run --detach}, and returns the job id. */
-  public String submitJob(Path input, Path output, Object... arguments) throws IOException, InterruptedException {
+  public String submitJob(Path input, Path output, Object... arguments)
+      throws IOException, InterruptedException {
     return runOnCluster("run", List.of(arguments), "--input", input, "--output", output, "--detach")
         .requireSuccess()
         .stdout()
@@ -69,11 +79,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Runs {@code lorvik job wait}, requires the job to complete, and returns its status. */
   public JobStatus awaitCompletion(String jobId) throws IOException, InterruptedException {
-    return Json.GSON.fromJson(runOnCluster("job", "wait", jobId, "--json").requireSuccess().stdout(), JobStatus.class);
+    return Json.GSON.fromJson(
+        runOnCluster("job", "wait", jobId, "--json").requireSuccess().stdout(), JobStatus.class);
   }
 
   /** Returns the first status that meets {@code condition}. Throws if the job ends before. */
-  public JobStatus awaitStatus(String jobId, Predicate<JobStatus> condition) throws InterruptedException {
+  public JobStatus awaitStatus(String jobId, Predicate<JobStatus> condition)
+      throws InterruptedException {
     LorvikClient client = createClient();
     AtomicReference<JobStatus> match = new AtomicReference<>();
     Polling.waitUntil(
@@ -83,7 +95,8 @@ public final class TestCluster implements AutoCloseable {
           match.set(status);
           boolean isMet = condition.test(status);
           if (!isMet && status.state().isTerminal()) {
-            throw new AssertionError("job " + jobId + " is " + status.state() + ": " + status.reason());
+            throw new AssertionError(
+                "job " + jobId + " is " + status.state() + ": " + status.reason());
           }
           return isMet;
         });
@@ -91,7 +104,9 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public List<ClusterStatus.Worker> listLiveWorkers() throws InterruptedException {
-    return createClient().getClusterStatus().workers().stream().filter(ClusterStatus.Worker::alive).toList();
+    return createClient().getClusterStatus().workers().stream()
+        .filter(ClusterStatus.Worker::alive)
+        .toList();
   }
 
   /** Returns the live processes by id, such as {@code c0} and {@code w3}. */

@@ -36,7 +36,12 @@ final class AlgorithmResultsTest {
     cluster = TestCluster.startCluster(sharedDirectory.resolve("cluster"), 3, "--threads", 2);
     cnrGraph = sharedDirectory.resolve("cnr");
     cluster
-        .runOnCluster("import", "--input", DATA_DIRECTORY.resolve("cnr-2000/cnr-2000.tsv.gz"), "--output", cnrGraph)
+        .runOnCluster(
+            "import",
+            "--input",
+            DATA_DIRECTORY.resolve("cnr-2000/cnr-2000.tsv.gz"),
+            "--output",
+            cnrGraph)
         .requireSuccess();
   }
 
@@ -64,13 +69,15 @@ final class AlgorithmResultsTest {
     "cdlp --iterations 2, example/example-directed, example/example-directed-CDLP",
     "wcc, example/example-directed, example/example-directed-WCC",
     "sssp --source 1, example/example-directed, example/example-directed-SSSP",
-    "pagerank --iterations 2 --undirected, example/example-undirected, example/example-undirected-PR",
+    "pagerank --iterations 2 --undirected, example/example-undirected,"
+        + " example/example-undirected-PR",
     "bfs --source 2 --undirected, example/example-undirected, example/example-undirected-BFS",
     "cdlp --iterations 2 --undirected, example/example-undirected, example/example-undirected-CDLP",
     "wcc --undirected, example/example-undirected, example/example-undirected-WCC",
     "sssp --source 2 --undirected, example/example-undirected, example/example-undirected-SSSP"
   })
-  void matchesGraphalytics(String argumentText, String inputName, String expectedName) throws Exception {
+  void matchesGraphalytics(String argumentText, String inputName, String expectedName)
+      throws Exception {
     List<String> arguments = List.of(argumentText.split(" ", -1));
     Path root = DATA_DIRECTORY.resolve("graphalytics");
     Path edgeFile = root.resolve(inputName + ".e");
@@ -78,13 +85,24 @@ final class AlgorithmResultsTest {
     if (!Files.exists(edgeFile)) {
       edgeFile = directory.resolve("edges");
       vertexFile = directory.resolve("vertices");
-      convertAdjacencyLists(root.resolve(inputName), arguments.contains("--undirected"), edgeFile, vertexFile);
+      convertAdjacencyLists(
+          root.resolve(inputName), arguments.contains("--undirected"), edgeFile, vertexFile);
     }
     Map<Long, String> actual =
-        cluster.runJob(edgeFile, directory.resolve("output"), arguments, "--vertex-file", vertexFile, "--partitions", 5).readValues();
+        cluster
+            .runJob(
+                edgeFile,
+                directory.resolve("output"),
+                arguments,
+                "--vertex-file",
+                vertexFile,
+                "--partitions",
+                5)
+            .readValues();
 
     Map<Long, String> expected = new TreeMap<>();
-    readRows(root.resolve(expectedName)).forEach(row -> expected.put(Long.parseLong(row[0]), row[1]));
+    readRows(root.resolve(expectedName))
+        .forEach(row -> expected.put(Long.parseLong(row[0]), row[1]));
     assertThat(actual.keySet()).isNotEmpty().isEqualTo(expected.keySet());
     switch (arguments.getFirst()) {
       case "pagerank", "sssp" ->
@@ -107,13 +125,15 @@ final class AlgorithmResultsTest {
   void ranksCnr(int iterationCount, double firstRank, double secondRank) throws Exception {
     Map<Long, String> ranks = runOnCnr("pagerank", "--iterations", iterationCount);
     assertThat(Double.parseDouble(ranks.get(60595L))).isCloseTo(firstRank, withinPercentage(1e-7));
-    assertThat(Double.parseDouble(ranks.get(285152L))).isCloseTo(secondRank, withinPercentage(1e-7));
+    assertThat(Double.parseDouble(ranks.get(285152L)))
+        .isCloseTo(secondRank, withinPercentage(1e-7));
   }
 
   @ParameterizedTest
   @CsvSource({"10, 28669", "60, 27955"})
   void findsCommunitiesInCnr(int iterationCount, int labelCount) throws Exception {
-    assertThat(new HashSet<>(runOnCnr("cdlp", "--iterations", iterationCount).values()).size()).isEqualTo(labelCount);
+    assertThat(new HashSet<>(runOnCnr("cdlp", "--iterations", iterationCount).values()).size())
+        .isEqualTo(labelCount);
   }
 
   @Test
@@ -122,8 +142,14 @@ final class AlgorithmResultsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"bfs, 0, 311, 8", "bfs, 100000, 325557, 37", "sssp, 0, 311, 8", "sssp, 100000, 325557, 37"})
-  void findsDistancesInCnr(String algorithm, long source, long reachedCount, double depth) throws Exception {
+  @CsvSource({
+    "bfs, 0, 311, 8",
+    "bfs, 100000, 325557, 37",
+    "sssp, 0, 311, 8",
+    "sssp, 100000, 325557, 37"
+  })
+  void findsDistancesInCnr(String algorithm, long source, long reachedCount, double depth)
+      throws Exception {
     var distances =
         runOnCnr(algorithm, "--source", source).values().stream()
             .mapToDouble(Double::parseDouble)
@@ -134,13 +160,15 @@ final class AlgorithmResultsTest {
   }
 
   private Map<Long, String> runOnCnr(Object... arguments) throws Exception {
-    Map<Long, String> values = cluster.runJob(cnrGraph, directory.resolve("output"), arguments).readValues();
+    Map<Long, String> values =
+        cluster.runJob(cnrGraph, directory.resolve("output"), arguments).readValues();
     assertThat(values.size()).isEqualTo(325_557);
     return values;
   }
 
   /** An undirected adjacency list has each edge from both ends, and an edge list has it once. */
-  private static void convertAdjacencyLists(Path input, boolean isUndirected, Path edgeFile, Path vertexFile) throws IOException {
+  private static void convertAdjacencyLists(
+      Path input, boolean isUndirected, Path edgeFile, Path vertexFile) throws IOException {
     List<String[]> rows = readRows(input);
     List<String> edges = new ArrayList<>();
     for (String[] row : rows) {
@@ -155,6 +183,9 @@ final class AlgorithmResultsTest {
   }
 
   private static List<String[]> readRows(Path file) throws IOException {
-    return Files.readAllLines(file).stream().filter(line -> !line.isBlank()).map(line -> line.strip().split("\\s+")).toList();
+    return Files.readAllLines(file).stream()
+        .filter(line -> !line.isBlank())
+        .map(line -> line.strip().split("\\s+"))
+        .toList();
   }
 }

@@ -33,9 +33,18 @@ final class ClusterLifecycleTest {
     Path input = Files.write(directory.resolve("edges.txt"), TestGraphs.createLayeredEdges());
     List<Object> arguments = TestGraphs.getLayeredArguments("pagerank");
     try (TestCluster cluster =
-        TestCluster.startCluster(directory.resolve("a cluster"), 2, "--threads", 2, "--coordinators", coordinatorCount)) {
-      String expectedHash = cluster.runJob(input, directory.resolve("expected"), arguments).computeHash();
-      String jobId = cluster.submitJob(input, directory.resolve("output"), arguments, "--min-superstep-ms", 150);
+        TestCluster.startCluster(
+            directory.resolve("a cluster"),
+            2,
+            "--threads",
+            2,
+            "--coordinators",
+            coordinatorCount)) {
+      String expectedHash =
+          cluster.runJob(input, directory.resolve("expected"), arguments).computeHash();
+      String jobId =
+          cluster.submitJob(
+              input, directory.resolve("output"), arguments, "--min-superstep-ms", 150);
       cluster.awaitStatus(jobId, status -> status.superstep() >= 12);
       Collection<ProcessIdentity> processes = cluster.findLiveProcesses().values();
       cluster.sendSignal("w1", Signal.STOP);
@@ -47,7 +56,8 @@ final class ClusterLifecycleTest {
 
       List<ServerSocket> sockets = new ArrayList<>();
       try {
-        for (ClusterFile.Coordinator member : ClusterFile.readFile(cluster.getDirectory()).coordinators()) {
+        for (ClusterFile.Coordinator member :
+            ClusterFile.readFile(cluster.getDirectory()).coordinators()) {
           for (int port : List.of(member.httpPort(), member.raftPort(), member.workerPort())) {
             sockets.add(new ServerSocket(port, 1, InetAddress.getByName(member.host())));
           }
@@ -60,26 +70,38 @@ final class ClusterLifecycleTest {
         }
       }
       assertThat(new JobOutput(directory.resolve("output")).computeHash()).isEqualTo(expectedHash);
-      assertThat(cluster.createClient().listJobs()).extracting(JobStatus::state).containsExactly(JobState.COMPLETED, JobState.COMPLETED);
+      assertThat(cluster.createClient().listJobs())
+          .extracting(JobStatus::state)
+          .containsExactly(JobState.COMPLETED, JobState.COMPLETED);
     }
   }
 
   @Test
   void startReplacesOnlyDeadProcessesAndAddedWorkersGetNewIds() throws Exception {
     try (TestCluster cluster = TestCluster.startCluster(directory.resolve("cluster"), 2)) {
-      assertThat(Files.getPosixFilePermissions(cluster.getDirectory().resolve(ClusterFile.FILE_NAME)))
+      assertThat(
+              Files.getPosixFilePermissions(cluster.getDirectory().resolve(ClusterFile.FILE_NAME)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
       ProcessIdentity survivor = cluster.findLiveProcesses().get("w0");
       cluster.sendSignal("c0", Signal.KILL);
       cluster.sendSignal("w1", Signal.KILL);
       cluster.restartProcesses();
-      assertThat(cluster.listLiveWorkers()).extracting(ClusterStatus.Worker::pid)
+      assertThat(cluster.listLiveWorkers())
+          .extracting(ClusterStatus.Worker::pid)
           .containsExactly(survivor.pid(), cluster.findLiveProcesses().get("w1").pid());
 
       cluster.sendSignal("w1", Signal.KILL);
       cluster.addWorkers(2);
       assertThat(cluster.findLiveProcesses()).containsOnlyKeys("c0", "w0", "w2", "w3");
-      assertThat(runCommand("cluster", "start", "--directory", cluster.getDirectory(), "--coordinators", 3).stderr())
+      assertThat(
+              runCommand(
+                      "cluster",
+                      "start",
+                      "--directory",
+                      cluster.getDirectory(),
+                      "--coordinators",
+                      3)
+                  .stderr())
           .contains("--coordinators 1, which cannot change to 3");
     }
   }
@@ -88,7 +110,13 @@ final class ClusterLifecycleTest {
   void startReportsDeadProcessWithItsLogAndStopsTheOthers() throws Exception {
     try (RunningCommand command =
         RunningCommand.startWithEnvironment(
-            Map.of("LORVIK_WORKER_JAVA_OPTIONS", "-XX:+NoSuchFlag"), "cluster", "start", "--directory", directory, "--workers", 1)) {
+            Map.of("LORVIK_WORKER_JAVA_OPTIONS", "-XX:+NoSuchFlag"),
+            "cluster",
+            "start",
+            "--directory",
+            directory,
+            "--workers",
+            1)) {
       CommandResult result = command.awaitExit();
       assertThat(result.exitCode()).isEqualTo(1);
       assertThat(result.stderr()).contains("w0 exited", "NoSuchFlag");
@@ -101,10 +129,20 @@ final class ClusterLifecycleTest {
     Path input = TestGraphs.writeTriangle(directory);
     try (TestCluster cluster = TestCluster.startCluster(directory.resolve("cluster"), 1)) {
       interruptWhenRunning(
-          "run", TestGraphs.getEndlessArguments(), "--input", input, "--output", directory.resolve("a"), "--cluster", cluster.getDirectory());
-      String jobId = cluster.submitJob(input, directory.resolve("b"), TestGraphs.getEndlessArguments());
+          "run",
+          TestGraphs.getEndlessArguments(),
+          "--input",
+          input,
+          "--output",
+          directory.resolve("a"),
+          "--cluster",
+          cluster.getDirectory());
+      String jobId =
+          cluster.submitJob(input, directory.resolve("b"), TestGraphs.getEndlessArguments());
       interruptWhenRunning("job", "wait", jobId, "--cluster", cluster.getDirectory());
-      assertThat(cluster.createClient().listJobs()).extracting(JobStatus::state).containsExactly(JobState.CANCELLED, JobState.RUNNING);
+      assertThat(cluster.createClient().listJobs())
+          .extracting(JobStatus::state)
+          .containsExactly(JobState.CANCELLED, JobState.RUNNING);
     }
   }
 
@@ -113,12 +151,39 @@ final class ClusterLifecycleTest {
     // Takes free ports from a stopped cluster.
     Path file = directory.resolve("cluster/cluster.json");
     TestCluster.startCluster(directory.resolve("cluster"), 1).close();
-    try (var _ = RunningCommand.startCommand("coordinator", "--cluster", file, "--id", "c0", "--data-directory", directory.resolve("cluster/coordinators/c0"));
-        var _ = RunningCommand.startCommand("worker", "--cluster", file, "--data-directory", directory.resolve("worker"), "--threads", 2)) {
-      Polling.waitUntil("the coordinator answers", () -> runCommand("cluster", "status", "--cluster", file).exitCode() == 0);
-      runCommand("run", "wcc", "--input", TestGraphs.writeTriangle(directory), "--output", directory.resolve("output"), "--cluster", file)
+    try (var _ =
+            RunningCommand.startCommand(
+                "coordinator",
+                "--cluster",
+                file,
+                "--id",
+                "c0",
+                "--data-directory",
+                directory.resolve("cluster/coordinators/c0"));
+        var _ =
+            RunningCommand.startCommand(
+                "worker",
+                "--cluster",
+                file,
+                "--data-directory",
+                directory.resolve("worker"),
+                "--threads",
+                2)) {
+      Polling.waitUntil(
+          "the coordinator answers",
+          () -> runCommand("cluster", "status", "--cluster", file).exitCode() == 0);
+      runCommand(
+              "run",
+              "wcc",
+              "--input",
+              TestGraphs.writeTriangle(directory),
+              "--output",
+              directory.resolve("output"),
+              "--cluster",
+              file)
           .requireSuccess();
-      assertThat(new JobOutput(directory.resolve("output")).readValues()).isEqualTo(Map.of(1L, "1", 2L, "1", 3L, "1"));
+      assertThat(new JobOutput(directory.resolve("output")).readValues())
+          .isEqualTo(Map.of(1L, "1", 2L, "1", 3L, "1"));
     }
   }
 

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobState;
-import org.lorvik.client.JobStatus.Partition;
 import org.lorvik.client.JobStatus;
+import org.lorvik.client.JobStatus.Partition;
 
 /** Kills a worker in the middle of each algorithm, and deletes its directory. */
 final class CrashRecoveryTest {
@@ -45,16 +45,29 @@ final class CrashRecoveryTest {
     cluster.restartProcesses();
     List<Object> arguments = TestGraphs.getLayeredArguments(algorithm);
     Path expectedOutput = directory.resolve(algorithm + "-expected");
-    JobStatus expected = cluster.awaitCompletion(cluster.submitJob(input, expectedOutput, arguments));
+    JobStatus expected =
+        cluster.awaitCompletion(cluster.submitJob(input, expectedOutput, arguments));
 
     Path output = directory.resolve(algorithm);
     String jobId =
-        cluster.submitJob(input, output, arguments, "--checkpoint-interval", CHECKPOINT_SUPERSTEP, "--min-superstep-ms", 80);
+        cluster.submitJob(
+            input,
+            output,
+            arguments,
+            "--checkpoint-interval",
+            CHECKPOINT_SUPERSTEP,
+            "--min-superstep-ms",
+            80);
     JobStatus beforeCrash =
-        cluster.awaitStatus(jobId, status -> status.superstep() >= KILL_SUPERSTEP && status.checkpointSuperstep() != null);
+        cluster.awaitStatus(
+            jobId,
+            status -> status.superstep() >= KILL_SUPERSTEP && status.checkpointSuperstep() != null);
     String lostWorker = beforeCrash.partitions().get(10).worker();
     List<Integer> lostPartitions =
-        beforeCrash.partitions().stream().filter(partition -> lostWorker.equals(partition.worker())).map(Partition::id).toList();
+        beforeCrash.partitions().stream()
+            .filter(partition -> lostWorker.equals(partition.worker()))
+            .map(Partition::id)
+            .toList();
     cluster.destroyProcess(lostWorker);
     AtomicReference<JobStatus> previous = new AtomicReference<>(beforeCrash);
     cluster.awaitStatus(
@@ -64,29 +77,43 @@ final class CrashRecoveryTest {
           return status.state() == JobState.COMPLETED;
         });
 
-    assertThat(new JobOutput(output).computeHash()).isEqualTo(new JobOutput(expectedOutput).computeHash());
+    assertThat(new JobOutput(output).computeHash())
+        .isEqualTo(new JobOutput(expectedOutput).computeHash());
     assertThat(
             previous.get().partitions().stream()
-                .filter(partition -> partition.computeCount() != expected.partitions().get(partition.id()).computeCount()))
+                .filter(
+                    partition ->
+                        partition.computeCount()
+                            != expected.partitions().get(partition.id()).computeCount()))
         .allMatch(partition -> partition.computeCount() > expected.superstep() + 1)
         .extracting(Partition::id)
         .isEqualTo(lostPartitions);
 
     List<JobEvent> events =
-        cluster.runOnCluster("job", "events", jobId, "--json", "--follow").requireSuccess().stdout().lines()
+        cluster
+            .runOnCluster("job", "events", jobId, "--json", "--follow")
+            .requireSuccess()
+            .stdout()
+            .lines()
             .map(line -> new JobEvent(JsonParser.parseString(line).getAsJsonObject()))
             .toList();
     assertThat(filterEvents(events, "superstep_completed").map(event -> event.getLong("superstep")))
         .isEqualTo(LongStream.rangeClosed(0, expected.superstep()).boxed().toList());
-    assertThat(filterEvents(events, "worker_lost").map(event -> event.getPartitions("partitions"))).containsExactly(lostPartitions);
-    assertThat(filterEvents(events, "recovery_started").map(event -> event.getLong("checkpoint_superstep")))
+    assertThat(filterEvents(events, "worker_lost").map(event -> event.getPartitions("partitions")))
+        .containsExactly(lostPartitions);
+    assertThat(
+            filterEvents(events, "recovery_started")
+                .map(event -> event.getLong("checkpoint_superstep")))
         .containsExactly((long) CHECKPOINT_SUPERSTEP);
-    assertThat(filterEvents(events, "recovery_completed").map(event -> event.getPartitions("recomputed_partitions")))
+    assertThat(
+            filterEvents(events, "recovery_completed")
+                .map(event -> event.getPartitions("recomputed_partitions")))
         .containsExactly(lostPartitions);
     assertThat(events.getLast().getString("state")).isEqualTo("COMPLETED");
   }
 
-  private static void assertProgressIsMonotonic(JobStatus earlier, JobStatus later, List<Integer> lostPartitions) {
+  private static void assertProgressIsMonotonic(
+      JobStatus earlier, JobStatus later, List<Integer> lostPartitions) {
     assertThat(later.superstep()).isGreaterThanOrEqualTo(earlier.superstep());
     for (Partition partition : earlier.partitions()) {
       if (!lostPartitions.contains(partition.id())) {

@@ -28,7 +28,8 @@ final class DeterminismTest {
     Files.write(shuffledInput.resolve("c"), lines.subList(9000, lines.size()));
 
     try (TestCluster cluster =
-        TestCluster.startCluster(directory.resolve("cluster"), 1, "--threads", 1, "--worker-memory", "512M")) {
+        TestCluster.startCluster(
+            directory.resolve("cluster"), 1, "--threads", 1, "--worker-memory", "512M")) {
       Map<String, String> expected = hashOutputs(cluster, input, 1);
       assertThat(expected.values()).doesNotHaveDuplicates();
       cluster.addWorkers(4, "--threads", 3);
@@ -39,12 +40,16 @@ final class DeterminismTest {
     }
   }
 
-  private Map<String, String> hashOutputs(TestCluster cluster, Path input, int workerCount) throws Exception {
+  private Map<String, String> hashOutputs(TestCluster cluster, Path input, int workerCount)
+      throws Exception {
     Map<String, String> hashes = new TreeMap<>();
     for (String algorithm : TestGraphs.ALGORITHMS) {
       Path output = Files.createTempDirectory(directory, algorithm);
-      JobStatus status = cluster.awaitCompletion(cluster.submitJob(input, output, TestGraphs.getLayeredArguments(algorithm)));
-      assertThat(status.partitions().stream().map(JobStatus.Partition::worker).distinct()).hasSize(workerCount);
+      JobStatus status =
+          cluster.awaitCompletion(
+              cluster.submitJob(input, output, TestGraphs.getLayeredArguments(algorithm)));
+      assertThat(status.partitions().stream().map(JobStatus.Partition::worker).distinct())
+          .hasSize(workerCount);
       hashes.put(algorithm, new JobOutput(output).computeHash());
     }
     return hashes;

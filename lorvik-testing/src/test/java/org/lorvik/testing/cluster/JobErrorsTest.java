@@ -39,18 +39,22 @@ final class JobErrorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
-      1 2;2 3;3 x7   | wcc                             | edges.txt.*3.*x7
-      1 2;2          | wcc                             | edges.txt.*2
-      1 2;2 3        | bfs --source 99                 | source.*99
-      1 2;2 3        | sssp --source 99                | source.*99
-      1 2 1;2 3 -0.5 | sssp --source 1                 | negative
-      1 2 1;2 3 NaN  | sssp --source 1                 | NaN
-      1 2;2 3;3 4    | bfs --source 1 --iterations 1   | limit
-      """)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 2;2 3;3 x7   | wcc                             | edges.txt.*3.*x7
+          1 2;2          | wcc                             | edges.txt.*2
+          1 2;2 3        | bfs --source 99                 | source.*99
+          1 2;2 3        | sssp --source 99                | source.*99
+          1 2 1;2 3 -0.5 | sssp --source 1                 | negative
+          1 2 1;2 3 NaN  | sssp --source 1                 | NaN
+          1 2;2 3;3 4    | bfs --source 1 --iterations 1   | limit
+          """)
   void reportsBadInput(String lines, String arguments, String expectedPattern) throws Exception {
     Path input = Files.writeString(directory.resolve("edges.txt"), lines.replace(';', '\n'));
-    assertThat(runFailingJob(input, List.of(arguments.split(" ", -1)))).containsPattern(expectedPattern);
+    assertThat(runFailingJob(input, List.of(arguments.split(" ", -1))))
+        .containsPattern(expectedPattern);
   }
 
   @Test
@@ -67,14 +71,17 @@ final class JobErrorsTest {
   @Test
   void reportsMissingInput() throws Exception {
     Path input = directory.resolve("absent");
-    assertThat(runFailingJob(input, List.of("wcc"))).contains(input.toString()).containsPattern("not exist|missing|no such");
+    assertThat(runFailingJob(input, List.of("wcc")))
+        .contains(input.toString())
+        .containsPattern("not exist|missing|no such");
   }
 
   @Test
   void refusesNonEmptyOutputAndKeepsIt() throws Exception {
     Path output = Files.createDirectory(directory.resolve("output"));
     Path file = Files.writeString(output.resolve("part-00000"), "earlier result");
-    assertThat(runFailingJob(TestGraphs.writeTriangle(directory), List.of("wcc"))).contains(output.toString(), "not empty");
+    assertThat(runFailingJob(TestGraphs.writeTriangle(directory), List.of("wcc")))
+        .contains(output.toString(), "not empty");
     assertThat(output.toFile().list()).containsExactly("part-00000");
     assertThat(file).hasContent("earlier result");
   }
@@ -82,26 +89,53 @@ final class JobErrorsTest {
   @Test
   void reportsRequiredAndAvailableMemory() throws Exception {
     Path graph = directory.resolve("graph");
-    cluster.runOnCluster("generate", "rmat", "--vertices", 2_000_000, "--edges", 6_000_000, "--stored-graph", "--output", graph)
+    cluster
+        .runOnCluster(
+            "generate",
+            "rmat",
+            "--vertices",
+            2_000_000,
+            "--edges",
+            6_000_000,
+            "--stored-graph",
+            "--output",
+            graph)
         .requireSuccess();
     CommandResult result =
-        runCommand("run", "pagerank", "--input", graph, "--output", directory.resolve("output"),
-            "--workers", 1, "--threads", 1, "--worker-memory", "32M");
-    assertThat(getErrorMessage(result, 1)).containsPattern("\\d+ bytes.*\\d+").containsPattern("requires|required|needs");
+        runCommand(
+            "run",
+            "pagerank",
+            "--input",
+            graph,
+            "--output",
+            directory.resolve("output"),
+            "--workers",
+            1,
+            "--threads",
+            1,
+            "--worker-memory",
+            "32M");
+    assertThat(getErrorMessage(result, 1))
+        .containsPattern("\\d+ bytes.*\\d+")
+        .containsPattern("requires|required|needs");
   }
 
   @Test
   void reportsUnknownJobAndWrongSecret() throws Exception {
-    assertThat(getErrorMessage(cluster.runOnCluster("job", "wait", "absent"), 1)).contains("no job 'absent'");
+    assertThat(getErrorMessage(cluster.runOnCluster("job", "wait", "absent"), 1))
+        .contains("no job 'absent'");
     ClusterFile file = ClusterFile.readFile(cluster.getDirectory());
     Path otherFile = directory.resolve("other.json");
-    ClusterFiles.writeDocument(otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators()));
-    assertThat(getErrorMessage(runCommand("job", "list", "--cluster", otherFile), 1)).contains("secret is wrong");
+    ClusterFiles.writeDocument(
+        otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators()));
+    assertThat(getErrorMessage(runCommand("job", "list", "--cluster", otherFile), 1))
+        .contains("secret is wrong");
   }
 
   private String runFailingJob(Path input, List<String> arguments) throws Exception {
     Path output = directory.resolve("output");
-    CommandResult result = cluster.runOnCluster("run", arguments, "--input", input, "--output", output);
+    CommandResult result =
+        cluster.runOnCluster("run", arguments, "--input", input, "--output", output);
     assertThat(output.resolve("_SUCCESS")).doesNotExist();
     return getErrorMessage(result, 1);
   }
@@ -109,7 +143,9 @@ final class JobErrorsTest {
   private static String getErrorMessage(CommandResult result, int expectedExitCode) {
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
     assertThat(result.stdout()).isEmpty();
-    assertThat(result.stderr()).doesNotContain("\tat ", "Exception", "OutOfMemoryError").containsOnlyOnce("lorvik: ");
+    assertThat(result.stderr())
+        .doesNotContain("\tat ", "Exception", "OutOfMemoryError")
+        .containsOnlyOnce("lorvik: ");
     return result.stderr().substring(result.stderr().indexOf("lorvik: "));
   }
 }

@@ -22,33 +22,44 @@ final class JobQueueTest {
   @Test
   void releasesMemoryAndFilesOfCompletedFailedAndCancelledJobs() throws Exception {
     Path input = Files.write(directory.resolve("edges.txt"), TestGraphs.createLayeredEdges());
-    try (TestCluster cluster = TestCluster.startCluster(directory.resolve("cluster"), 3, "--threads", 2)) {
+    try (TestCluster cluster =
+        TestCluster.startCluster(directory.resolve("cluster"), 3, "--threads", 2)) {
       List<Path> initialFiles = listJobFiles(cluster);
-      String endlessId = cluster.submitJob(input, directory.resolve("cancelled"), TestGraphs.getEndlessArguments());
+      String endlessId =
+          cluster.submitJob(
+              input, directory.resolve("cancelled"), TestGraphs.getEndlessArguments());
       List<String> jobIds = new ArrayList<>(List.of(endlessId));
       jobIds.add(cluster.submitJob(input, directory.resolve("failed"), "bfs", "--source", 5));
       for (String algorithm : TestGraphs.ALGORITHMS) {
-        jobIds.add(cluster.submitJob(input, directory.resolve(algorithm), TestGraphs.getLayeredArguments(algorithm)));
+        jobIds.add(
+            cluster.submitJob(
+                input, directory.resolve(algorithm), TestGraphs.getLayeredArguments(algorithm)));
       }
       cluster.awaitStatus(endlessId, status -> status.checkpointSuperstep() != null);
-      Polling.waitUntil("the workers report memory", () -> sumMetric(cluster, "native_memory_bytes") > 0);
-      assertThat(cluster.createClient().listJobs().stream().skip(1)).allMatch(job -> job.state() == JobState.QUEUED);
+      Polling.waitUntil(
+          "the workers report memory", () -> sumMetric(cluster, "native_memory_bytes") > 0);
+      assertThat(cluster.createClient().listJobs().stream().skip(1))
+          .allMatch(job -> job.state() == JobState.QUEUED);
 
       cluster.runOnCluster("job", "cancel", endlessId).requireSuccess();
       assertThat(cluster.runOnCluster("job", "wait", endlessId).exitCode()).isEqualTo(1);
       cluster.awaitCompletion(jobIds.getLast());
 
       List<JobStatus> jobs =
-          List.of(Json.GSON.fromJson(cluster.runOnCluster("job", "list", "--json").stdout(), JobStatus[].class));
+          List.of(
+              Json.GSON.fromJson(
+                  cluster.runOnCluster("job", "list", "--json").stdout(), JobStatus[].class));
       assertThat(jobs).extracting(JobStatus::id).isEqualTo(jobIds);
       assertThat(jobs).extracting(JobStatus::state).startsWith(JobState.CANCELLED, JobState.FAILED);
       assertThat(jobs.subList(2, jobs.size())).allMatch(job -> job.state() == JobState.COMPLETED);
-      Polling.waitUntil("the native memory is released", () -> sumMetric(cluster, "native_memory_bytes") == 0);
+      Polling.waitUntil(
+          "the native memory is released", () -> sumMetric(cluster, "native_memory_bytes") == 0);
       Polling.waitUntil("the logs are released", () -> sumMetric(cluster, "log_bytes") == 0);
       Polling.waitUntil("the jobs' files are deleted", () -> hasOnlyFiles(cluster, initialFiles));
       for (String algorithm : TestGraphs.ALGORITHMS) {
         Path output = directory.resolve(algorithm);
-        assertThat(output.toFile().list()).hasSize(new JobOutput(output).listPartFiles().size() + 1);
+        assertThat(output.toFile().list())
+            .hasSize(new JobOutput(output).listPartFiles().size() + 1);
       }
       cluster.runJob(input, directory.resolve("cancelled"), "wcc");
     }

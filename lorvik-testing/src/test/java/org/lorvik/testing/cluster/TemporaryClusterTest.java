@@ -24,7 +24,17 @@ final class TemporaryClusterTest {
   void runsJobWithUnusualPathsAndRemovesCluster() throws Exception {
     Path output = directory.resolve("out put%20 $x");
     CommandResult result =
-        runCommand("run", "bfs", "--source", 2, "--input", TestGraphs.writeTriangle(directory), "--output", output, "--workers", 2)
+        runCommand(
+                "run",
+                "bfs",
+                "--source",
+                2,
+                "--input",
+                TestGraphs.writeTriangle(directory),
+                "--output",
+                output,
+                "--workers",
+                2)
             .requireSuccess();
     assertThat(new JobOutput(output).readValues()).isEqualTo(Map.of(1L, "2", 2L, "0", 3L, "1"));
     assertThat(result.stdout()).isEmpty();
@@ -37,16 +47,28 @@ final class TemporaryClusterTest {
     Path output = Files.createDirectory(directory.resolve("output"));
     try (RunningCommand command =
         RunningCommand.startCommand(
-            "run", TestGraphs.getEndlessArguments(), "--input", TestGraphs.writeTriangle(directory), "--output", output, "--workers", 2)) {
+            "run",
+            TestGraphs.getEndlessArguments(),
+            "--input",
+            TestGraphs.writeTriangle(directory),
+            "--output",
+            output,
+            "--workers",
+            2)) {
       Path clusterDirectory = getClusterDirectory(command.awaitStderr("RUNNING"));
       List<ProcessIdentity> processes =
-          command.getHandle().descendants().flatMap(child -> ProcessIdentity.findProcess(child.pid()).stream()).toList();
+          command
+              .getHandle()
+              .descendants()
+              .flatMap(child -> ProcessIdentity.findProcess(child.pid()).stream())
+              .toList();
       assertThat(processes).as("a coordinator, two workers and the watchdog").hasSize(4);
 
       signal.sendToProcess(command.getHandle().pid());
       CommandResult result = command.awaitExit();
       if (signal == Signal.KILL) {
-        Polling.waitUntil("the processes exit", () -> processes.stream().noneMatch(ProcessIdentity::isAlive));
+        Polling.waitUntil(
+            "the processes exit", () -> processes.stream().noneMatch(ProcessIdentity::isAlive));
       }
       assertThat(result.exitCode()).isEqualTo(signal == Signal.INT ? 130 : 137);
       assertThat(result.stderr()).doesNotContain("\tat ");

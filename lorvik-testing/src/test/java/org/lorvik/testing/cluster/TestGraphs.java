@@ -43,7 +43,8 @@ final class TestGraphs {
 
   static List<Object> getLayeredArguments(String algorithm) {
     return switch (algorithm) {
-      case "pagerank", "cdlp" -> List.of(algorithm, "--partitions", 24, "--iterations", LAYER_COUNT);
+      case "pagerank", "cdlp" ->
+          List.of(algorithm, "--partitions", 24, "--iterations", LAYER_COUNT);
       case "sssp", "bfs" -> List.of(algorithm, "--partitions", 24, "--source", SOURCE_ID);
       default -> List.of(algorithm, "--partitions", 24);
     };
