@@ -23,7 +23,7 @@ import org.lorvik.engine.process.WorkerOptions;
  * has returned kills the processes that it started.
  */
 final class ClusterLaunch implements AutoCloseable {
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
   /** Bounds the JVMs that start at once, so that they do not starve registered workers of CPU. */
   private static final int MAX_STARTING_WORKER_COUNT =
