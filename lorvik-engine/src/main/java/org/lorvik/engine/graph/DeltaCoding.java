@@ -1,7 +1,6 @@
 package org.lorvik.engine.graph;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
 /** Stores ascending int64 values as LEB128 differences, the first of them from 0. */
@@ -20,10 +19,12 @@ public final class DeltaCoding {
     section.appendReservedBytes(address + 1);
   }
 
-  /** Fills {@code values} from the differences at {@code address}. */
-  static void decodeValues(long address, MemorySegment values) {
+  /** Returns the {@code count} values of a section as int64. */
+  static NativeBuffer decodeValues(NativeBuffer section, int count) {
+    NativeBuffer values = NativeBuffer.allocate((long) count * Long.BYTES);
+    long address = Sections.getPayloadAddress(section.getAddress());
     long value = 0;
-    for (long offset = 0; offset < values.byteSize(); offset += Long.BYTES) {
+    for (int index = 0; index < count; index++) {
       byte next;
       int shift = 0;
       do {
@@ -31,7 +32,8 @@ public final class DeltaCoding {
         value += (next & 127L) << shift;
         shift += 7;
       } while (next < 0);
-      values.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, value);
+      NativeMemory.setLong(values.getAddress(), index, value);
     }
+    return values;
   }
 }

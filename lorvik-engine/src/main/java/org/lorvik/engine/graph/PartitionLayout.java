@@ -1,7 +1,7 @@
 package org.lorvik.engine.graph;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -15,7 +15,7 @@ import org.lorvik.engine.proto.SectionKind;
  * <p>Row entries index a scratch array: 0 is padding, 1 to n are the partition's own vertices, and
  * the imports follow in order. A row's entries ascend, with ties ordered by weight bits.
  *
- * <p>EXPORTS holds the direct count, the direct vertices and, if combined, the partials. IMPORTS
+ * <p>EXPORTS holds the direct count, the direct vertices and the rows of the partials. IMPORTS
  * holds delta-coded global slots. ROWS holds one row per vertex.
  */
 public final class PartitionLayout implements AutoCloseable {
@@ -72,12 +72,11 @@ public final class PartitionLayout implements AutoCloseable {
     if (section == null) {
       throw new IllegalStateException("the imports were already taken or freed");
     }
-    long[] imports = new long[importCount];
-    DeltaCoding.decodeValues(
-        Sections.getPayloadAddress(section.getAddress()), MemorySegment.ofArray(imports));
-    importsSection = null;
-    buffers.freeBuffer(section);
-    return imports;
+    try (NativeBuffer imports = DeltaCoding.decodeValues(section, importCount)) {
+      importsSection = null;
+      buffers.freeBuffer(section);
+      return imports.getSegment().toArray(ValueLayout.JAVA_LONG_UNALIGNED);
+    }
   }
 
   public SlicedRows getSlicedRows() {

@@ -9,7 +9,7 @@ import org.lorvik.storage.StorageOutput;
 
 /** Builds one section at a time. An address is valid until the next call that appends. */
 public final class SectionBuilder implements AutoCloseable {
-  private NativeBuffer buffer = NativeBuffer.allocate(256);
+  private NativeBuffer buffer = NativeBuffer.allocate(0);
   private long size = Sections.HEADER_BYTES;
 
   /** Returns the size of the section so far, with its header. */
@@ -37,8 +37,9 @@ public final class SectionBuilder implements AutoCloseable {
   /** Returns the address of at least {@code byteCount} writable bytes after the section's end. */
   public long reserveBytes(long byteCount) {
     if (size + byteCount > buffer.getSize()) {
-      NativeBuffer larger = NativeBuffer.allocate(Math.max(size + byteCount, size + size / 2));
-      NativeMemory.copyBytes(buffer.getAddress(), larger.getAddress(), size);
+      NativeBuffer larger = NativeBuffer.allocate(size + Math.max(byteCount, size / 2));
+      NativeMemory.copyBytes(
+          buffer.getAddress(), larger.getAddress(), Math.min(size, buffer.getSize()));
       buffer.close();
       buffer = larger;
     }
@@ -52,6 +53,7 @@ public final class SectionBuilder implements AutoCloseable {
 
   /** Writes the section, starts an empty one, and returns the written section's checksum. */
   public int writeSection(StorageOutput output, SectionKind kind, int index) throws IOException {
+    reserveBytes(0);
     MemorySegment section = buffer.getSegment().asSlice(0, size);
     Sections.writeHeader(section, kind, index);
     output.write(section);

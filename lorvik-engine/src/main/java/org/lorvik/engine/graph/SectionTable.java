@@ -43,10 +43,7 @@ public final class SectionTable {
   /** Returns a partition's vertex ids as ascending int64. */
   public NativeBuffer loadVertexIds(int partition) throws IOException {
     try (NativeBuffer section = loadSection(SectionKind.VERTEX_IDS, partition)) {
-      long vertexCount = getElementCount(SectionKind.VERTEX_IDS, partition);
-      NativeBuffer ids = NativeBuffer.allocate(vertexCount * Long.BYTES);
-      DeltaCoding.decodeValues(Sections.getPayloadAddress(section.getAddress()), ids.getSegment());
-      return ids;
+      return DeltaCoding.decodeValues(section, getElementCount(SectionKind.VERTEX_IDS, partition));
     }
   }
 

@@ -4,12 +4,12 @@ import org.lorvik.engine.memory.NativeMemory;
 
 /** Sorts off-heap records of two or three int64 fields lexicographically. */
 final class RadixSort {
-  private static final int MAX_INSERTION_COUNT = 40;
+  private static final int MAX_INSERTION_COUNT = 24;
   private static final int MAX_DIGIT_BITS = 11;
   private static final int MAX_LSD_PASS_COUNT = 3;
 
   /** Larger ranges are split by their top digit first, so that the other passes stay in cache. */
-  private static final int MAX_LSD_COUNT = 1 << 15;
+  private static final int MAX_LSD_COUNT = 1 << 20;
 
   private final int fieldCount;
   private final long recordBytes;

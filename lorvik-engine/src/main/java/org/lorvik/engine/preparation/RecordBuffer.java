@@ -14,14 +14,14 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
   private NativeBuffer records;
   private @Nullable NativeBuffer scratch;
   private long address;
-  private int capacity = INITIAL_CAPACITY;
+  private int capacity;
   private int count;
 
   /** Creates a buffer that is full when it and its sort need {@code memoryBytes}. */
   RecordBuffer(boolean weighted, long memoryBytes) {
     fieldCount = weighted ? 3 : 2;
     maxCount = Math.clamp(memoryBytes / getBytes(2), INITIAL_CAPACITY, Integer.MAX_VALUE);
-    records = NativeBuffer.allocate(getBytes(capacity));
+    records = NativeBuffer.allocate(0);
     address = records.getAddress();
   }
 
@@ -102,7 +102,7 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
       throw new IllegalStateException("the buffer is full at " + count + " records");
     }
     freeScratch();
-    int newCapacity = (int) Math.min(maxCount, capacity * 4L);
+    int newCapacity = Math.clamp(capacity * 4L, INITIAL_CAPACITY, maxCount);
     NativeBuffer larger = NativeBuffer.allocate(getBytes(newCapacity));
     NativeMemory.copyBytes(address, larger.getAddress(), getBytes(count));
     records.close();

@@ -10,6 +10,10 @@ import org.lorvik.engine.proto.SortedRun;
  * either scanned in order by the same task, or handed to the next stage as runs.
  */
 final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
+  // A larger buffer costs page faults and cache misses, and only saves the readers some requests.
+  private static final long MIN_USEFUL_BYTES = 32 << 20;
+  private static final long USEFUL_BYTES_PER_READER = 512 << 10;
+
   private final PreparationTask task;
   private final long memoryBytes;
   private final List<SortedRun> runs = new ArrayList<>();
@@ -17,10 +21,12 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
   private long spilledCount;
   private boolean sorted;
 
-  /** Creates a sorter that uses {@code memoryShare} sixteenths of the task's memory. */
+  /** Creates a sorter that uses at most {@code memoryShare} sixteenths of the task's memory. */
   RecordSorter(PreparationTask task, int memoryShare) {
     this.task = task;
-    memoryBytes = task.getMemoryBytes(memoryShare);
+    long readerCount = task.getState().getTaskBoundsCount();
+    long usefulBytes = Math.max(MIN_USEFUL_BYTES, readerCount * USEFUL_BYTES_PER_READER);
+    memoryBytes = Math.min(task.getMemoryBytes(memoryShare), usefulBytes);
     records = new RecordBuffer(false, memoryBytes);
   }
 
@@ -91,7 +97,7 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
     task.checkCancellation();
     sortRecords();
     // A reader holds one block of every run, and reads the whole index of every run.
-    int blockBytes = Math.clamp(task.getMemoryBytes(1) >> 10, 64, 1 << 16);
+    int blockBytes = Math.clamp(memoryBytes >> 13, 64, 1 << 16);
     runs.add(RunFiles.writeRun(task.getStorage(), task.createRunLocation(), records, blockBytes));
     spilledCount += records.getCount();
     records.clearRecords();

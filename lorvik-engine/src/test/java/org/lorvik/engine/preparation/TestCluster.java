@@ -23,12 +23,17 @@ import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.SectionColumn;
+import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.StagePlan;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 
 /** Runs jobs' stages in the calling thread. */
-final class TestCluster {
+final class TestCluster implements StageRunner {
+  interface StageListener {
+    void startStage(Stage stage) throws IOException;
+  }
+
   static final List<LayoutKey> ALL_KEYS =
       IntStream.range(0, 12)
           .mapToObj(
@@ -43,6 +48,7 @@ final class TestCluster {
   final InMemoryStorage files = new InMemoryStorage();
   Storage storage = files;
   StageRunner runner = new GraphPreparation();
+  StageListener stageListener = _ -> {};
   int threadCount = 4;
   long taskMemoryBytes = 64 << 20;
   boolean cancelled;
@@ -122,21 +128,39 @@ final class TestCluster {
     return sections;
   }
 
-  private StagePlan runJob(JobSpec.Builder spec, GraphRequirements requirements)
-      throws IOException {
+  TaskContext createContext(
+      JobSpec.Builder spec, GraphRequirements requirements, long memoryBytes) {
     JobLocations locations =
         JobLocations.forJob("mem:/cluster", "job" + jobCount++, spec.getOutputLocation());
-    return new SequentialStageDriver(runner, Runnable::run)
-        .runStages(
-            new TaskContext(
-                storage,
-                spec.build(),
-                requirements,
-                locations,
-                "a",
-                threadCount,
-                taskMemoryBytes,
-                1L << 40,
-                () -> cancelled));
+    return new TaskContext(
+        storage,
+        spec.build(),
+        requirements,
+        locations,
+        "a",
+        threadCount,
+        memoryBytes,
+        1L << 40,
+        () -> cancelled);
+  }
+
+  @Override
+  public ByteString runTask(TaskContext context, Stage stage, int taskIndex) throws IOException {
+    if (taskIndex == 0) {
+      stageListener.startStage(stage);
+    }
+    return runner.runTask(context, stage, taskIndex);
+  }
+
+  @Override
+  public StagePlan planNextStage(TaskContext context, Stage stage, List<ByteString> results)
+      throws IOException {
+    return runner.planNextStage(context, stage, results);
+  }
+
+  private StagePlan runJob(JobSpec.Builder spec, GraphRequirements requirements)
+      throws IOException {
+    return new SequentialStageDriver(this, Runnable::run)
+        .runStages(createContext(spec, requirements, taskMemoryBytes));
   }
 }

@@ -1,0 +1,248 @@
+package org.lorvik.engine.preparation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.proto.GenerateSpec;
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.PreparedGraph;
+import org.lorvik.storage.Storage;
+
+class GraphPreparationTest {
+  private static final List<LayoutKey> KEYS = TestCluster.ALL_KEYS.subList(8, 9);
+  private static final GraphRequirements REQUIREMENTS = TestCluster.requireLayouts(KEYS);
+
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void smallJobTakesOneTask() throws IOException {
+    List<Integer> taskCounts = new ArrayList<>();
+    cluster.stageListener = stage -> taskCounts.add(stage.getTaskCount());
+
+    PreparedGraph graph = cluster.prepareGraph(cluster.writeInput("1 2\n2 3\n"), REQUIREMENTS);
+
+    assertThat(taskCounts).containsExactly(1);
+    assertThat(graph.getPartitionCostsList()).containsExactly(5L);
+  }
+
+  @Test
+  void onlyTheLastStagesInputRemains() throws IOException {
+    cluster.taskMemoryBytes = 1024;
+    List<String> runDirectories = new ArrayList<>();
+    cluster.stageListener =
+        stage -> runDirectories.add(PreparationState.parseFrom(stage.getState()).getRunDirectory());
+
+    cluster.prepareGraph(cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40)), REQUIREMENTS);
+
+    assertThat(runDirectories).hasSize(8);
+    assertThat(cluster.listFiles("mem:/cluster/job0/shuffle/"))
+        .isNotEmpty()
+        .allMatch(location -> location.startsWith(runDirectories.getLast() + "/"));
+  }
+
+  @Test
+  void stageStateStaysSmallWithManyPartitions() throws IOException {
+    cluster.taskMemoryBytes = 1024;
+    List<Integer> stateSizes = new ArrayList<>();
+    cluster.stageListener = stage -> stateSizes.add(stage.getState().size());
+    InputSpec input =
+        cluster.writeInput("1 2\n2 3\n".repeat(50)).toBuilder().setPartitionCount(32_768).build();
+
+    PreparedGraph graph = cluster.prepareGraph(input, REQUIREMENTS);
+
+    assertThat(graph.getPartitionCostsCount()).isEqualTo(32_768);
+    assertThat(graph.getEdgeCount()).isEqualTo(100);
+    assertThat(stateSizes).isNotEmpty().allMatch(size -> size < 40_000);
+  }
+
+  @Test
+  void laterJobReusesLayouts() throws IOException {
+    InputSpec input = cluster.importGraph(cluster.writeInput("1 2\n2 3\n"));
+    PreparedGraph first = cluster.prepareGraph(input, REQUIREMENTS);
+    List<String> files = cluster.listFiles("mem:/graph/");
+
+    assertThat(cluster.prepareGraph(input, REQUIREMENTS)).isEqualTo(first);
+    assertThat(cluster.listFiles("mem:/graph/"))
+        .isEqualTo(files)
+        .contains("mem:/graph/layouts/both-combined.manifest");
+  }
+
+  @Test
+  void concurrentJobsBuildTheSameLayoutSafely() throws IOException {
+    Random random = new Random(1);
+    ModelGraph model =
+        new ModelGraph(
+            random
+                .longs(200, 0, 50)
+                .mapToObj(id -> new Edge(id, random.nextInt(50), RecordSink.UNIT_WEIGHT))
+                .toList(),
+            List.of(),
+            false,
+            5);
+    InputSpec input = cluster.importGraph(model.writeText(cluster.files, random));
+    List<PreparedGraph> graphs = new ArrayList<>();
+    cluster.taskMemoryBytes = 1024;
+    cluster.stageListener =
+        stage -> {
+          if (stage.getName().equals("build rows") && cluster.threadCount == 4) {
+            cluster.threadCount = 2;
+            graphs.add(cluster.prepareGraph(input, REQUIREMENTS));
+          }
+        };
+
+    graphs.add(cluster.prepareGraph(input, REQUIREMENTS));
+
+    assertThat(graphs).hasSize(2);
+    for (PreparedGraph graph : graphs) {
+      new GraphDecoder(cluster.openGraph(graph)).assertMatches(model, KEYS);
+    }
+  }
+
+  @Test
+  void layoutOfAnotherGraphIsRebuilt() throws IOException {
+    cluster.prepareGraph(cluster.importGraph(cluster.writeInput("1 2\n")), REQUIREMENTS);
+    String location = "mem:/graph/layouts/both-combined.manifest";
+    byte[] staleManifest = cluster.files.readFile(location);
+    cluster.files.deleteRecursively("mem:/graph");
+    InputSpec input = cluster.importGraph(cluster.writeInput("2 1\n"));
+    cluster.files.writeFile(location, staleManifest);
+
+    PreparedGraph graph = cluster.prepareGraph(input, REQUIREMENTS);
+
+    new GraphDecoder(cluster.openGraph(graph))
+        .assertMatches(
+            new ModelGraph(List.of(new Edge(2, 1, RecordSink.UNIT_WEIGHT)), List.of(), false, 0),
+            KEYS);
+  }
+
+  @Test
+  void layoutsOfAReadOnlyGraphGoToTheJobDirectory() throws IOException {
+    InputSpec input = cluster.importGraph(cluster.writeInput("1 2\n"));
+    cluster.storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("createFile")
+                      && arguments[0].toString().startsWith("mem:/graph/")) {
+                    throw new AccessDeniedException(arguments[0].toString());
+                  }
+                  return method.invoke(cluster.files, arguments);
+                });
+
+    PreparedGraph graph = cluster.prepareGraph(input, REQUIREMENTS);
+
+    assertThat(cluster.listFiles("mem:/graph/layouts")).isEmpty();
+    new GraphDecoder(cluster.openGraph(graph))
+        .assertMatches(
+            new ModelGraph(List.of(new Edge(1, 2, RecordSink.UNIT_WEIGHT)), List.of(), false, 0),
+            KEYS);
+  }
+
+  @Test
+  void generatedTextImportsToTheGeneratedGraph() throws IOException {
+    GenerateSpec spec =
+        GenerateSpec.newBuilder()
+            .setModel("rmat")
+            .setVertexCount(500)
+            .setEdgeCount(5000)
+            .setWeighted(true)
+            .build();
+    cluster.generateGraph(spec, "mem:/text");
+    cluster.generateGraph(spec.toBuilder().setStoredGraph(true).build(), "mem:/stored");
+
+    PreparedGraph fromText =
+        cluster.prepareGraph(TestCluster.createInput("mem:/text").build(), REQUIREMENTS);
+    PreparedGraph stored =
+        cluster.prepareGraph(TestCluster.createInput("mem:/stored").build(), REQUIREMENTS);
+
+    assertThat(cluster.listFiles("mem:/text")).containsExactly("mem:/text/part-00000");
+    assertThat(stored.getEdgeCount()).isEqualTo(5000);
+    assertThat(cluster.readSections(stored)).isEqualTo(cluster.readSections(fromText));
+  }
+
+  @Test
+  void badInputIsRefused() throws IOException {
+    assertRefused(TestCluster.createInput("mem:/missing").build(), REQUIREMENTS, "mem:/missing");
+    assertRefused(cluster.writeInput(""), REQUIREMENTS, "mem:/edges.txt");
+    assertRefused(cluster.writeInput("# comment\n"), REQUIREMENTS, "has no edges or vertices");
+    assertRefused(cluster.writeInput("1 2\n3 4\n5\n"), REQUIREMENTS, "mem:/edges.txt");
+    assertRefused(
+        cluster.writeInput("1 2\n").toBuilder().setPartitionCount((1 << 20) + 1).build(),
+        REQUIREMENTS,
+        "--partitions must be between 1 and 1048576");
+  }
+
+  @Test
+  void usedOutputIsRefused() throws IOException {
+    InputSpec input = cluster.writeInput("1 2\n");
+    cluster.files.writeFile("mem:/output/_staging-job0/part", new byte[1]);
+    assertThat(cluster.prepareGraph(input, REQUIREMENTS).getVertexCount()).isEqualTo(2);
+    assertRefused(input, REQUIREMENTS, "output mem:/output is not empty");
+    cluster.files.deleteRecursively("mem:/output");
+    cluster.files.writeFile("mem:/output", new byte[1]);
+    assertRefused(input, REQUIREMENTS, "output mem:/output is a file");
+  }
+
+  @Test
+  void unmetRequirementsAreRefusedForTextAndStoredGraphs() throws IOException {
+    InputSpec text = cluster.writeInput("1 2 0.5\n2 4 -1\n");
+    for (InputSpec input : List.of(text, cluster.importGraph(text))) {
+      assertRefused(
+          input,
+          GraphRequirements.newBuilder().setNonNegativeWeights(true).build(),
+          "non-negative weights: mem:/edges.txt");
+      assertRefused(
+          input,
+          GraphRequirements.newBuilder().putVertices(3, "source").build(),
+          "the source vertex 3 is not in the graph");
+      assertThat(
+              cluster
+                  .prepareGraph(
+                      input, GraphRequirements.newBuilder().putVertices(4, "source").build())
+                  .getVertexCount())
+          .isEqualTo(3);
+    }
+  }
+
+  @Test
+  void optionsThatConflictWithAStoredGraphAreRefused() throws IOException {
+    InputSpec input = cluster.importGraph(cluster.writeInput("1 2\n"));
+    assertRefused(
+        input.toBuilder().setPartitionCount(2).build(), REQUIREMENTS, "--partitions is 2");
+    assertRefused(input.toBuilder().setUndirected(true).build(), REQUIREMENTS, "--undirected");
+    assertRefused(
+        input.toBuilder().setVertexFileLocation("mem:/v").build(), REQUIREMENTS, "--vertex-file");
+    assertThat(
+            cluster
+                .prepareGraph(input.toBuilder().setPartitionCount(1).build(), REQUIREMENTS)
+                .getEdgeCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void cancelledTaskStops() {
+    cluster.cancelled = true;
+    assertThatThrownBy(() -> cluster.importGraph(cluster.writeInput("1 2\n")))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  private void assertRefused(InputSpec input, GraphRequirements requirements, String message) {
+    assertThatThrownBy(() -> cluster.prepareGraph(input, requirements))
+        .isInstanceOf(JobFailedException.class)
+        .hasMessageContaining(message);
+  }
+}
