@@ -51,6 +51,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private final CommitGuard commitGuard;
   private final Map<String, RpcClient> clientsByMember = new HashMap<>();
   private final Map<String, LogAppender> appendersByMember = new ConcurrentHashMap<>();
+  private final Map<String, FollowerInfo> appendingFollowersById = new ConcurrentHashMap<>();
   private volatile @Nullable RaftServer server;
 
   RaftRpc(
@@ -71,11 +72,14 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     appendersByMember.values().forEach(LogAppender::triggerHeartbeat);
   }
 
-  /** Keeps the leader from stepping down while a reachable follower waits for its disk. */
+  /**
+   * Keeps the leader from stepping down while a reachable follower waits for its disk. At other
+   * times the update would postpone the heartbeats, which Ratis schedules from the last response.
+   */
   void recordResponse(String memberId) {
-    LogAppender appender = appendersByMember.get(memberId);
-    if (appender != null) {
-      appender.getFollower().updateLastRpcResponseTime();
+    FollowerInfo follower = appendingFollowersById.get(memberId);
+    if (follower != null) {
+      follower.updateLastRpcResponseTime();
     }
   }
 
@@ -130,9 +134,15 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     String memberId = request.getServerRequest().getReplyId().toStringUtf8();
     FollowerInfo follower = requireNonNull(appendersByMember.get(memberId)).getFollower();
     long sendNanos = System.nanoTime();
-    AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(
-            callMember(request.getServerRequest(), APPEND_ENTRIES, request));
+    AppendEntriesReplyProto reply;
+    appendingFollowersById.put(memberId, follower);
+    try {
+      reply =
+          AppendEntriesReplyProto.parseFrom(
+              callMember(request.getServerRequest(), APPEND_ENTRIES, request));
+    } finally {
+      appendingFollowersById.remove(memberId, follower);
+    }
     if (reply.getResult() == AppendResult.SUCCESS) {
       commitGuard.recordAcknowledgement(
           memberId,

@@ -85,9 +85,7 @@ class ReplicatedLogTest {
       cluster.commitEntries(1);
       Member leader = cluster.awaitLeader();
       leader.confirmLeadership().join();
-      for (String id : cluster.listOtherIds(leader)) {
-        cluster.stopMember(id);
-      }
+      cluster.stopMembers(cluster.listOtherIds(leader));
 
       CompletableFuture<Void> read = leader.confirmLeadership();
       CompletableFuture<Void> write = leader.proposeTexts(List.of("without a quorum"));
@@ -105,6 +103,19 @@ class ReplicatedLogTest {
       cluster.commitTexts(
           cluster.awaitLeader(), List.of("a".repeat(64 << 20), "b".repeat(2 << 20)));
       cluster.awaitConvergence();
+    }
+  }
+
+  @Test
+  void idleLeaderKeepsLeadership() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(3);
+      Member leader = cluster.awaitLeader();
+      long term = leader.state().lastTerm;
+
+      Thread.sleep(2500);
+
+      assertThat(cluster.awaitLeader().state().lastTerm).isEqualTo(term);
     }
   }
 

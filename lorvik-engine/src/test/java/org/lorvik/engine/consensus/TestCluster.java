@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -109,17 +110,31 @@ final class TestCluster implements AutoCloseable {
     return member;
   }
 
-  void stopMember(String id) throws IOException {
-    Member member = membersById.remove(id);
-    member.transport().close();
-    member.log().close();
-    member.eventThread().close();
+  void stopMember(String id) {
+    stopMembers(List.of(id));
   }
 
-  void stopMembers() throws IOException {
-    for (String id : List.copyOf(membersById.keySet())) {
-      stopMember(id);
+  /** Disconnects the members first, so that none of them sees the others stop. */
+  void stopMembers(List<String> ids) {
+    List<Member> members = ids.stream().map(membersById::remove).toList();
+    members.forEach(member -> member.transport().close());
+    // Closing a Ratis server takes up to a second.
+    try (var executor = Executors.newCachedThreadPool()) {
+      for (Member member : members) {
+        executor.execute(
+            () -> {
+              try (var _ = member.eventThread()) {
+                member.log().close();
+              } catch (IOException exception) {
+                failures.add(exception);
+              }
+            });
+      }
     }
+  }
+
+  void stopMembers() {
+    stopMembers(List.copyOf(membersById.keySet()));
   }
 
   Member awaitLeader() throws InterruptedException {
@@ -188,7 +203,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     stopMembers();
     assertThat(failures).isEmpty();
   }

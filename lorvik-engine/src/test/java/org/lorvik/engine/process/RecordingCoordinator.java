@@ -21,9 +21,9 @@ public final class RecordingCoordinator implements CoordinatorEvents {
 
   public final BlockingQueue<ConnectionEvent> connectionEvents = new LinkedBlockingQueue<>();
   public volatile boolean isLeader;
+  public volatile long lastTerm;
   public volatile boolean hasRestoredSnapshot;
   private final List<String> texts = Collections.synchronizedList(new ArrayList<>());
-  private long lastTerm;
 
   public List<String> getTexts() {
     return List.copyOf(texts);
