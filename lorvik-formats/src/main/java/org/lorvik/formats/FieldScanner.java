@@ -2,122 +2,118 @@ package org.lorvik.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import java.util.regex.Pattern;
 
-/** Parses the whitespace-separated fields of a {@link LineBuffer} without allocating. */
+/** Finds the fields of a {@link LineBuffer}'s current line, with the quoting rules of RFC 4180. */
 final class FieldScanner {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long[] POWERS_OF_TEN = {
-    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
-  };
-  private static final long ZERO_DIGITS = 0x3030303030303030L;
+  /** As a delimiter, stands for any run of spaces and tabs. */
+  static final char WHITESPACE = ' ';
+
+  private static final Pattern SPREADSHEET_ERROR =
+      Pattern.compile("#(N/A|(DIV/0|NULL|NUM|REF|SPILL|VALUE)!|NAME\\?)");
+
+  /** The range of the current field in the buffer, without quotes and surrounding blanks. */
+  int start;
+
+  int end;
 
   private final LineBuffer lines;
+  private final char delimiter;
+  private final boolean allowsComments;
+  private final boolean rejectsAmbiguousComments;
 
-  FieldScanner(LineBuffer lines) {
+  /** With {@code hasStringIds}, text such as #tag may be an id or a comment. */
+  FieldScanner(LineBuffer lines, char delimiter, InputOptions options, boolean hasStringIds) {
     this.lines = lines;
+    this.delimiter = delimiter;
+    this.allowsComments = !options.getValue("comments").equals("false");
+    this.rejectsAmbiguousComments = hasStringIds && !options.hasValue("comments");
   }
 
-  /** Skips blanks, and returns whether a field follows before a comment or the line's end. */
-  boolean hasField() {
+  /** Moves to the next field, which may be empty. Returns false at a comment or the line's end. */
+  boolean findField(boolean isFirst) throws IOException {
     byte[] bytes = lines.bytes;
-    int index = lines.position;
-    byte value = bytes[index];
-    while (value == ' ' || value == '\t') {
-      value = bytes[++index];
-    }
+    int index = skipBlanks(lines.position);
+    byte first = bytes[index];
     lines.position = index;
-    return !LineBuffer.isTerminator(value) && value != '#';
-  }
-
-  /** Parses the field at the current position as a signed 64-bit integer. */
-  long readLong() throws IOException {
-    byte[] bytes = lines.bytes;
-    int start = lines.position;
-    long word = (long) LONGS.get(bytes, start) ^ ZERO_DIGITS;
-    int digitCount = countDigits(word);
-    long value = convertDigits(word, digitCount);
-    if (digitCount == 8) {
-      word = (long) LONGS.get(bytes, start + 8) ^ ZERO_DIGITS;
-      int nextCount = countDigits(word);
-      if (nextCount > 0) {
-        value = value * POWERS_OF_TEN[nextCount] + convertDigits(word, nextCount);
-        digitCount += nextCount;
+    if (LineBuffer.isTerminator(first)
+        || ((first == '#' || first == '%') && isComment(index, isFirst))) {
+      return false;
+    }
+    start = index;
+    if (first == '"') {
+      index = readQuotedField();
+      bytes = lines.bytes;
+    } else {
+      while (!isFieldEnd(bytes[index])) {
+        index++;
+      }
+      end = index;
+      while (end > start && isBlank(bytes[end - 1])) {
+        end--;
       }
     }
-    if (digitCount == 0 || !isFieldEnd(bytes[start + digitCount])) {
-      return readUncommonLong();
+    lines.position = bytes[index] == delimiter ? index + 1 : index;
+    return true;
+  }
+
+  String getText() {
+    return new String(lines.bytes, start, end - start, UTF_8);
+  }
+
+  private boolean isComment(int index, boolean isFirst) throws IOException {
+    byte marker = lines.bytes[index];
+    if (!allowsComments || !(isFirst || (marker == '#' && delimiter == WHITESPACE))) {
+      return false;
     }
-    lines.position = start + digitCount;
-    return value;
-  }
-
-  /** Counts the leading bytes of {@code word} that are 0 to 9. */
-  private static int countDigits(long word) {
-    long nonDigits = ((word + 0x7676767676767676L) | word) & 0x8080808080808080L;
-    return Long.numberOfTrailingZeros(nonDigits) >>> 3;
-  }
-
-  private static long convertDigits(long word, int digitCount) {
-    long digits = word << (64 - 8 * digitCount);
-    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
-    long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
-    return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
-  }
-
-  /** Handles a sign, more than 16 digits and errors. */
-  private long readUncommonLong() throws IOException {
-    byte[] bytes = lines.bytes;
-    int start = skipField();
-    int end = lines.position;
-    boolean isNegative = bytes[start] == '-';
-    int index = isNegative || bytes[start] == '+' ? start + 1 : start;
-    long negatedValue = 0;
-    try {
-      do {
-        int digit = bytes[index] - '0';
-        if (digit < 0 || digit > 9) {
-          throw lines.createError("id " + quoteField(start) + " is not an integer");
-        }
-        negatedValue = Math.subtractExact(Math.multiplyExact(negatedValue, 10L), digit);
-      } while (++index < end);
-      return isNegative ? negatedValue : Math.negateExact(negatedValue);
-    } catch (ArithmeticException exception) {
-      throw lines.createError("id " + quoteField(start) + " is outside the signed 64-bit range");
+    byte next = lines.bytes[index + 1];
+    if (rejectsAmbiguousComments
+        && next != ' '
+        && next != marker
+        && !LineBuffer.isTerminator(next)) {
+      throw lines.createError(
+          "text that starts with '%c' may be an id or a comment; set the option comments to true or false"
+              .formatted((char) marker));
     }
+    // A spreadsheet's error value replaces data, so it must reach the number parser and fail.
+    return next < 'A'
+        || next > 'Z'
+        || !SPREADSHEET_ERROR.matcher(new String(lines.bytes, index, 8, UTF_8)).lookingAt();
   }
 
-  double readWeight() throws IOException {
-    int start = skipField();
-    try {
-      return JavaDoubleParser.parseDouble(lines.bytes, start, lines.position - start);
-    } catch (NumberFormatException exception) {
-      throw lines.createError("weight " + quoteField(start) + " is not a number");
+  /** Unescapes the field in the buffer, and returns the index of the delimiter after it. */
+  private int readQuotedField() throws IOException {
+    int index = ++start;
+    end = start;
+    while (lines.bytes[index] != '"' || lines.bytes[++index] == '"') {
+      if (LineBuffer.isTerminator(lines.bytes[index])) {
+        lines.continueQuotedField(index);
+      }
+      lines.bytes[end++] = lines.bytes[index++];
     }
-  }
-
-  /** Moves past the field at the current position and returns the index of its first byte. */
-  int skipField() {
-    byte[] bytes = lines.bytes;
-    int start = lines.position;
-    int end = start;
-    while (!isFieldEnd(bytes[end])) {
-      end++;
+    index = delimiter == WHITESPACE ? index : skipBlanks(index);
+    if (!isFieldEnd(lines.bytes[index])) {
+      throw lines.createError("a closing quote is followed by text instead of a delimiter");
     }
-    lines.position = end;
-    return start;
+    return index;
   }
 
-  private static boolean isFieldEnd(byte value) {
-    return value <= ' ' && (value == '\t' || value == '\n' || value == ' ' || value == '\r');
+  private int skipBlanks(int from) {
+    int index = from;
+    while (isBlank(lines.bytes[index])) {
+      index++;
+    }
+    return index;
   }
 
-  private String quoteField(int start) {
-    return "'" + new String(lines.bytes, start, Math.min(lines.position - start, 60), UTF_8) + "'";
+  private boolean isBlank(byte value) {
+    return value == ' ' || (value == '\t' && delimiter != '\t');
+  }
+
+  private boolean isFieldEnd(byte value) {
+    return value == delimiter
+        || (value <= '\r'
+            && (LineBuffer.isTerminator(value) || (value == '\t' && delimiter == WHITESPACE)));
   }
 }

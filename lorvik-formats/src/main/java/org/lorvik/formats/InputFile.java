@@ -1,102 +1,157 @@
 package org.lorvik.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.BufferedInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
 import java.util.HexFormat;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.input.ReaderInputStream;
 import org.lorvik.storage.Storage;
 
-/** An input file and the first bytes that identify its compression. */
-record InputFile(Storage storage, String location, String magicHex) {
-  private static final int BUFFER_BYTES = 1 << 16;
+/** An input file, whose first bytes identify its compression, encoding or binary format. */
+final class InputFile {
+  final Storage storage;
+  final String location;
+  final InputOptions options;
+  private final byte[] head;
+  private final String compression;
+  private final String contentMagic;
 
-  static InputFile open(Storage storage, String location) throws IOException {
+  InputFile(Storage storage, String location, InputOptions options) throws IOException {
+    this.storage = storage;
+    this.location = location;
+    this.options = options;
     try (InputStream input = storage.openStream(location, 0)) {
-      return new InputFile(storage, location, HexFormat.of().formatHex(input.readNBytes(4)));
+      head = input.readNBytes(LineBuffer.BLOCK_BYTES);
+    }
+    compression = detectCompression(HexFormat.of().formatHex(head, 0, Math.min(head.length, 6)));
+    try (InputStream input = openDecompressed(0)) {
+      contentMagic = HexFormat.of().formatHex(input.readNBytes(5));
     }
   }
 
-  boolean isCompressed() {
-    // The last pattern is a skippable zstd frame, with which pzstd starts a file.
-    return isGzip() || magicHex.equals("28b52ffd") || magicHex.endsWith("2a4d18");
+  private static String detectCompression(String magic) {
+    if (magic.startsWith("1f8b")) {
+      return "gzip";
+    }
+    // The second pattern is a skippable frame, with which pzstd starts a file.
+    if (magic.startsWith("28b52ffd") || magic.startsWith("2a4d18", 2)) {
+      return "zstd";
+    }
+    return magic.startsWith("425a683") && magic.matches(".{8}(3141|1772)") ? "bzip2" : "";
   }
 
-  private boolean isGzip() {
-    return magicHex.startsWith("1f8b");
+  boolean isParquet() {
+    // "PAR1" and the first byte of a Thrift struct, which text that starts with PAR1 lacks.
+    return options.getValue("format").equals("parquet")
+        || (compression.isEmpty() && contentMagic.startsWith("504152311"));
   }
 
-  /** Opens the decompressed content. {@code offset} is 0 for a compressed file. */
-  InputStream openContent(long offset) throws IOException {
-    InputStream input = storage.openStream(location, offset);
-    return isCompressed() ? new DecompressingStream(input) : input;
+  boolean isBvGraph() {
+    return options.hasValue("format")
+        ? options.getValue("format").equals("bvgraph")
+        : location.endsWith(BvGraphReader.EXTENSION);
+  }
+
+  boolean isSplittable() {
+    return compression.isEmpty()
+        && getCharset().equals(UTF_8)
+        && !isBvGraph()
+        && !options.isTrue("multiline");
+  }
+
+  private Charset getCharset() {
+    if (contentMagic.startsWith("fffe") || contentMagic.startsWith("feff")) {
+      return UTF_16;
+    }
+    if (!options.hasValue("encoding") || contentMagic.startsWith("efbbbf")) {
+      return UTF_8;
+    }
+    Charset charset = Charset.forName(options.getValue("encoding"), null);
+    if (charset == null) {
+      throw createError("the encoding '" + options.getValue("encoding") + "' is unknown");
+    }
+    return charset;
+  }
+
+  /** Opens the content as UTF-8. {@code offset} is 0 unless the file is splittable. */
+  InputStream openText(long offset) throws IOException {
+    Charset charset = getCharset();
+    InputStream content = openDecompressed(offset);
+    return charset.equals(UTF_8)
+        ? content
+        : decodeStream(
+            content,
+            charset.name(),
+            input ->
+                ReaderInputStream.builder()
+                    .setReader(new InputStreamReader(input, charset.newDecoder()))
+                    .setCharset(UTF_8)
+                    .get());
+  }
+
+  private InputStream openDecompressed(long offset) throws IOException {
+    InputStream stored = offset == 0 ? new HeadFirstStream() : storage.openStream(location, offset);
+    return compression.isEmpty()
+        ? stored
+        : decodeStream(stored, compression, this::openDecompressor);
+  }
+
+  private InputStream openDecompressor(InputStream input) throws IOException {
+    return switch (compression) {
+      // The JDK's GZIPInputStream ignores a damaged header of a later member.
+      case "gzip" ->
+          GzipCompressorInputStream.builder()
+              .setInputStream(input)
+              .setDecompressConcatenated(true)
+              .get();
+      case "zstd" -> new ZstdInputStreamNoFinalizer(input);
+      default -> new BZip2CompressorInputStream(input, true);
+    };
+  }
+
+  private InputStream decodeStream(
+      InputStream input, String codecName, IOFunction<InputStream, InputStream> openDecoder) {
+    return new DecodingStream(
+        input,
+        source -> openDecoder.apply(new BufferedInputStream(source, LineBuffer.BLOCK_BYTES)),
+        location + ": the " + codecName + " data is truncated or corrupt");
   }
 
   InvalidInputException createError(String cause) {
     return new InvalidInputException(location + ": " + cause);
   }
 
-  /** Reports damaged data as invalid input, and a storage failure as a retriable IOException. */
-  private final class DecompressingStream extends FilterInputStream {
-    private boolean isDecoderOpen;
+  /** Serves the head from memory, so that detection costs no further storage request. */
+  private final class HeadFirstStream extends BlockInputStream {
+    private int position;
+    private boolean isRestOpen;
 
-    DecompressingStream(InputStream storageStream) {
-      super(new BufferedInputStream(new UncheckedStream(storageStream), BUFFER_BYTES));
-    }
-
-    @Override
-    public int read() throws IOException {
-      byte[] value = new byte[1];
-      return read(value, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(value[0]);
+    HeadFirstStream() {
+      super(InputStream.nullInputStream());
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      try {
-        if (!isDecoderOpen) {
-          // The JDK's GZIPInputStream ignores a damaged header of a later member.
-          in =
-              isGzip()
-                  ? GzipCompressorInputStream.builder()
-                      .setInputStream(in)
-                      .setDecompressConcatenated(true)
-                      .get()
-                  : new ZstdInputStreamNoFinalizer(in);
-          isDecoderOpen = true;
-        }
-        return in.read(buffer, offset, length);
-      } catch (UncheckedIOException exception) {
-        throw exception.getCause();
-      } catch (IOException exception) {
-        throw new InvalidInputException(
-            "%s: the %s data is truncated or corrupt (%s)"
-                .formatted(location, isGzip() ? "gzip" : "zstd", exception),
-            exception);
+      if (position < head.length) {
+        int count = Math.min(length, head.length - position);
+        System.arraycopy(head, position, buffer, offset, count);
+        position += count;
+        return count;
       }
-    }
-  }
-
-  /** Lets a storage failure pass through a decoder without being mistaken for corrupt data. */
-  private static final class UncheckedStream extends FilterInputStream {
-    UncheckedStream(InputStream input) {
-      super(input);
-    }
-
-    @Override
-    public int available() {
-      return 0;
-    }
-
-    @Override
-    public int read(byte[] buffer, int offset, int length) {
-      try {
-        return in.read(buffer, offset, length);
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
+      if (!isRestOpen && head.length == LineBuffer.BLOCK_BYTES) {
+        delegate = storage.openStream(location, head.length);
+        isRestOpen = true;
       }
+      return delegate.read(buffer, offset, length);
     }
   }
 }

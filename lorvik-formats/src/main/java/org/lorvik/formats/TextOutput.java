@@ -65,7 +65,7 @@ final class TextOutput {
   }
 
   @SuppressWarnings("deprecation") // The only String method that copies ASCII into an array.
-  private void appendAscii(String text) {
+  void appendAscii(String text) {
     text.getBytes(0, text.length(), buffer, size);
     size += text.length();
   }

@@ -19,6 +19,7 @@ final class WebModel implements GraphModel {
   private final long linkCount;
   private final long seed;
   private final int chunkCount;
+  private final int maxHostSize;
   private final int hubOctaveCount;
   private final double hubLinkFraction;
 
@@ -27,6 +28,8 @@ final class WebModel implements GraphModel {
     this.linkCount = edgeCount - (pageCount - 1);
     this.seed = seed;
     this.chunkCount = (int) Math.min(pageCount, Math.ceilDiv(edgeCount, CHUNK_EDGE_COUNT));
+    // The first page of a larger host would have more in-links than the top hub.
+    this.maxHostSize = Math.clamp(pageCount / 25, MIN_HOST_SIZE, MAX_HOST_SIZE);
     this.hubOctaveCount = Long.SIZE - Long.numberOfLeadingZeros(pageCount);
     double externalLinksPerPage = 0.15 * linkCount / pageCount;
     this.hubLinkFraction = TOP_HUB_FRACTION * hubOctaveCount / Math.max(1, externalLinksPerPage);
@@ -68,7 +71,7 @@ final class WebModel implements GraphModel {
     private final EdgeConsumer consumer;
 
     /** Per page of the host, the last page that linked to it, plus 1. Prevents parallel edges. */
-    private final long[] lastSources = new long[MAX_HOST_SIZE];
+    private final long[] lastSources = new long[maxHostSize];
 
     private long hostStart;
     private int hostSize;
@@ -93,7 +96,7 @@ final class WebModel implements GraphModel {
         if (page == hostStart + hostSize) {
           hostStart = page;
           double size = MIN_HOST_SIZE / SplitMix.toFraction(random.nextLong());
-          hostSize = (int) Math.min(Math.min(size, MAX_HOST_SIZE), (double) (end - page));
+          hostSize = (int) Math.min(Math.min(size, maxHostSize), (double) (end - page));
         }
         if (page > 0) {
           consumer.addEdge(drawDiscoverer(page), page);

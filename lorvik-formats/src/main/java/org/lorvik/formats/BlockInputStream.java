@@ -1,0 +1,27 @@
+package org.lorvik.formats;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/** A wrapper of a stream whose reads and skips all go through one method. */
+abstract class BlockInputStream extends InputStream {
+  InputStream delegate;
+
+  BlockInputStream(InputStream delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public abstract int read(byte[] buffer, int offset, int length) throws IOException;
+
+  @Override
+  public final int read() throws IOException {
+    byte[] value = new byte[1];
+    return readNBytes(value, 0, 1) == 0 ? -1 : Byte.toUnsignedInt(value[0]);
+  }
+
+  @Override
+  public final void close() throws IOException {
+    delegate.close();
+  }
+}

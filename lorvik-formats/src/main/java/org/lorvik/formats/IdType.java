@@ -1,0 +1,9 @@
+package org.lorvik.formats;
+
+/** The type of an input's vertex ids, which is decided once for all of its files. */
+public enum IdType {
+  /** Signed 64-bit integers, read through an {@link EdgeSink}. */
+  INTEGER,
+  /** UTF-8 text, read through a {@link StringEdgeSink}. */
+  STRING
+}

@@ -1,0 +1,69 @@
+package org.lorvik.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class WritersTest {
+  private static String writeResult(
+      long[] ids, long[] values, boolean isDouble, OutputFormat format) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ResultWriter.writeRows(
+        output, MemorySegment.ofArray(ids), MemorySegment.ofArray(values), isDouble, format);
+    return output.toString(UTF_8);
+  }
+
+  @Property(tries = 20, seed = "1")
+  void resultRowsParseBackToSameBits(@ForAll Random random) throws IOException {
+    long[] ids = random.longs(5000).map(id -> id >> random.nextInt(64)).toArray();
+    long[] values =
+        random
+            .longs(5000)
+            .map(bits -> Double.doubleToLongBits(Double.longBitsToDouble(bits)))
+            .toArray();
+
+    List<String> lines = writeResult(ids, values, true, OutputFormat.TSV).lines().toList();
+
+    assertThat(lines).hasSize(ids.length);
+    for (int row = 0; row < ids.length; row++) {
+      String[] fields = lines.get(row).split("\t", 2);
+      assertThat(fields[0]).isEqualTo(Long.toString(ids[row]));
+      assertThat(Double.doubleToLongBits(Double.parseDouble(fields[1]))).isEqualTo(values[row]);
+    }
+  }
+
+  @Test
+  void writesExtremeValues() throws IOException {
+    long[] extremes = {Long.MIN_VALUE, 0, 100_000_000};
+    assertThat(
+            writeResult(
+                extremes, new long[] {Long.MAX_VALUE, -1, 99_999_999}, false, OutputFormat.CSV))
+        .isEqualTo(
+            "id,value\n-9223372036854775808,9223372036854775807\n0,-1\n100000000,99999999\n");
+    long[] infinity = {Double.doubleToLongBits(Double.POSITIVE_INFINITY)};
+    assertThat(writeResult(new long[] {1}, infinity, true, OutputFormat.TSV))
+        .isEqualTo("1\tInfinity\n");
+  }
+
+  @Test
+  void generatedEdgesReadBack() throws IOException {
+    GraphGenerator generator = GraphGenerator.create("rmat", 1L << 40, 20_000, 1, true, true);
+    RecordedGraph expected = new RecordedGraph();
+    generator.generateChunk(0, expected);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    EdgeListWriter writer = new EdgeListWriter(output, true);
+    generator.generateChunk(0, writer);
+    writer.flush();
+
+    assertThat(RecordedGraph.readBytes(output.toByteArray(), "", 100_000).edges)
+        .isEqualTo(expected.edges);
+  }
+}
