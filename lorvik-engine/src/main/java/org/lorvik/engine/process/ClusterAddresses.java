@@ -2,8 +2,18 @@ package org.lorvik.engine.process;
 
 import java.util.List;
 
-/** The coordinators of a cluster. Every process is given the same list. */
-public record ClusterAddresses(List<CoordinatorAddress> coordinators) {
+/**
+ * How the processes of a cluster reach each other. Every process is given the same value.
+ *
+ * @param usesTls encrypts the frame, control and Raft connections. It is off by default, because it
+ *     multiplies the CPU time per byte (journal/transport.md). Turn it on if the network is not
+ *     trusted.
+ */
+public record ClusterAddresses(List<CoordinatorAddress> coordinators, boolean usesTls) {
+  public ClusterAddresses(List<CoordinatorAddress> coordinators) {
+    this(coordinators, false);
+  }
+
   public ClusterAddresses {
     coordinators = List.copyOf(coordinators);
     List<String> ids = coordinators.stream().map(CoordinatorAddress::id).toList();

@@ -54,7 +54,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   static <S extends CoordinatorEvents & ClientRequests> CoordinatorProcess start(
       CoordinatorOptions options, StateMachineFactory<S> factory) throws IOException {
     CoordinatorAddress address = options.addresses().getCoordinator(options.id());
-    ClusterSecret secret = new ClusterSecret(options.secret());
+    ClusterSecret secret = new ClusterSecret(options.secret(), options.addresses().usesTls());
     ProcessResources resources = new ProcessResources();
     try {
       resources.lockDirectory(options.dataDirectory());

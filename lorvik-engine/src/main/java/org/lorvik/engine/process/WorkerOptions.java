@@ -57,6 +57,7 @@ public record WorkerOptions(
     properties.setProperty("memory_bytes", Long.toString(memoryBytes));
     properties.setProperty("log_budget_bytes", Long.toString(logBudgetBytes));
     properties.setProperty("secret", secret);
+    properties.setProperty("tls", Boolean.toString(addresses.usesTls()));
     properties.setProperty(PARENT_PID_KEY, Long.toString(parentPid));
     for (int index = 0; index < addresses.coordinators().size(); index++) {
       CoordinatorAddress coordinator = addresses.coordinators().get(index);
@@ -83,18 +84,18 @@ public record WorkerOptions(
           new CoordinatorAddress(
               getText(properties, prefix + "id"),
               getText(properties, prefix + "host"),
-              Math.toIntExact(getNumber(properties, prefix + "worker_port")),
-              Math.toIntExact(getNumber(properties, prefix + "raft_port")),
-              Math.toIntExact(getNumber(properties, prefix + "http_port"))));
+              getInt(properties, prefix + "worker_port"),
+              getInt(properties, prefix + "raft_port"),
+              getInt(properties, prefix + "http_port")));
     }
     return new WorkerOptions(
         getText(properties, "id"),
-        new ClusterAddresses(coordinators),
+        new ClusterAddresses(coordinators, getBoolean(properties, "tls")),
         getText(properties, "bind_host"),
         getText(properties, "advertised_host"),
-        Math.toIntExact(getNumber(properties, "port")),
+        getInt(properties, "port"),
         Path.of(getText(properties, "data_directory")),
-        Math.toIntExact(getNumber(properties, "thread_count")),
+        getInt(properties, "thread_count"),
         getNumber(properties, "memory_bytes"),
         getNumber(properties, "log_budget_bytes"),
         getText(properties, "secret"));
@@ -107,6 +108,23 @@ public record WorkerOptions(
     } catch (NumberFormatException exception) {
       throw new IllegalArgumentException(key + " must be an integer, but is " + text, exception);
     }
+  }
+
+  private static int getInt(Properties properties, String key) {
+    long number = getNumber(properties, key);
+    if (number != (int) number) {
+      throw new IllegalArgumentException(key + " is out of range: " + number);
+    }
+    return (int) number;
+  }
+
+  private static boolean getBoolean(Properties properties, String key) {
+    return switch (getText(properties, key).strip()) {
+      case "true" -> true;
+      case "false" -> false;
+      case String text ->
+          throw new IllegalArgumentException(key + " must be true or false, but is " + text);
+    };
   }
 
   private static String getText(Properties properties, String key) {

@@ -49,7 +49,9 @@ public final class WorkerProcess implements AutoCloseable {
     EventThread eventThread = resources.addResource(new EventThread(2 * threadCount + 4));
     Transport transport =
         resources.addResource(
-            new Transport(new ClusterSecret(options.secret()), Math.ceilDiv(threadCount, 2)));
+            new Transport(
+                new ClusterSecret(options.secret(), options.addresses().usesTls()),
+                Math.ceilDiv(threadCount, 2)));
     WorkerEndpoint network =
         resources.addResource(
             new WorkerEndpoint(

@@ -6,8 +6,9 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
-/** The key that every process of a cluster shares. Thread-safe. */
+/** The key that every process of a cluster shares, and whether it encrypts. Thread-safe. */
 public final class ClusterSecret {
   static final int NONCE_BYTES = 32;
   static final int DIGEST_BYTES = 32;
@@ -15,8 +16,13 @@ public final class ClusterSecret {
 
   private final SecureRandom random = new SecureRandom();
   private final Mac mac;
+  private final @Nullable ClusterTls tls;
 
   public ClusterSecret(String secret) {
+    this(secret, false);
+  }
+
+  public ClusterSecret(String secret, boolean usesTls) {
     if (secret.isBlank()) {
       throw new IllegalArgumentException("the cluster secret is empty");
     }
@@ -26,6 +32,7 @@ public final class ClusterSecret {
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException(exception);
     }
+    tls = usesTls ? new ClusterTls(computeDigest("tls key")) : null;
   }
 
   /** Returns the HMAC of {@code label} and the fixed-length {@code inputs}. */
@@ -35,6 +42,11 @@ public final class ClusterSecret {
       mac.update(input);
     }
     return mac.doFinal();
+  }
+
+  /** Returns null if connections are not encrypted. */
+  @Nullable ClusterTls getTls() {
+    return tls;
   }
 
   byte[] createNonce() {

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>server: server proof, or zeros before it closes the connection
  * </ol>
  *
- * A proof is the HMAC of the sender's role, the port's protocol and both nonces, so it is valid for
- * no other connection, direction or kind of port.
+ * A proof is the HMAC of the sender's role, the port's protocol, the TLS setting and both nonces,
+ * so it is valid for no other connection, direction or kind of port. With TLS, its own mutual
+ * handshake follows.
  */
 final class Handshake extends ByteToMessageDecoder {
   /** "LVK" and the protocol version. */
@@ -83,7 +84,9 @@ final class Handshake extends ByteToMessageDecoder {
     } else if (input.isReadable(DIGEST_BYTES)) {
       if (!MessageDigest.isEqual(expectedServerProof, readBytes(input, DIGEST_BYTES))) {
         throw new CorruptedFrameException(
-            "the peer has a different cluster secret, or its port is not a " + protocol + " port");
+            "the peer has a different cluster secret or TLS setting, or its port is not a "
+                + protocol
+                + " port");
       }
       completeHandshake(context);
     }
@@ -106,20 +109,25 @@ final class Handshake extends ByteToMessageDecoder {
     byte[] expectedProof = computeProof("client", localNonce, clientNonce);
     if (!MessageDigest.isEqual(expectedProof, readBytes(input, DIGEST_BYTES))) {
       sendBytes(context, Unpooled.wrappedBuffer(new byte[DIGEST_BYTES]));
-      throw new CorruptedFrameException("the client does not have the cluster secret");
+      throw new CorruptedFrameException("the client has a different cluster secret or TLS setting");
     }
     sendBytes(context, Unpooled.wrappedBuffer(computeProof("server", localNonce, clientNonce)));
     completeHandshake(context);
   }
 
   private void completeHandshake(ChannelHandlerContext context) {
+    ClusterTls tls = secret.getTls();
+    if (tls != null) {
+      Transport.addHandler(context.channel(), tls.createHandler(context.channel(), isServer));
+    }
     onAuthenticated.run();
     // Passes the bytes after the handshake to the handlers that were just added.
     context.pipeline().remove(this);
   }
 
   private byte[] computeProof(String role, byte[] serverNonce, byte[] clientNonce) {
-    return secret.computeDigest(role + " " + protocol, serverNonce, clientNonce);
+    String encryption = secret.getTls() == null ? "plain" : "tls";
+    return secret.computeDigest(role + " " + protocol + " " + encryption, serverNonce, clientNonce);
   }
 
   /** Consumes the magic number once {@code bodyBytes} more bytes have arrived. */

@@ -149,6 +149,10 @@ public final class Transport implements AutoCloseable {
     return eventLoops.next();
   }
 
+  boolean usesTls() {
+    return secret.getTls() != null;
+  }
+
   boolean isClosed() {
     return eventLoops.isShuttingDown();
   }

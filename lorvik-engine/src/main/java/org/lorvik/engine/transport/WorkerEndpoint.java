@@ -46,7 +46,9 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
             Transport.Protocol.FRAMES,
             channel -> {
               FrameReceiver receiver = new FrameReceiver(bufferPool, this::deliverFrame);
-              channel.config().setRecvByteBufAllocator(receiver.createReadAllocator());
+              if (!transport.usesTls()) {
+                channel.config().setRecvByteBufAllocator(receiver.createReadAllocator());
+              }
               return () -> Transport.addHandler(channel, receiver);
             });
   }

@@ -18,21 +18,28 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.process.EventThread;
 import org.lorvik.engine.process.RecordingCoordinator;
 import org.lorvik.engine.process.RecordingCoordinator.ConnectionEvent;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class ControlConnectionTest {
+  private final ClusterSecret secret;
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final EventThread eventThread = new EventThread(1, failures::add);
-  private final Transport transport = new Transport(new ClusterSecret(SECRET), 1);
+  private final Transport transport;
   private final RecordingCoordinator leader = new RecordingCoordinator();
   private final InetSocketAddress leaderAddress = findFreeAddress();
   private final WorkerConnections connections;
 
-  ControlConnectionTest() throws IOException {
+  ControlConnectionTest(boolean usesTls) throws IOException {
+    secret = new ClusterSecret(SECRET, usesTls);
+    transport = new Transport(secret, 1);
     connections = new WorkerConnections(transport, leaderAddress, eventThread);
     eventThread.execute(() -> connections.acceptConnections(leader));
   }
@@ -51,7 +58,7 @@ class ControlConnectionTest {
     try (var pausedMember = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
         var worker =
             new TestWorker(
-                SECRET,
+                secret,
                 findFreeAddress(),
                 List.of(
                     findFreeAddress(),
@@ -73,7 +80,7 @@ class ControlConnectionTest {
 
   @Test
   void deliversNoMessageOfEarlierConnection() throws Exception {
-    try (var worker = new TestWorker(SECRET, findFreeAddress(), List.of(leaderAddress))) {
+    try (var worker = new TestWorker(secret, findFreeAddress(), List.of(leaderAddress))) {
       long firstId = takeNext(leader.connectionEvents).connectionId();
       sendTexts(firstId, "reconnect", "stale");
       assertThat(takeNext(leader.connectionEvents))
@@ -90,7 +97,7 @@ class ControlConnectionTest {
   @Test
   void probeReportsOnlyClosedPorts() throws Exception {
     BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
-    try (var liveWorker = new TestWorker(SECRET);
+    try (var liveWorker = new TestWorker(secret);
         var pausedWorker = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
         var dyingWorker = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       probePort(liveWorker.info.getPort(), () -> refusals.add("live"));

@@ -18,11 +18,15 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Frame;
 
 class FrameTransportTest {
+  private final ClusterSecret secret = new ClusterSecret(SECRET);
+
   @Provide
   Arbitrary<List<Integer>> payloadSizes() {
     return Arbitraries.oneOf(
@@ -33,12 +37,13 @@ class FrameTransportTest {
         .ofMaxSize(40);
   }
 
-  @Property(tries = 20, seed = "1")
+  @Property(tries = 30, seed = "1")
   void deliversFramesFromManyThreadsWithoutLeaks(
-      @ForAll("payloadSizes") List<Integer> sizes, @ForAll boolean isLocal) throws Exception {
+      @ForAll("payloadSizes") List<Integer> sizes, @ForAll boolean isLocal, @ForAll boolean usesTls)
+      throws Exception {
     long allocatedBytes = NativeAllocator.getAllocatedBytes();
-    try (var sender = new TestWorker(SECRET);
-        var peer = new TestWorker(SECRET)) {
+    try (var sender = new TestWorker(new ClusterSecret(SECRET, usesTls));
+        var peer = new TestWorker(new ClusterSecret(SECRET, usesTls))) {
       TestWorker receiver = isLocal ? sender : peer;
       sizes.parallelStream()
           .forEach(size -> sender.endpoint.sendFrame(receiver.info, sender.createFrame(size)));
@@ -57,7 +62,7 @@ class FrameTransportTest {
   void decodesAnySplitAndReleasesIncompleteFrame(
       @ForAll @IntRange(min = 1, max = 200) int chunkBytes) throws Exception {
     long allocatedBytes = NativeAllocator.getAllocatedBytes();
-    try (var worker = new TestWorker(SECRET)) {
+    try (var worker = new TestWorker(secret)) {
       ByteBuf stream = Unpooled.buffer();
       for (int size : List.of(0, 300, 0, 1, 77)) {
         Frame frame = worker.createFrame(size);
@@ -81,10 +86,10 @@ class FrameTransportTest {
   void reportsClosedAndRefusedConnectionsAndReconnects() throws Exception {
     long allocatedBytes = NativeAllocator.getAllocatedBytes();
     InetSocketAddress address = findFreeAddress();
-    try (var sender = new TestWorker(SECRET)) {
+    try (var sender = new TestWorker(secret)) {
       for (int restart = 0; restart < 3; restart++) {
         WorkerInfo peer;
-        try (var receiver = new TestWorker(SECRET, address, List.of())) {
+        try (var receiver = new TestWorker(secret, address, List.of())) {
           peer = receiver.info;
           sender.endpoint.sendFrame(peer, sender.createFrame(restart));
           assertThat(takeNext(receiver.receivedFrameSizes)).isEqualTo(restart);
@@ -97,11 +102,12 @@ class FrameTransportTest {
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
   }
 
-  @Test
-  void releasesPayloadsWhenReceiverClosesDuringTransfer() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesPayloadsWhenReceiverClosesDuringTransfer(boolean usesTls) throws Exception {
     long allocatedBytes = NativeAllocator.getAllocatedBytes();
-    try (var sender = new TestWorker(SECRET)) {
-      try (var receiver = new TestWorker(SECRET)) {
+    try (var sender = new TestWorker(new ClusterSecret(SECRET, usesTls))) {
+      try (var receiver = new TestWorker(new ClusterSecret(SECRET, usesTls))) {
         List<Frame> frames = new ArrayList<>();
         while (frames.size() < 64) {
           frames.add(sender.createFrame(Frame.MAX_PAYLOAD_BYTES));

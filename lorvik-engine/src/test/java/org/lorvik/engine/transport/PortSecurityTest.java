@@ -22,18 +22,23 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.process.EventThread;
 import org.lorvik.engine.process.RecordingCoordinator;
 import org.lorvik.engine.process.RecordingCoordinator.ConnectionEvent;
 import org.lorvik.engine.transport.Transport.Protocol;
 
 /** Sends bad input to each kind of port, while a well-behaved peer is connected. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class PortSecurityTest {
+  private final ClusterSecret secret;
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final EventThread eventThread = new EventThread(1, failures::add);
-  private final Transport transport = new Transport(new ClusterSecret(SECRET), 1);
+  private final Transport transport;
   private final RecordingCoordinator leader = new RecordingCoordinator();
   private final Map<Protocol, InetSocketAddress> addresses =
       Map.of(
@@ -43,19 +48,22 @@ class PortSecurityTest {
           findFreeAddress(),
           Protocol.RPC,
           findFreeAddress());
-  private final RpcClient rpcClient = new RpcClient(transport, addresses.get(Protocol.RPC));
+  private final RpcClient rpcClient;
   private final TestWorker receiver;
   private final TestWorker sender;
   private final long connectionId;
 
-  PortSecurityTest() throws Exception {
+  PortSecurityTest(boolean usesTls) throws Exception {
+    secret = new ClusterSecret(SECRET, usesTls);
+    transport = new Transport(secret, 1);
+    rpcClient = new RpcClient(transport, addresses.get(Protocol.RPC));
     var connections =
         new WorkerConnections(transport, addresses.get(Protocol.CONTROL), eventThread);
     eventThread.execute(() -> connections.acceptConnections(leader));
     RpcServer.startServer(
         transport, addresses.get(Protocol.RPC), eventThread, (method, _) -> new byte[method]);
-    receiver = new TestWorker(SECRET, addresses.get(Protocol.FRAMES), List.of());
-    sender = new TestWorker(SECRET, findFreeAddress(), List.of(addresses.get(Protocol.CONTROL)));
+    receiver = new TestWorker(secret, addresses.get(Protocol.FRAMES), List.of());
+    sender = new TestWorker(secret, findFreeAddress(), List.of(addresses.get(Protocol.CONTROL)));
     connectionId = takeNext(leader.connectionEvents).connectionId();
     checkOtherConnections();
   }
@@ -74,8 +82,13 @@ class PortSecurityTest {
   @ParameterizedTest
   @EnumSource
   void refusesClientWithOtherSecretOrProtocol(Protocol protocol) throws Exception {
-    try (var stranger = new Transport(new ClusterSecret("another secret"), 1)) {
-      assertThat(sendUntilClosed(stranger, protocol, protocol, Unpooled.buffer())).isFalse();
+    boolean usesTls = transport.usesTls();
+    for (var otherSecret :
+        List.of(
+            new ClusterSecret("another secret", usesTls), new ClusterSecret(SECRET, !usesTls))) {
+      try (var stranger = new Transport(otherSecret, 1)) {
+        assertThat(sendUntilClosed(stranger, protocol, protocol, Unpooled.buffer())).isFalse();
+      }
     }
     Protocol otherProtocol = protocol == Protocol.RPC ? Protocol.CONTROL : Protocol.RPC;
     assertThat(sendUntilClosed(transport, protocol, otherProtocol, Unpooled.buffer())).isFalse();
@@ -114,11 +127,7 @@ class PortSecurityTest {
     var client =
         new EmbeddedChannel(
             new Handshake(
-                new ClusterSecret(SECRET),
-                Protocol.CONTROL,
-                false,
-                60_000,
-                () -> isAuthenticated.set(true)));
+                secret, Protocol.CONTROL, false, 60_000, () -> isAuthenticated.set(true)));
     client.writeInbound(Unpooled.copyInt(Handshake.MAGIC).writeZero(ClusterSecret.NONCE_BYTES));
     ByteBuf answer = client.readOutbound();
     ByteBuf echoedProof = answer.skipBytes(Integer.BYTES + ClusterSecret.NONCE_BYTES);

@@ -37,14 +37,14 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   private final EventThread eventThread = new EventThread(1, failures::add);
 
   /** Starts a worker whose coordinator is not running. */
-  TestWorker(String secret) throws IOException {
+  TestWorker(ClusterSecret secret) throws IOException {
     this(secret, findFreeAddress(), List.of());
   }
 
-  TestWorker(String secret, InetSocketAddress address, List<InetSocketAddress> coordinators)
+  TestWorker(ClusterSecret secret, InetSocketAddress address, List<InetSocketAddress> coordinators)
       throws IOException {
     this.address = address;
-    var transport = new Transport(new ClusterSecret(secret), 2);
+    var transport = new Transport(secret, 2);
     endpoint = new WorkerEndpoint(transport, address, HOST, bufferPool, eventThread);
     int port = address.getPort();
     info = WorkerInfo.newBuilder().setHost(HOST).setPort(port).setIncarnation(port).build();
