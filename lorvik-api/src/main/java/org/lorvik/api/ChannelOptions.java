@@ -33,8 +33,9 @@ public record ChannelOptions(
   }
 
   /**
-   * Applies a pure function of (value, edge weight) on each edge of {@code sendToNeighbors}. Needs a
-   * double channel with a combiner. For MIN and MAX, a result equal to the identity sends nothing.
+   * Applies a pure function of (value, edge weight) on each edge of {@code sendToNeighbors}. Needs
+   * a double channel with a combiner. For MIN and MAX, a result equal to the identity sends
+   * nothing.
    */
   public ChannelOptions withEdgeFunction(DoubleBinaryOperator newEdgeFunction) {
     return new ChannelOptions(direction, combiner, newEdgeFunction, alwaysDense);

@@ -57,7 +57,8 @@ public final class Parameters {
       return parser.apply(text);
     } catch (NumberFormatException exception) {
       throw new IllegalArgumentException(
-          "parameter '" + name + "' must be " + expectedType + ", but is '" + text + "'", exception);
+          "parameter '" + name + "' must be " + expectedType + ", but is '" + text + "'",
+          exception);
     }
   }
 }

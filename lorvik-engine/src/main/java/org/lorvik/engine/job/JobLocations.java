@@ -9,7 +9,6 @@ package org.lorvik.engine.job;
 public record JobLocations(String jobDirectory, String stagingDirectory) {
   /** Returns the locations of one job in the cluster's directory in storage. */
   public static JobLocations forJob(String clusterDirectory, String jobId, String outputLocation) {
-    return new JobLocations(
-        clusterDirectory + "/" + jobId, outputLocation + "/_staging-" + jobId);
+    return new JobLocations(clusterDirectory + "/" + jobId, outputLocation + "/_staging-" + jobId);
   }
 }

@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.util.zip.CRC32C;
 
 /**
  * Unchecked access to off-heap arrays by base address and element index, in little-endian order.
@@ -16,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 public final class NativeMemory {
   // A constant segment lets the JIT compiler remove the liveness and size checks.
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final long MAX_BUFFER_BYTES = 1 << 30;
 
   private NativeMemory() {}
 
@@ -64,6 +66,16 @@ public final class NativeMemory {
     for (int index = 0; index < count; index++) {
       setLong(address, index, value);
     }
+  }
+
+  /** Returns the CRC32C of the bytes. */
+  public static int computeChecksum(long address, long byteCount) {
+    CRC32C checksum = new CRC32C();
+    for (long offset = 0; offset < byteCount; offset += MAX_BUFFER_BYTES) {
+      long length = Math.min(MAX_BUFFER_BYTES, byteCount - offset);
+      checksum.update(getSegment(address + offset, length).asByteBuffer());
+    }
+    return (int) checksum.getValue();
   }
 
   public static MemorySegment getSegment(long address, long byteCount) {

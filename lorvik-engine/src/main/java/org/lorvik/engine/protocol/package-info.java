@@ -1,4 +1,6 @@
-/** The interfaces through which the coordinator and worker state machines reach time and threads. */
+/**
+ * The interfaces through which the coordinator and worker state machines reach time and threads.
+ */
 @NullMarked
 package org.lorvik.engine.protocol;
 

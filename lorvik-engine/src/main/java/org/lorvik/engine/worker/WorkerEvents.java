@@ -5,7 +5,9 @@ import org.lorvik.engine.protocol.Frame;
 
 /** The inputs of a worker's state machine, all called on its event thread. */
 public interface WorkerEvents {
-  /** An authenticated connection to a coordinator is open. A member that does not lead closes it. */
+  /**
+   * An authenticated connection to a coordinator is open. A member that does not lead closes it.
+   */
   void onCoordinatorConnected();
 
   /** Delivers a message of the current connection, never one of an earlier connection. */

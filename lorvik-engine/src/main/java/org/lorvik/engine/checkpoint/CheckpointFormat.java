@@ -1,0 +1,34 @@
+package org.lorvik.engine.checkpoint;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.lorvik.engine.proto.CheckpointFile;
+
+/**
+ * A checkpoint file is little-endian: a header, an index, and each partition's state.
+ *
+ * <p>The header has six int32: magic number, version, a hash of the checkpoint directory's last two
+ * names (the job and the attempt), superstep, first partition and partition count. The index has
+ * the offset (int64), size (int64) and CRC32C (int32) of each partition's state.
+ */
+final class CheckpointFormat {
+  static final int HEADER_BYTES = 24;
+  static final int INDEX_ENTRY_BYTES = 20;
+  private static final int MAGIC = 0x434B564C;
+  private static final int FORMAT_VERSION = 1;
+
+  private CheckpointFormat() {}
+
+  /** Returns a buffer for the header and the index, positioned after the written header. */
+  static ByteBuffer createPrefix(String directory, int superstep, CheckpointFile file) {
+    int identityStart = directory.lastIndexOf('/', directory.lastIndexOf('/') - 1);
+    return ByteBuffer.allocate(HEADER_BYTES + file.getPartitionCount() * INDEX_ENTRY_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(MAGIC)
+        .putInt(FORMAT_VERSION)
+        .putInt(directory.substring(identityStart + 1).hashCode())
+        .putInt(superstep)
+        .putInt(file.getFirstPartition())
+        .putInt(file.getPartitionCount());
+  }
+}

@@ -1,0 +1,86 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.fillLongs;
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+/** One thread's view of the current partition's incoming messages on one channel. */
+abstract sealed class ChannelReader implements AutoCloseable
+    permits CombinedReader, UncombinedReader {
+  final BoundChannel channel;
+  final long absentBits;
+  private final ScratchBuffer gatherScratch = new ScratchBuffer();
+  private final ScratchBuffer receivedScratch = new ScratchBuffer();
+  private long receivedBits;
+
+  ChannelReader(BoundChannel channel) {
+    this.channel = channel;
+    this.absentBits = channel.spec().getAbsentBits();
+  }
+
+  /** Reads the input and the partition's old outbox, and activates the vertices with a message. */
+  final void openPartition(Partition partition, ChannelInput input) {
+    int wordCount = partition.getWordCount();
+    receivedBits = receivedScratch.reserveLongs(wordCount);
+    fillLongs(receivedBits, wordCount, 0);
+    readInput(partition, input, input.inbox() == 0 ? 0 : collectValues(partition, input));
+    if (!partition.hasHaltedVertex()) {
+      return;
+    }
+    long activeBits = partition.getActiveBitsAddress();
+    int vertexCount = partition.getTopology().getVertexCount();
+    for (int word = 0; word < wordCount; word++) {
+      long bits = getLong(activeBits, word) | getLong(receivedBits, word);
+      if (input.inbox() != 0) {
+        int end = Math.min(vertexCount, (word + 1) * Long.SIZE);
+        for (int vertex = word * Long.SIZE; vertex < end; vertex++) {
+          bits |= (hasGatheredMessage(vertex) ? 1L : 0L) << vertex;
+        }
+      }
+      setLong(activeBits, word, bits);
+    }
+  }
+
+  final boolean hasMessage(int vertex) {
+    return hasGatheredMessage(vertex) || hasPointToPointMessage(vertex);
+  }
+
+  final boolean hasPointToPointMessage(int vertex) {
+    return (getLong(receivedBits, vertex >>> 6) >>> vertex & 1) != 0;
+  }
+
+  final void markReceived(int vertex) {
+    setLong(receivedBits, vertex >>> 6, getLong(receivedBits, vertex >>> 6) | 1L << vertex);
+  }
+
+  /** Prepares the messages. {@code values} is the array that rows index, or 0 if sparse. */
+  abstract void readInput(Partition partition, ChannelInput input, long values);
+
+  abstract boolean hasGatheredMessage(int vertex);
+
+  @Override
+  public void close() {
+    gatherScratch.close();
+    receivedScratch.close();
+  }
+
+  /** Copies the own and the imported values to one array that fits in the CPU cache. */
+  private long collectValues(Partition partition, ChannelInput input) {
+    PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
+    int importCount = layout.getImportCount();
+    long values = partition.getOutbox(channel.index()).copyOwnValues(gatherScratch, importCount);
+    long imports = values + (1L + partition.getTopology().getVertexCount()) * Long.BYTES;
+    copyImports(input.inbox(), input.importIndexes(), importCount, imports);
+    return values;
+  }
+
+  private static void copyImports(long inbox, long importIndexes, int importCount, long target) {
+    for (int index = 0; index < importCount; index++) {
+      setLong(target, index, getLong(inbox, getInt(importIndexes, index)));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.function.DoubleBinaryOperator;
+import org.lorvik.engine.program.Reducer;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.LayoutKey;
+
+/** Fills one partition's outbox on one channel in one superstep, and hashes what is sent. */
+final class ChannelWriter {
+  private final BoundChannel channel;
+  private final Outbox outbox;
+  private final long values;
+  private final long absentBits;
+  private final boolean usesOnlyOutEdges;
+  private final boolean needsPositiveValues;
+  private long frontierSize;
+  private long digest;
+
+  ChannelWriter(BoundChannel channel, Outbox outbox) {
+    LayoutKey key = channel.layoutKey();
+    this.channel = channel;
+    this.outbox = outbox;
+    this.values = outbox.getValuesAddress();
+    this.absentBits = channel.spec().getAbsentBits();
+    this.usesOnlyOutEdges = key != null && key.getDirection() == EdgeDirection.OUT;
+    this.needsPositiveValues = channel.spec().reducer() == Reducer.LONG_SUM;
+    outbox.clearMessages();
+  }
+
+  void sendToNeighbors(int vertex, int outDegree, long value) {
+    if (outDegree == 0 && usesOnlyOutEdges) {
+      return;
+    }
+    long bits = value;
+    DoubleBinaryOperator function = channel.sourceFunction();
+    if (function != null) {
+      bits = channel.applyFunction(function, value, 1);
+      if (bits == absentBits) {
+        return;
+      }
+    }
+    digest = SplitMix.addToHash(digest, bits + vertex);
+    // The column holds one value per vertex, and none that could reduce to "no message".
+    if (values == 0
+        || bits == absentBits
+        || (needsPositiveValues && (bits <= 0 || bits > Integer.MAX_VALUE))
+        || getLong(values, vertex) != absentBits) {
+      outbox.sendAlongEdges(vertex, bits);
+    } else {
+      setLong(values, vertex, bits);
+      frontierSize += outDegree + 1L;
+    }
+  }
+
+  void sendMessage(KeySpace keySpace, long key, long bits) {
+    digest = SplitMix.addToHash(SplitMix.addToHash(digest, key), bits);
+    outbox.getMessages(keySpace).addMessage(key, bits);
+  }
+
+  /** Completes the outbox and returns its digest. */
+  long finishOutbox() {
+    outbox.setFrontierSize(frontierSize);
+    return digest;
+  }
+}

@@ -1,0 +1,42 @@
+package org.lorvik.engine.compute;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleBinaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.program.Reducer;
+
+/** Reduces each row of a layout over an array of values, in an order that the layout fixes. */
+interface GatherKernel {
+  /** The constants of one compiled copy of the kernel. */
+  record Variant(Reducer reducer, boolean isWide, boolean isWeighted) {}
+
+  /** The copies for each edge function's class. They are unloaded with that class. */
+  ClassValue<Map<Variant, GatherKernel>> COPIES =
+      new ClassValue<>() {
+        @Override
+        protected Map<Variant, GatherKernel> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
+  /** Writes one value per row to {@code results}: the absent bits if the row has no message. */
+  static void gatherRows(
+      SlicedRows rows,
+      Reducer reducer,
+      @Nullable DoubleBinaryOperator edgeFunction,
+      long values,
+      long results) {
+    COPIES
+        .get(edgeFunction == null ? Void.class : edgeFunction.getClass())
+        .computeIfAbsent(
+            new Variant(reducer, rows.isWide(), edgeFunction != null),
+            variant ->
+                ClassSpecializer.createCopy(GatherKernel.class, SlicedGatherKernel.class, variant))
+        .reduceRows(rows, edgeFunction == null ? Double::sum : edgeFunction, values, results);
+  }
+
+  /** Reduces the rows. Only a weighted variant calls {@code edgeFunction}. */
+  void reduceRows(SlicedRows rows, DoubleBinaryOperator edgeFunction, long values, long results);
+}

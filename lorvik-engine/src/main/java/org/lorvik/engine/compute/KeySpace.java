@@ -1,0 +1,9 @@
+package org.lorvik.engine.compute;
+
+/** How a point-to-point message names its target. */
+public enum KeySpace {
+  /** The dense global index, which edges store. */
+  INDEX,
+  /** The user's vertex id, which the target partition resolves. */
+  ID
+}

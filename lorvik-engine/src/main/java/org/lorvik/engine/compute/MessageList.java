@@ -1,0 +1,129 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.copyBytes;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+
+/** Point-to-point messages as two off-heap columns: target keys and values. Empty until used. */
+public final class MessageList {
+  private static final int MAX_COUNT = 1 << 27;
+
+  private final BufferPool pool;
+  private @Nullable NativeBuffer buffer;
+  private long keys;
+  private long values;
+  private int capacity;
+  private int count;
+
+  public MessageList(BufferPool pool) {
+    this.pool = pool;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public long getKey(int index) {
+    return getLong(keys, index);
+  }
+
+  public long getValue(int index) {
+    return getLong(values, index);
+  }
+
+  public void addMessage(long key, long value) {
+    if (count == capacity) {
+      growCapacity(count + 1L);
+    }
+    setMessage(count++, key, value);
+  }
+
+  public void setMessage(int index, long key, long value) {
+    setLong(keys, index, key);
+    setLong(values, index, value);
+  }
+
+  /** Truncates the list, or extends it with undefined messages. */
+  public void setCount(long newCount) {
+    if (newCount > capacity) {
+      growCapacity(newCount);
+    }
+    count = (int) newCount;
+  }
+
+  /** Returns a view of {@code [start, end)}, valid until the list grows or is cleared. */
+  public MessageRun getRun(int start, int end) {
+    long offset = (long) start * Long.BYTES;
+    return new MessageRun(keys + offset, values + offset, end - start);
+  }
+
+  /** Returns the index of the first key at or above {@code key} in a sorted list. */
+  public int findFirstIndex(long key) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getKey(middle) < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  public long getMaxEncodedSize() {
+    return Long.BYTES + 2 * ColumnCodec.getMaxEncodedSize(count);
+  }
+
+  /** Writes the count and both packed columns, and returns the number of bytes. */
+  public long encodeMessages(long target) {
+    setLong(target, 0, count);
+    long size = Long.BYTES;
+    size += ColumnCodec.encodeColumn(keys, count, 0, target + size);
+    return size + ColumnCodec.encodeColumn(values, count, 0, target + size);
+  }
+
+  /** Reverses {@link #encodeMessages}, and returns the number of bytes. */
+  public long decodeMessages(long source) {
+    setCount(getLong(source, 0));
+    long size = Long.BYTES;
+    size += ColumnCodec.decodeColumn(source + size, count, 0, keys);
+    return size + ColumnCodec.decodeColumn(source + size, count, 0, values);
+  }
+
+  /** Removes all messages and returns the memory to the pool. */
+  public void clearMessages() {
+    if (buffer != null) {
+      buffer.close();
+      buffer = null;
+    }
+    capacity = 0;
+    count = 0;
+  }
+
+  private void growCapacity(long minCapacity) {
+    if (minCapacity > MAX_COUNT) {
+      throw new JobFailedException(
+          "a partition has more than %d point-to-point messages on one channel in one superstep; use more partitions"
+              .formatted(MAX_COUNT));
+    }
+    int newCapacity = (int) Long.highestOneBit(Math.max(minCapacity, 16) * 2 - 1);
+    NativeBuffer newBuffer = pool.acquireBuffer(2L * newCapacity * Long.BYTES);
+    long newValues = newBuffer.getAddress() + (long) newCapacity * Long.BYTES;
+    if (buffer != null) {
+      copyBytes(keys, newBuffer.getAddress(), (long) count * Long.BYTES);
+      copyBytes(values, newValues, (long) count * Long.BYTES);
+      buffer.close();
+    }
+    buffer = newBuffer;
+    keys = newBuffer.getAddress();
+    values = newValues;
+    capacity = newCapacity;
+  }
+}

@@ -1,0 +1,136 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.function.DoubleBinaryOperator;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.proto.EdgeDirection;
+
+/**
+ * What one partition sent on one channel in its last superstep, before an encoding is chosen: one
+ * value per vertex for sendToNeighbors, and a list of the other messages.
+ */
+public final class Outbox {
+  private final BoundChannel channel;
+  private final PartitionTopology topology;
+  private final long values;
+  private final long absentBits;
+  private final MessageList indexMessages;
+  private final MessageList idMessages;
+  private long frontierSize;
+
+  /** Creates an empty outbox. {@code values} is a column, or 0 for a channel without direction. */
+  Outbox(BoundChannel channel, PartitionTopology topology, long values, BufferPool pool) {
+    this.channel = channel;
+    this.topology = topology;
+    this.values = values;
+    this.absentBits = channel.spec().getAbsentBits();
+    this.indexMessages = new MessageList(pool);
+    this.idMessages = new MessageList(pool);
+    if (values != 0) {
+      NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
+    }
+  }
+
+  /** Returns the number of vertices with a value plus their out-degrees. */
+  public long getFrontierSize() {
+    return frontierSize;
+  }
+
+  public boolean isEmpty() {
+    return frontierSize == 0 && indexMessages.getCount() == 0 && idMessages.getCount() == 0;
+  }
+
+  public MessageList getMessages(KeySpace keySpace) {
+    return keySpace == KeySpace.INDEX ? indexMessages : idMessages;
+  }
+
+  /** Writes the export vector: the direct values, then the partials. */
+  public void writeExportVector(long target, ScratchBuffer scratch) {
+    PartitionLayout layout = topology.getLayout(channel.getLayoutKey());
+    long directVertices = layout.getDirectVerticesAddress();
+    int directCount = layout.getDirectCount();
+    for (int slot = 0; slot < directCount; slot++) {
+      setLong(target, slot, getLong(values, getInt(directVertices, slot)));
+    }
+    if (channel.spec().reducer() != null && layout.getPartials().getRowCount() > 0) {
+      GatherKernel.gatherRows(
+          layout.getPartials(),
+          channel.getReducer(),
+          channel.edgeFunction(),
+          copyOwnValues(scratch, 0),
+          target + (long) directCount * Long.BYTES);
+    }
+  }
+
+  /** Turns each vertex's value into one message per edge, for this partition or for others. */
+  public void expandValues(MessageList localMessages, MessageList remoteMessages) {
+    if (frontierSize == 0) {
+      return;
+    }
+    int vertexCount = topology.getVertexCount();
+    for (EdgeDirection direction : channel.getEdgeDirections()) {
+      Adjacency edges = topology.getEdges(direction, channel.edgeFunction() != null);
+      for (int vertex = 0; vertex < vertexCount; vertex++) {
+        long bits = getLong(values, vertex);
+        if (bits != absentBits) {
+          expandValue(edges, vertex, bits, localMessages, remoteMessages);
+        }
+      }
+    }
+  }
+
+  /** Adds one point-to-point message per edge of {@code vertex}. */
+  void sendAlongEdges(int vertex, long bits) {
+    for (EdgeDirection direction : channel.getEdgeDirections()) {
+      Adjacency edges = topology.getEdges(direction, channel.edgeFunction() != null);
+      expandValue(edges, vertex, bits, indexMessages, indexMessages);
+    }
+  }
+
+  /** Returns an array that a layout's rows index: padding, the own values, room for imports. */
+  long copyOwnValues(ScratchBuffer scratch, int importCount) {
+    int vertexCount = topology.getVertexCount();
+    long array = scratch.reserveLongs(1L + vertexCount + importCount);
+    setLong(array, 0, absentBits);
+    NativeMemory.copyBytes(values, array + Long.BYTES, (long) vertexCount * Long.BYTES);
+    return array;
+  }
+
+  long getValuesAddress() {
+    return values;
+  }
+
+  void setFrontierSize(long newFrontierSize) {
+    frontierSize = newFrontierSize;
+  }
+
+  void clearMessages() {
+    if (frontierSize > 0) {
+      NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
+      frontierSize = 0;
+    }
+    indexMessages.clearMessages();
+    idMessages.clearMessages();
+  }
+
+  private void expandValue(
+      Adjacency edges, int vertex, long bits, MessageList localList, MessageList remoteList) {
+    DoubleBinaryOperator function = channel.edgeFunction();
+    int end = edges.getFirstEdge(vertex + 1);
+    for (int edge = edges.getFirstEdge(vertex); edge < end; edge++) {
+      long message =
+          function == null ? bits : channel.applyFunction(function, bits, edges.getWeight(edge));
+      if (function == null || message != absentBits) {
+        long target = edges.getTarget(edge);
+        (topology.containsIndex(target) ? localList : remoteList).addMessage(target, message);
+      }
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.lorvik.engine.compute;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Runs loops on a fixed number of threads, of which the caller is one. One loop at a time. */
+public final class ParallelExecutor implements AutoCloseable {
+  /** One iteration. No two concurrent calls have the same {@code threadIndex}. */
+  @FunctionalInterface
+  public interface LoopBody {
+    void runIteration(int threadIndex, int index) throws IOException;
+  }
+
+  private final int threadCount;
+  private final ExecutorService threads;
+
+  private ParallelExecutor(int threadCount) {
+    this.threadCount = threadCount;
+    this.threads =
+        Executors.newFixedThreadPool(
+            Math.max(1, threadCount - 1),
+            Thread.ofPlatform().name("compute-", 1).daemon().factory());
+  }
+
+  /** Creates an executor. With a {@code threadCount} of 1 it starts no thread. */
+  public static ParallelExecutor create(int threadCount) {
+    return new ParallelExecutor(threadCount);
+  }
+
+  public int getThreadCount() {
+    return threadCount;
+  }
+
+  /**
+   * Runs {@code body} for each index below {@code count}. After a failure it skips the remaining
+   * indexes, waits for the running ones, and throws the failure, an IOException as unchecked.
+   */
+  public void runLoop(int count, LoopBody body) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    AtomicReference<Throwable> failure = new AtomicReference<>();
+    CompletableFuture<?>[] futures =
+        new CompletableFuture<?>[Math.clamp(count, 1, threadCount) - 1];
+    for (int index = 0; index < futures.length; index++) {
+      int threadIndex = index + 1;
+      futures[index] =
+          CompletableFuture.runAsync(
+              () -> runIterations(threadIndex, count, body, nextIndex, failure), threads);
+    }
+    runIterations(0, count, body, nextIndex, failure);
+    CompletableFuture.allOf(futures).join();
+    switch (failure.get()) {
+      case null -> {}
+      case IOException exception -> throw new UncheckedIOException(exception);
+      case Error error -> throw error;
+      case Throwable other -> throw (RuntimeException) other;
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+
+  private static void runIterations(
+      int threadIndex,
+      int count,
+      LoopBody body,
+      AtomicInteger nextIndex,
+      AtomicReference<Throwable> failure) {
+    try {
+      for (int index = nextIndex.getAndIncrement();
+          index < count;
+          index = nextIndex.getAndIncrement()) {
+        body.runIteration(threadIndex, index);
+      }
+    } catch (Throwable throwable) {
+      failure.compareAndSet(null, throwable);
+      nextIndex.set(count);
+    }
+  }
+}

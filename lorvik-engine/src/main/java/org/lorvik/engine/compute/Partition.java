@@ -1,0 +1,176 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.List;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ProgramSchema;
+
+/** The mutable state of one partition: properties, active bits, outboxes and last results. */
+public final class Partition implements AutoCloseable {
+  private final PartitionTopology topology;
+  private final List<BoundChannel> channels;
+  private final int vertexCount;
+  private final int propertyCount;
+  private final NativeBuffer columns;
+  private final long activeBits;
+  private final Outbox[] outboxes;
+  private PartitionResult result = new PartitionResult(new long[0], 0, 0);
+  private int activeVertexCount;
+  private int computeCount;
+
+  /** Creates the state before superstep 0. The caller keeps ownership of {@code topology}. */
+  public Partition(
+      PartitionTopology topology,
+      ProgramSchema schema,
+      List<BoundChannel> channels,
+      BufferPool pool) {
+    this.topology = topology;
+    this.channels = channels;
+    this.vertexCount = topology.getVertexCount();
+    this.propertyCount = schema.getPropertyCount();
+    long columnCount =
+        propertyCount + channels.stream().filter(channel -> channel.layoutKey() != null).count();
+    this.columns = NativeBuffer.allocate((columnCount * vertexCount + getWordCount()) * Long.BYTES);
+    this.activeBits = getColumnAddress((int) columnCount);
+    this.outboxes = new Outbox[channels.size()];
+    for (int property = 0; property < propertyCount; property++) {
+      NativeMemory.fillLongs(getColumnAddress(property), vertexCount, 0);
+    }
+    int column = propertyCount;
+    for (BoundChannel channel : channels) {
+      long values = channel.layoutKey() == null ? 0 : getColumnAddress(column++);
+      outboxes[channel.index()] = new Outbox(channel, topology, values, pool);
+    }
+    NativeMemory.fillLongs(activeBits, getWordCount(), -1);
+    if (vertexCount % Long.SIZE != 0) {
+      setLong(activeBits, getWordCount() - 1, (1L << vertexCount) - 1);
+    }
+    this.activeVertexCount = vertexCount;
+  }
+
+  public PartitionTopology getTopology() {
+    return topology;
+  }
+
+  public Outbox getOutbox(int channel) {
+    return outboxes[channel];
+  }
+
+  /** Returns the address of a property's values. */
+  public long getColumnAddress(int property) {
+    return columns.getAddress() + (long) property * vertexCount * Long.BYTES;
+  }
+
+  public PartitionResult getResult() {
+    return result;
+  }
+
+  public boolean hasActiveVertex() {
+    return activeVertexCount > 0;
+  }
+
+  /** Returns the number of supersteps that this object has executed. */
+  public int getComputeCount() {
+    return computeCount;
+  }
+
+  /**
+   * Packs the state for a checkpoint: each property, the active bits, and for each channel the
+   * frontier size, the vertices' values and both message lists.
+   */
+  public NativeBuffer encodeState(BufferPool pool) {
+    long columnSize = ColumnCodec.getMaxEncodedSize(vertexCount);
+    long maxSize = propertyCount * columnSize + ColumnCodec.getMaxEncodedSize(getWordCount());
+    for (Outbox outbox : outboxes) {
+      maxSize += Long.BYTES + (outbox.getFrontierSize() > 0 ? columnSize : 0);
+      for (KeySpace keySpace : KeySpace.values()) {
+        maxSize += outbox.getMessages(keySpace).getMaxEncodedSize();
+      }
+    }
+    NativeBuffer buffer = pool.acquireBuffer(maxSize);
+    long target = buffer.getAddress();
+    for (int property = 0; property < propertyCount; property++) {
+      target += ColumnCodec.encodeColumn(getColumnAddress(property), vertexCount, 0, target);
+    }
+    target += ColumnCodec.encodeColumn(activeBits, getWordCount(), 0, target);
+    for (BoundChannel channel : channels) {
+      Outbox outbox = outboxes[channel.index()];
+      setLong(target, 0, outbox.getFrontierSize());
+      target += Long.BYTES;
+      if (outbox.getFrontierSize() > 0) {
+        long absentBits = channel.spec().getAbsentBits();
+        target +=
+            ColumnCodec.encodeColumn(outbox.getValuesAddress(), vertexCount, absentBits, target);
+      }
+      for (KeySpace keySpace : KeySpace.values()) {
+        target += outbox.getMessages(keySpace).encodeMessages(target);
+      }
+    }
+    buffer.truncateSize(target - buffer.getAddress());
+    return buffer;
+  }
+
+  /** Reverses {@link #encodeState} on a new partition. */
+  public void decodeState(NativeBuffer buffer) {
+    long source = buffer.getAddress();
+    for (int property = 0; property < propertyCount; property++) {
+      source += ColumnCodec.decodeColumn(source, vertexCount, 0, getColumnAddress(property));
+    }
+    source += ColumnCodec.decodeColumn(source, getWordCount(), 0, activeBits);
+    for (BoundChannel channel : channels) {
+      Outbox outbox = outboxes[channel.index()];
+      outbox.setFrontierSize(getLong(source, 0));
+      source += Long.BYTES;
+      if (outbox.getFrontierSize() > 0) {
+        long absentBits = channel.spec().getAbsentBits();
+        source +=
+            ColumnCodec.decodeColumn(source, vertexCount, absentBits, outbox.getValuesAddress());
+      }
+      for (KeySpace keySpace : KeySpace.values()) {
+        source += outbox.getMessages(keySpace).decodeMessages(source);
+      }
+    }
+    activeVertexCount = countActiveVertices();
+  }
+
+  @Override
+  public void close() {
+    for (Outbox outbox : outboxes) {
+      for (KeySpace keySpace : KeySpace.values()) {
+        outbox.getMessages(keySpace).clearMessages();
+      }
+    }
+    columns.close();
+  }
+
+  long getActiveBitsAddress() {
+    return activeBits;
+  }
+
+  int getWordCount() {
+    return Math.ceilDiv(vertexCount, Long.SIZE);
+  }
+
+  int countActiveVertices() {
+    int count = 0;
+    for (int word = 0; word < getWordCount(); word++) {
+      count += Long.bitCount(getLong(activeBits, word));
+    }
+    return count;
+  }
+
+  boolean hasHaltedVertex() {
+    return activeVertexCount < vertexCount;
+  }
+
+  void finishSuperstep(PartitionResult newResult) {
+    result = newResult;
+    activeVertexCount = newResult.computedVertexCount() == 0 ? 0 : countActiveVertices();
+    computeCount++;
+  }
+}

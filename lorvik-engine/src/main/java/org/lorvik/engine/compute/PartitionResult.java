@@ -1,0 +1,8 @@
+package org.lorvik.engine.compute;
+
+/**
+ * What one superstep of one partition contributes to the superstep's record.
+ *
+ * @param digest a hash of the messages and the aggregates, which a redo must reproduce
+ */
+public record PartitionResult(long[] aggregates, long digest, int computedVertexCount) {}

@@ -1,0 +1,83 @@
+package org.lorvik.engine.compute;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.SuperstepRecord;
+
+/** One thread's program instance and scratch memory, which run supersteps of partitions. */
+public final class PartitionRunner implements AutoCloseable {
+  private final StoredGraph graph;
+  private final ProgramClass.Instance instance;
+  private final long jobSeed;
+  private final VertexLoop loop;
+  private final ChannelReader[] readers;
+
+  /** Creates a runner that owns {@code instance}. */
+  public PartitionRunner(
+      StoredGraph graph,
+      ProgramClass.Instance instance,
+      List<BoundChannel> channels,
+      long jobSeed) {
+    this.graph = graph;
+    this.instance = instance;
+    this.jobSeed = jobSeed;
+    this.loop = VertexLoop.COPIES.get(instance.program().getClass());
+    this.readers =
+        channels.stream()
+            .map(
+                channel ->
+                    channel.spec().reducer() == null
+                        ? new UncombinedReader(channel)
+                        : new CombinedReader(channel))
+            .toArray(ChannelReader[]::new);
+  }
+
+  /**
+   * Runs the superstep after {@code previous}, or superstep 0 if that is null.
+   *
+   * @param inputs one per channel
+   */
+  public void runSuperstep(
+      Partition partition, @Nullable SuperstepRecord previous, ChannelInput[] inputs) {
+    boolean hasWork = partition.hasActiveVertex();
+    for (ChannelInput input : inputs) {
+      hasWork |= !input.isEmpty();
+    }
+    int computedVertexCount = 0;
+    if (hasWork) {
+      for (int channel = 0; channel < readers.length; channel++) {
+        readers[channel].openPartition(partition, inputs[channel]);
+      }
+      computedVertexCount = partition.countActiveVertices();
+    }
+    VertexCursor cursor =
+        new VertexCursor(graph, instance.schema(), jobSeed, previous, partition, readers);
+    if (computedVertexCount > 0) {
+      computeVertices(partition, cursor);
+    }
+    partition.finishSuperstep(cursor.finishPartition(computedVertexCount));
+  }
+
+  @Override
+  public void close() {
+    for (ChannelReader reader : readers) {
+      reader.close();
+    }
+  }
+
+  private void computeVertices(Partition partition, VertexCursor cursor) {
+    try {
+      loop.computeVertices(
+          instance.program(), cursor, partition.getActiveBitsAddress(), partition.getWordCount());
+    } catch (JobFailedException | PartitionTopology.EdgeLoadException exception) {
+      throw exception;
+    } catch (Throwable throwable) {
+      throw ProgramClass.describeFailure(
+          "computeVertex for vertex " + cursor.getId() + " in superstep " + cursor.getSuperstep(),
+          throwable);
+    }
+  }
+}

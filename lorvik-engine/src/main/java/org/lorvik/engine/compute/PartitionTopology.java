@@ -1,0 +1,130 @@
+package org.lorvik.engine.compute;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.graph.VertexTable;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.LayoutKey;
+
+/** The immutable, loaded part of one partition. Used by one thread at a time. */
+public final class PartitionTopology implements AutoCloseable {
+  private final StoredGraph graph;
+  private final int partition;
+  private final long firstVertexIndex;
+  private final VertexTable vertices;
+  private final Map<LayoutKey, PartitionLayout> layouts = new HashMap<>();
+  // Indexed by direction and by whether the weights are loaded.
+  private final @Nullable Adjacency[] edgeLists = new Adjacency[4];
+
+  /** Loads the vertices, and the layouts and edge lists that {@code channels} are known to need. */
+  public PartitionTopology(
+      StoredGraph graph, int partition, long firstVertexIndex, List<BoundChannel> channels)
+      throws IOException {
+    this.graph = graph;
+    this.partition = partition;
+    this.firstVertexIndex = firstVertexIndex;
+    this.vertices = graph.loadVertices(partition);
+    try {
+      for (BoundChannel channel : channels) {
+        LayoutKey key = channel.layoutKey();
+        if (key != null && !layouts.containsKey(key)) {
+          layouts.put(key, graph.loadLayout(partition, key));
+        }
+        if (key != null && !channel.spec().alwaysDense()) {
+          channel.getEdgeDirections().forEach(edges -> getEdges(edges, key.getWeighted()));
+        }
+      }
+    } catch (IOException | RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  public long getFirstVertexIndex() {
+    return firstVertexIndex;
+  }
+
+  public int getVertexCount() {
+    return vertices.getVertexCount();
+  }
+
+  public boolean containsIndex(long vertexIndex) {
+    return Long.compareUnsigned(vertexIndex - firstVertexIndex, getVertexCount()) < 0;
+  }
+
+  public VertexTable getVertices() {
+    return vertices;
+  }
+
+  public PartitionLayout getLayout(LayoutKey key) {
+    return Objects.requireNonNull(layouts.get(key));
+  }
+
+  /** Returns the dense global index of a vertex that a message names. */
+  public long findVertexIndex(long id) {
+    int low = 0;
+    for (int high = getVertexCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      long middleId = NativeMemory.getLong(vertices.getIdsAddress(), middle);
+      if (middleId == id) {
+        return firstVertexIndex + middle;
+      } else if (middleId < id) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    throw new JobFailedException("a message was sent to vertex " + id + ", which does not exist");
+  }
+
+  /** Returns the OUT or IN edges, which are read from storage on first use. */
+  Adjacency getEdges(EdgeDirection direction, boolean needsWeights) {
+    int weightedIndex = direction == EdgeDirection.OUT ? 1 : 3;
+    boolean withWeights = needsWeights && graph.isWeighted();
+    int index = withWeights || edgeLists[weightedIndex] != null ? weightedIndex : weightedIndex - 1;
+    Adjacency edges = edgeLists[index];
+    if (edges == null) {
+      try {
+        edges = graph.loadAdjacency(partition, direction, withWeights);
+      } catch (IOException exception) {
+        throw new EdgeLoadException(exception);
+      }
+      edgeLists[index] = edges;
+    }
+    return edges;
+  }
+
+  @Override
+  public void close() {
+    vertices.close();
+    layouts.values().forEach(PartitionLayout::close);
+    for (Adjacency edges : edgeLists) {
+      if (edges != null) {
+        edges.close();
+      }
+    }
+  }
+
+  /** A storage error that passes through the vertex program, which did not cause it. */
+  static final class EdgeLoadException extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    EdgeLoadException(IOException cause) {
+      super(cause);
+    }
+  }
+}

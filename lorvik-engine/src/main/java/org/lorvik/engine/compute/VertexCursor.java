@@ -1,0 +1,236 @@
+package org.lorvik.engine.compute;
+
+import static java.lang.Double.doubleToRawLongBits;
+import static java.lang.Double.longBitsToDouble;
+
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.api.Channel;
+import org.lorvik.api.DoubleAggregator;
+import org.lorvik.api.DoubleChannel;
+import org.lorvik.api.DoubleMessages;
+import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.LongAggregator;
+import org.lorvik.api.LongChannel;
+import org.lorvik.api.LongMessages;
+import org.lorvik.api.LongProperty;
+import org.lorvik.api.Vertex;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.program.Reducer;
+import org.lorvik.engine.program.SuperstepValues;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.SuperstepRecord;
+
+/** The flyweight that a program sees: one object per partition and superstep. */
+final class VertexCursor extends SuperstepValues implements Vertex {
+  private final PartitionTopology topology;
+  private final long ids;
+  private final long outDegrees;
+  private final long activeBits;
+  private final long[] properties;
+  private final ChannelReader[] readers;
+  private final ChannelWriter[] writers;
+  private final Reducer[] reducers;
+  private final long[] contributions;
+  private final long jobSeed;
+  private final SplitMix random = new SplitMix();
+  private int seededVertex = -1;
+  private int vertex;
+
+  /** Clears the partition's outboxes, so {@code readers} must have opened it already. */
+  VertexCursor(
+      StoredGraph graph,
+      ProgramSchema schema,
+      long jobSeed,
+      @Nullable SuperstepRecord previous,
+      Partition partition,
+      ChannelReader[] readers) {
+    super(schema, graph.getVertexCount(), graph.getEdgeCount());
+    loadRecord(previous);
+    this.topology = partition.getTopology();
+    this.ids = topology.getVertices().getIdsAddress();
+    this.outDegrees = topology.getVertices().getOutDegreesAddress();
+    this.activeBits = partition.getActiveBitsAddress();
+    this.properties = new long[schema.getPropertyCount()];
+    for (int property = 0; property < properties.length; property++) {
+      properties[property] = partition.getColumnAddress(property);
+    }
+    this.readers = readers;
+    this.writers = new ChannelWriter[readers.length];
+    for (int channel = 0; channel < writers.length; channel++) {
+      writers[channel] = new ChannelWriter(readers[channel].channel, partition.getOutbox(channel));
+    }
+    this.reducers = schema.getAggregators().toArray(new Reducer[0]);
+    this.contributions = schema.createAggregates();
+    this.jobSeed = jobSeed;
+  }
+
+  void moveToVertex(int newVertex) {
+    vertex = newVertex;
+  }
+
+  /** Completes the outboxes and returns the superstep's result. */
+  PartitionResult finishPartition(int computedVertexCount) {
+    long digest = topology.getPartition();
+    for (ChannelWriter writer : writers) {
+      digest = SplitMix.addToHash(digest, writer.finishOutbox());
+    }
+    for (long bits : contributions) {
+      digest = SplitMix.addToHash(digest, bits);
+    }
+    return new PartitionResult(contributions, SplitMix.mixBits(digest), computedVertexCount);
+  }
+
+  @Override
+  public long getId() {
+    return NativeMemory.getLong(ids, vertex);
+  }
+
+  @Override
+  public int getOutDegree() {
+    return NativeMemory.getInt(outDegrees, vertex);
+  }
+
+  @Override
+  public double getEdgeWeight(int edgeIndex) {
+    Adjacency edges = topology.getEdges(EdgeDirection.OUT, true);
+    return edges.getWeight(findEdge(edges, edgeIndex));
+  }
+
+  @Override
+  public double getValue(DoubleProperty property) {
+    return NativeMemory.getDouble(properties[property.index()], vertex);
+  }
+
+  @Override
+  public long getValue(LongProperty property) {
+    return NativeMemory.getLong(properties[property.index()], vertex);
+  }
+
+  @Override
+  public void setValue(DoubleProperty property, double value) {
+    NativeMemory.setDouble(properties[property.index()], vertex, value);
+  }
+
+  @Override
+  public void setValue(LongProperty property, long value) {
+    NativeMemory.setLong(properties[property.index()], vertex, value);
+  }
+
+  @Override
+  public boolean hasMessage(Channel channel) {
+    return readers[channel.index()].hasMessage(vertex);
+  }
+
+  @Override
+  public double getCombinedMessage(DoubleChannel channel) {
+    return longBitsToDouble(getCombinedBits(channel.index()));
+  }
+
+  @Override
+  public long getCombinedMessage(LongChannel channel) {
+    return getCombinedBits(channel.index());
+  }
+
+  @Override
+  public DoubleMessages getMessages(DoubleChannel channel) {
+    return listMessages(channel.index());
+  }
+
+  @Override
+  public LongMessages getMessages(LongChannel channel) {
+    return listMessages(channel.index());
+  }
+
+  @Override
+  public void sendToNeighbors(DoubleChannel channel, double value) {
+    writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), doubleToRawLongBits(value));
+  }
+
+  @Override
+  public void sendToNeighbors(LongChannel channel, long value) {
+    writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), value);
+  }
+
+  @Override
+  public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
+    writers[channel.index()].sendMessage(
+        KeySpace.INDEX, getEdgeTarget(edgeIndex), doubleToRawLongBits(value));
+  }
+
+  @Override
+  public void sendAlongEdge(LongChannel channel, int edgeIndex, long value) {
+    writers[channel.index()].sendMessage(KeySpace.INDEX, getEdgeTarget(edgeIndex), value);
+  }
+
+  @Override
+  public void sendMessage(DoubleChannel channel, long targetId, double value) {
+    writers[channel.index()].sendMessage(KeySpace.ID, targetId, doubleToRawLongBits(value));
+  }
+
+  @Override
+  public void sendMessage(LongChannel channel, long targetId, long value) {
+    writers[channel.index()].sendMessage(KeySpace.ID, targetId, value);
+  }
+
+  @Override
+  public void addToAggregate(DoubleAggregator aggregator, double value) {
+    addContribution(aggregator.index(), doubleToRawLongBits(value));
+  }
+
+  @Override
+  public void addToAggregate(LongAggregator aggregator, long value) {
+    addContribution(aggregator.index(), value);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    if (seededVertex != vertex) {
+      seededVertex = vertex;
+      random.setSeed(jobSeed, getId(), getSuperstep());
+    }
+    return random;
+  }
+
+  @Override
+  public void voteToHalt() {
+    long bits = NativeMemory.getLong(activeBits, vertex >>> 6);
+    NativeMemory.setLong(activeBits, vertex >>> 6, bits & ~(1L << vertex));
+  }
+
+  private long getCombinedBits(int channel) {
+    if (readers[channel] instanceof CombinedReader reader) {
+      return reader.getCombinedBits(vertex);
+    }
+    throw rejectRead(channel, "has no combiner, so use getMessages");
+  }
+
+  private UncombinedReader listMessages(int channel) {
+    if (readers[channel] instanceof UncombinedReader reader) {
+      return reader.selectVertex(vertex);
+    }
+    throw rejectRead(channel, "has a combiner, so use getCombinedMessage");
+  }
+
+  private IllegalArgumentException rejectRead(int channel, String cause) {
+    return new IllegalArgumentException(
+        "channel '" + readers[channel].channel.spec().name() + "' " + cause);
+  }
+
+  private long getEdgeTarget(int edgeIndex) {
+    Adjacency edges = topology.getEdges(EdgeDirection.OUT, false);
+    return edges.getTarget(findEdge(edges, edgeIndex));
+  }
+
+  private int findEdge(Adjacency edges, int edgeIndex) {
+    return edges.getFirstEdge(vertex) + Objects.checkIndex(edgeIndex, getOutDegree());
+  }
+
+  private void addContribution(int aggregator, long bits) {
+    contributions[aggregator] = reducers[aggregator].combineBits(contributions[aggregator], bits);
+  }
+}

@@ -1,0 +1,18 @@
+package org.lorvik.engine.compute;
+
+import org.lorvik.api.VertexProgram;
+
+/** Calls a program for each active vertex of a partition. */
+interface VertexLoop {
+  /** One compiled copy per program class, so that the call of the program stays monomorphic. */
+  ClassValue<VertexLoop> COPIES =
+      new ClassValue<>() {
+        @Override
+        protected VertexLoop computeValue(Class<?> type) {
+          return ClassSpecializer.createCopy(
+              VertexLoop.class, ActiveVertexLoop.class, type.getName());
+        }
+      };
+
+  void computeVertices(VertexProgram program, VertexCursor cursor, long activeBits, int wordCount);
+}

@@ -1,0 +1,147 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.CheckpointFile;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CommitCheckpoint;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Storage;
+
+/**
+ * Decides at each barrier of one epoch whether to take a checkpoint, and whether to wait for it.
+ */
+final class CheckpointScheduler {
+  // Fractions of a worker's log budget. The other half is reserved for redo.
+  private static final double EARLY_CHECKPOINT_PRESSURE = 0.25;
+  private static final double WAITING_PRESSURE = 0.5;
+  // After this time, supersteps go on without the upload until the log budget is spent.
+  private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
+
+  private final ActiveJob job;
+  private final EpochOwners owners;
+  private CheckpointManifest.@Nullable Builder pending;
+  private long pendingStartMillis;
+  private boolean isFailing;
+  private int lastStartedSuperstep;
+  private double logPressure;
+  private long plannedVersion = -1;
+  private List<ShardAssignment> plannedMove = List.of();
+  private boolean isMoveUrgent;
+  private boolean isMoveReady;
+
+  CheckpointScheduler(ActiveJob job, EpochOwners owners) {
+    this.job = job;
+    this.owners = owners;
+    this.lastStartedSuperstep = job.replicated.getCheckpointSuperstep();
+  }
+
+  void addLogPressure(double pressure) {
+    logPressure = Math.max(logPressure, pressure);
+  }
+
+  void markFailing() {
+    isFailing = true;
+  }
+
+  boolean isOverdue() {
+    return pending != null
+        && (isFailing || job.context.getNowMillis() - pendingStartMillis > UPLOAD_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the shards of a move whose checkpoint has committed at this barrier, or none. */
+  List<ShardAssignment> getReadyMove() {
+    return isMoveReady ? plannedMove : List.of();
+  }
+
+  /** Called while every shard waits after {@code superstep}. Returns whether the next may start. */
+  boolean passBarrier(int superstep) {
+    int interval = job.getRun().getCheckpointInterval();
+    if (interval == 0 || superstep < 0) {
+      return true;
+    }
+    planMove();
+    boolean isDue = superstep / interval > Math.max(0, lastStartedSuperstep) / interval;
+    if (pending == null
+        && superstep > lastStartedSuperstep
+        && (isDue || isMoveUrgent || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
+      startCheckpoint(superstep);
+      isDue = false;
+    }
+    // Moving at any other barrier would leave the logs of the moved partitions on the old owner.
+    boolean canMove = !plannedMove.isEmpty() && lastStartedSuperstep == superstep;
+    if (pending == null) {
+      isMoveReady = canMove;
+      return !canMove;
+    }
+    return logPressure <= WAITING_PRESSURE && (isOverdue() || !(isDue || canMove));
+  }
+
+  void addFiles(List<CheckpointFile> files) {
+    if (pending == null || pending.addAllFiles(files).getFilesCount() < job.data.getShardsCount()) {
+      return;
+    }
+    CheckpointManifest manifest = pending.build();
+    job.proposeCommand(
+        Command.newBuilder()
+            .setCommitCheckpoint(
+                CommitCheckpoint.newBuilder().setEpoch(owners.getEpoch()).setManifest(manifest)),
+        () -> {
+          pending = null;
+          logPressure = 0;
+          if (job.data.getCheckpoint().equals(manifest)) {
+            owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
+            deleteOlderCheckpoints(manifest.getDirectory());
+          }
+        });
+  }
+
+  private void planMove() {
+    if (plannedVersion != job.membership.getVersion()) {
+      plannedVersion = job.membership.getVersion();
+      plannedMove = new ShardPlanner(job).planMoves().orElse(List.of());
+      isMoveUrgent =
+          !plannedMove.isEmpty()
+              && owners.getIncarnations().stream().anyMatch(job.context.state::isDraining);
+    }
+  }
+
+  private void startCheckpoint(int superstep) {
+    // Names sort in commit order, so a deposed leader cannot delete a newer checkpoint.
+    String directory =
+        getDirectoryPrefix()
+            + String.format(Locale.ROOT, "%019d-%010d", owners.getEpoch(), superstep);
+    pending = CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
+    pendingStartMillis = job.context.getNowMillis();
+    isFailing = false;
+    lastStartedSuperstep = superstep;
+    owners.broadcastMessage(
+        job.createMessage()
+            .setTakeCheckpoint(
+                TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory)));
+  }
+
+  private String getDirectoryPrefix() {
+    return job.getLocations().jobDirectory() + "/checkpoint-";
+  }
+
+  private void deleteOlderCheckpoints(String committedDirectory) {
+    Storage storage = job.context.storage;
+    String jobDirectory = job.getLocations().jobDirectory();
+    String prefix = getDirectoryPrefix();
+    job.context.runCleanup(
+        () -> {
+          for (FileStatus child : storage.listDirectory(jobDirectory)) {
+            String location = child.location();
+            if (location.startsWith(prefix) && location.compareTo(committedDirectory) < 0) {
+              storage.deleteRecursively(location);
+            }
+          }
+          return true;
+        });
+  }
+}

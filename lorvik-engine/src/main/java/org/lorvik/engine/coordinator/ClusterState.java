@@ -1,0 +1,164 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.ClusterSnapshot;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.WorkerInfo;
+
+/** The replicated state. It changes only by commands, and the same way on every member. */
+final class ClusterState {
+  private static final int MAX_RETAINED_JOB_COUNT = 200;
+  private static final int MAX_LOST_WORKER_COUNT = 1000;
+
+  private String clusterName;
+  private final Map<Long, WorkerInfo> workers = new LinkedHashMap<>();
+  private final LinkedHashMap<String, WorkerInfo> lostWorkers = new LinkedHashMap<>();
+  private final Set<Long> drainingIncarnations = new LinkedHashSet<>();
+  private final Map<String, ReplicatedJob> jobs = new LinkedHashMap<>();
+  private @Nullable ReplicatedJob activeJob;
+  private long lastJobNumber;
+  private long lastEpoch;
+
+  ClusterState(ClusterSnapshot snapshot) {
+    clusterName = snapshot.getClusterName();
+    snapshot.getWorkersList().forEach(worker -> workers.put(worker.getIncarnation(), worker));
+    snapshot.getLostWorkersList().forEach(worker -> lostWorkers.put(worker.getId(), worker));
+    drainingIncarnations.addAll(snapshot.getDrainingIncarnationsList());
+    snapshot.getJobsList().forEach(job -> jobs.put(job.getId(), new ReplicatedJob(job)));
+    lastJobNumber = snapshot.getLastJobNumber();
+    lastEpoch = snapshot.getLastEpoch();
+    selectActiveJob();
+  }
+
+  ClusterSnapshot takeSnapshot() {
+    return ClusterSnapshot.newBuilder()
+        .setClusterName(clusterName)
+        .addAllWorkers(workers.values())
+        .addAllLostWorkers(lostWorkers.values())
+        .addAllDrainingIncarnations(drainingIncarnations)
+        .addAllJobs(jobs.values().stream().map(ReplicatedJob::takeSnapshot).toList())
+        .setLastJobNumber(lastJobNumber)
+        .setLastEpoch(lastEpoch)
+        .build();
+  }
+
+  /** Returns the name of the cluster's directory in storage, or "" before there is one. */
+  String getClusterName() {
+    return clusterName;
+  }
+
+  /** Returns the members by incarnation, in joining order. */
+  Map<Long, WorkerInfo> getWorkers() {
+    return workers;
+  }
+
+  Collection<WorkerInfo> getLostWorkers() {
+    return lostWorkers.values();
+  }
+
+  boolean isDraining(long incarnation) {
+    return drainingIncarnations.contains(incarnation);
+  }
+
+  Collection<ReplicatedJob> getJobs() {
+    return jobs.values();
+  }
+
+  @Nullable ReplicatedJob findJob(String id) {
+    return jobs.get(id);
+  }
+
+  @Nullable ReplicatedJob findSubmission(String submissionKey) {
+    return jobs.values().stream()
+        .filter(job -> job.getData().getSpec().getSubmissionKey().equals(submissionKey))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the first job that has not ended. Jobs run one at a time. */
+  @Nullable ReplicatedJob getActiveJob() {
+    return activeJob;
+  }
+
+  long getLastEndedJobNumber() {
+    return activeJob == null ? lastJobNumber : activeJob.getData().getNumber() - 1;
+  }
+
+  void applyCommand(Command command) {
+    switch (command.getTypeCase()) {
+      case INITIALIZE_CLUSTER ->
+          clusterName = clusterName.isEmpty() ? command.getInitializeCluster() : clusterName;
+      case ADD_WORKER -> {
+        workers.put(command.getAddWorker().getIncarnation(), command.getAddWorker());
+        lostWorkers.remove(command.getAddWorker().getId());
+      }
+      case REMOVE_WORKER -> removeWorker(command);
+      case DRAIN_WORKER -> {
+        if (workers.containsKey(command.getDrainWorker())) {
+          drainingIncarnations.add(command.getDrainWorker());
+        }
+      }
+      case SUBMIT_JOB -> submitJob(command);
+      default -> changeJob(command);
+    }
+  }
+
+  private void removeWorker(Command command) {
+    WorkerInfo worker = workers.remove(command.getRemoveWorker().getIncarnation());
+    if (worker == null) {
+      return;
+    }
+    drainingIncarnations.remove(worker.getIncarnation());
+    lostWorkers.put(worker.getId(), worker);
+    if (lostWorkers.size() > MAX_LOST_WORKER_COUNT) {
+      lostWorkers.pollFirstEntry();
+    }
+    if (activeJob != null) {
+      activeJob.recordLostWorker(worker, command);
+    }
+  }
+
+  private void submitJob(Command command) {
+    if (findSubmission(command.getSubmitJob().getSubmissionKey()) != null) {
+      return;
+    }
+    lastJobNumber++;
+    // The suffix keeps the jobs of different clusters apart in a shared output location.
+    String id = "job-" + lastJobNumber + "-" + Integer.toHexString(clusterName.hashCode() >>> 16);
+    jobs.put(id, ReplicatedJob.createJob(lastJobNumber, id, command));
+    selectActiveJob();
+  }
+
+  private void changeJob(Command command) {
+    ReplicatedJob job = jobs.get(command.getJobId());
+    if (job == null || job.hasEnded()) {
+      return;
+    }
+    if (command.hasStartEpoch()) {
+      lastEpoch++;
+    }
+    job.applyCommand(command, lastEpoch);
+    if (command.hasDecideOutcome() && !job.equals(activeJob)) {
+      // A job that never started has nothing to clean up.
+      job.finishJob(command.getDecideOutcome().getFinalState(), command.getTimeMs());
+    }
+    if (job.hasEnded()) {
+      List<ReplicatedJob> endedJobs =
+          jobs.values().stream().filter(ReplicatedJob::hasEnded).toList();
+      if (endedJobs.size() > MAX_RETAINED_JOB_COUNT) {
+        jobs.remove(endedJobs.get(endedJobs.getFirst().equals(job) ? 1 : 0).getData().getId());
+      }
+      selectActiveJob();
+    }
+  }
+
+  private void selectActiveJob() {
+    activeJob = jobs.values().stream().filter(job -> !job.hasEnded()).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,216 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.ClusterSnapshot;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.Storage;
+
+/** One coordinator member: the replicated state and, while it leads, a {@link Leader}. */
+public final class Coordinator implements CoordinatorEvents, ClientRequests {
+  private final CoordinatorConfig config;
+  private final Scheduler scheduler;
+  private final CoordinatorNetwork network;
+  private final Storage storage;
+  private final Set<CompletableFuture<?>> openRequests = new LinkedHashSet<>();
+  private ClusterState state = new ClusterState(ClusterSnapshot.getDefaultInstance());
+  private @Nullable Leader leader;
+  private @Nullable CompletableFuture<Void> nextEvent;
+
+  /** Creates a follower with an empty state. */
+  public Coordinator(
+      CoordinatorConfig config, Scheduler scheduler, CoordinatorNetwork network, Storage storage) {
+    this.config = config;
+    this.scheduler = scheduler;
+    this.network = network;
+    this.storage = storage;
+  }
+
+  @Override
+  public void applyCommand(Command command) {
+    state.applyCommand(command);
+    CompletableFuture<Void> waiting = nextEvent;
+    if (waiting != null) {
+      nextEvent = null;
+      completeRequest(waiting, null);
+    }
+  }
+
+  @Override
+  public ClusterSnapshot takeSnapshot() {
+    return state.takeSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(ClusterSnapshot snapshot) {
+    onLeadershipLost();
+    state = new ClusterState(snapshot);
+  }
+
+  @Override
+  public void onLeadershipAcquired(long term) {
+    onLeadershipLost();
+    leader = new Leader(config, state, scheduler, network, storage, term);
+    leader.advanceJobs();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leader != null) {
+      leader.context.endLeadership();
+      leader = null;
+    }
+    nextEvent = null;
+    List<CompletableFuture<?>> requests = List.copyOf(openRequests);
+    openRequests.clear();
+    requests.forEach(request -> request.completeExceptionally(new NotLeaderException()));
+  }
+
+  @Override
+  public void onWorkerMessage(long connectionId, WorkerMessage message) {
+    if (leader != null) {
+      leader.handleMessage(connectionId, message);
+    } else {
+      network.closeConnection(connectionId);
+    }
+  }
+
+  @Override
+  public void onConnectionClosed(long connectionId) {
+    if (leader != null) {
+      leader.handleClosedConnection(connectionId);
+    }
+  }
+
+  @Override
+  public CompletableFuture<String> submitJob(JobSpec spec) {
+    String key =
+        spec.getSubmissionKey().isEmpty()
+            ? Long.toHexString(scheduler.nextRandomLong())
+            : spec.getSubmissionKey();
+    LeaderContext context = getLeader().context;
+    CompletableFuture<String> request = openRequest();
+    context.proposeCommand(
+        Command.newBuilder().setSubmitJob(spec.toBuilder().setSubmissionKey(key)),
+        () ->
+            completeRequest(
+                request, Objects.requireNonNull(state.findSubmission(key)).getData().getId()));
+    return request;
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelJob(String jobId) {
+    Leader current = getLeader();
+    ReplicatedJob job = state.findJob(jobId);
+    CompletableFuture<Void> request = openRequest();
+    if (job == null) {
+      completeRequest(request, null);
+      return request;
+    }
+    JobDriver driver = current.findDriver(job);
+    ActiveJob handle =
+        driver != null ? driver.getJob() : new ActiveJob(current.context, current.membership, job);
+    handle.decideOutcome(
+        JobState.CANCELLED, "cancelled by a client", OutputManifest.getDefaultInstance());
+    awaitCancellation(current, job, request);
+    return request;
+  }
+
+  @Override
+  public CompletableFuture<Void> drainWorker(String workerId) {
+    Leader current = getLeader();
+    for (WorkerInfo worker : current.membership.getLiveWorkers()) {
+      if (worker.getId().equals(workerId)) {
+        CompletableFuture<Void> request = openRequest();
+        current.context.proposeCommand(
+            Command.newBuilder().setDrainWorker(worker.getIncarnation()),
+            () -> {
+              current.membership.markChanged();
+              completeRequest(request, null);
+            });
+        return request;
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public List<JobStatus> listJobs() {
+    return state.getJobs().stream()
+        .map(job -> StatusReports.describeJob(getLeader(), job).build())
+        .toList();
+  }
+
+  @Override
+  public Optional<JobStatus> getJobStatus(String jobId) {
+    return Optional.ofNullable(state.findJob(jobId))
+        .map(
+            job ->
+                StatusReports.describeJob(getLeader(), job)
+                    .addAllPartitions(StatusReports.describePartitions(getLeader(), job))
+                    .build());
+  }
+
+  @Override
+  public List<JobEvent> getJobEvents(String jobId, int firstIndex) {
+    ReplicatedJob job = state.findJob(jobId);
+    List<JobEvent> events = job == null ? List.of() : job.getData().getEventsList();
+    return List.copyOf(events.subList(Math.clamp(firstIndex, 0, events.size()), events.size()));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitNextEvent() {
+    if (nextEvent == null) {
+      nextEvent = openRequest();
+    }
+    return nextEvent.copy();
+  }
+
+  @Override
+  public List<WorkerStatus> listWorkers() {
+    return StatusReports.describeWorkers(getLeader());
+  }
+
+  /** Answers once the job has ended, or once it is certain to complete. */
+  private void awaitCancellation(
+      Leader current, ReplicatedJob job, CompletableFuture<Void> request) {
+    if (job.hasEnded()
+        || job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED) {
+      completeRequest(request, null);
+    } else {
+      current.context.scheduleCallback(10, () -> awaitCancellation(current, job, request));
+    }
+  }
+
+  private Leader getLeader() {
+    if (leader == null) {
+      throw new NotLeaderException();
+    }
+    return leader;
+  }
+
+  private <T> CompletableFuture<T> openRequest() {
+    CompletableFuture<T> request = new CompletableFuture<>();
+    openRequests.add(request);
+    return request;
+  }
+
+  private <T> void completeRequest(CompletableFuture<T> request, @Nullable T result) {
+    openRequests.remove(request);
+    request.complete(result);
+  }
+}

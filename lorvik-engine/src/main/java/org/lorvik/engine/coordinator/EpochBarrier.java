@@ -1,0 +1,203 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.Progress;
+import org.lorvik.engine.proto.RecoveryCompleted;
+import org.lorvik.engine.proto.RunSuperstep;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.WorkerMessage;
+
+/**
+ * Runs the supersteps of one epoch by one rule: a superstep starts as soon as the record before it
+ * exists, for the shards that have not completed it. In normal execution that is a barrier. In a
+ * redo the records exist already, so the supersteps stream without one.
+ */
+final class EpochBarrier {
+  // Bounds the replayed frames that wait in the memory of a worker that redoes supersteps.
+  private static final int MAX_PENDING_SUPERSTEP_COUNT = 16;
+
+  private final ActiveJob job;
+  private final RecordSequence records;
+  private final EpochOwners owners;
+  private final ShardProgress progress;
+  private final CheckpointScheduler checkpoints;
+  private final long startNanos;
+  private final Set<Long> awaitedOwners;
+  private final Map<Integer, SuperstepRecord> handedRecords = new HashMap<>();
+  private final Map<Long, String> storageErrors = new LinkedHashMap<>();
+  private final OutputManifest.Builder output = OutputManifest.newBuilder();
+  private boolean isSynced;
+  private boolean isRecovering;
+  private boolean isWritingOutput;
+  private boolean isHeld;
+  private long syncedNanos;
+  private int recoveryTarget;
+  private int nextSuperstep;
+
+  EpochBarrier(ActiveJob job, RecordSequence records, EpochOwners owners, long startNanos) {
+    this.job = job;
+    this.records = records;
+    this.owners = owners;
+    this.progress =
+        new ShardProgress(job.data.getShardsList(), job.replicated.getCheckpointSuperstep());
+    this.checkpoints = new CheckpointScheduler(job, owners);
+    this.startNanos = startNanos;
+    this.awaitedOwners = new HashSet<>(owners.getIncarnations());
+    this.isRecovering = job.data.getRecoveringShardsCount() > 0;
+    owners.broadcastConfiguration();
+  }
+
+  boolean hasSameOwners() {
+    return owners.areAllConnected();
+  }
+
+  boolean isSynced() {
+    return isSynced;
+  }
+
+  boolean isRecovering() {
+    return isRecovering;
+  }
+
+  /** Returns the shards of a move that can start now, or an empty list. */
+  List<ShardAssignment> getReadyMove() {
+    return checkpoints.getReadyMove();
+  }
+
+  /** Returns why no superstep can run, or "". */
+  String getPauseReason() {
+    if (storageErrors.isEmpty() || (isSynced && !isWritingOutput && !isHeld)) {
+      return isHeld && checkpoints.isOverdue()
+          ? "the log budget is spent, and the checkpoint is still being written"
+          : "";
+    }
+    String error = storageErrors.values().iterator().next();
+    return (isHeld ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
+  }
+
+  void handleMessage(long incarnation, WorkerMessage message) {
+    if (message.hasFailure()) {
+      storageErrors.putIfAbsent(incarnation, message.getFailure().getMessage());
+      checkpoints.markFailing();
+    } else if (message.hasSuperstepDone()) {
+      addProgress(message.getSuperstepDone());
+    } else if (message.hasCheckpointWritten()) {
+      storageErrors.remove(incarnation);
+      checkpoints.addFiles(message.getCheckpointWritten().getFilesList());
+    } else if (awaitedOwners.remove(incarnation)) {
+      storageErrors.remove(incarnation);
+      addProgress(message.getSynced());
+      output.mergeFrom(message.getOutputWritten());
+    }
+  }
+
+  void advanceSupersteps() {
+    if (!awaitedOwners.isEmpty()) {
+      return;
+    }
+    if (isWritingOutput) {
+      job.decideOutcome(JobState.COMPLETED, "", output.build());
+      return;
+    }
+    if (!isSynced) {
+      finishSync();
+    }
+    completeSupersteps();
+    if (isRecovering && progress.getMinSuperstep() >= recoveryTarget) {
+      completeRecovery();
+    }
+    records.checkLimit();
+    startSupersteps();
+    if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
+      isWritingOutput = true;
+      awaitedOwners.addAll(owners.getIncarnations());
+      owners.broadcastMessage(
+          job.createMessage().setWriteOutput(job.getLocations().stagingDirectory()));
+    }
+  }
+
+  private void addProgress(Progress report) {
+    report.getReportsList().forEach(progress::addReport);
+    report.getReportsList().forEach(job.computeCounts::addReport);
+    report
+        .getUncommittedRecordsList()
+        .forEach(record -> handedRecords.put(record.getSuperstep(), record));
+    checkpoints.addLogPressure(report.getLogPressure());
+  }
+
+  private void finishSync() {
+    isSynced = true;
+    syncedNanos = job.context.scheduler.getMonotonicNanos();
+    records.adoptRecords(handedRecords);
+    records.markLoaded();
+    recoveryTarget = Math.max(progress.getMaxSuperstep(), records.getCount() - 1);
+  }
+
+  private void completeSupersteps() {
+    for (ShardProgress.Tally tally = progress.takeCompletedTally();
+        tally != null;
+        tally = progress.takeCompletedTally()) {
+      if (progress.getMinSuperstep() < records.getCount()) {
+        records.verifyDigest(progress.getMinSuperstep(), tally.digest);
+      } else {
+        records.createRecord(progress.getLastReports(), tally.digest);
+      }
+    }
+    nextSuperstep = Math.max(nextSuperstep, progress.getMinSuperstep() + 1);
+  }
+
+  private void completeRecovery() {
+    isRecovering = false;
+    long now = job.context.scheduler.getMonotonicNanos();
+    job.proposeCommand(
+        Command.newBuilder()
+            .setCompleteRecovery(
+                RecoveryCompleted.newBuilder()
+                    .setEpoch(owners.getEpoch())
+                    .setReloadMs((syncedNanos - startNanos) / 1e6)
+                    .setRedoMs((now - syncedNanos) / 1e6)),
+        () -> {});
+  }
+
+  private void startSupersteps() {
+    int minSuperstep = progress.getMinSuperstep();
+    int lastSuperstep = records.getCount() - (records.hasHalted() ? 1 : 0);
+    if (nextSuperstep == lastSuperstep
+        && nextSuperstep == minSuperstep + 1
+        && !records.hasHalted()
+        && progress.getMaxSuperstep() == minSuperstep) {
+      // Every shard waits at the same superstep, which is the only time to take a checkpoint.
+      isHeld = !checkpoints.passBarrier(minSuperstep);
+      if (isHeld) {
+        return;
+      }
+    }
+    while (nextSuperstep <= Math.min(lastSuperstep, minSuperstep + MAX_PENDING_SUPERSTEP_COUNT)) {
+      startSuperstep(nextSuperstep++);
+    }
+  }
+
+  private void startSuperstep(int superstep) {
+    RunSuperstep.Builder run =
+        RunSuperstep.newBuilder()
+            .setSuperstep(superstep)
+            .setTargetShards(progress.selectTargets(superstep))
+            .setCommittedSuperstep(job.replicated.getCommittedSuperstep());
+    if (superstep > 0) {
+      run.setPrevious(records.getRecord(superstep - 1));
+      if (run.getPrevious().getDenseChannels() == 0) {
+        run.setSilentShards(progress.selectSilentShards(superstep - 1));
+      }
+    }
+    owners.broadcastMessage(job.createMessage().setRunSuperstep(run));
+  }
+}

@@ -1,0 +1,215 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.StartEpoch;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+
+/** Starts a new epoch whenever the current one cannot go on, with the placement that it needs. */
+final class EpochDriver {
+  // After a restart of the whole cluster, the first worker to return should not get everything.
+  private static final long JOIN_SETTLE_MILLIS = 1000;
+  // Long enough for the probe of a dead peer to end the epoch first.
+  private static final long REDELIVERY_DELAY_MILLIS = 200;
+  private static final int MAX_CRASH_COUNT = 5;
+
+  private final ActiveJob job;
+  private final RecordSequence records;
+  private final PeerFaults peerFaults = new PeerFaults();
+  private @Nullable EpochBarrier barrier;
+  private boolean isEpochProposed;
+  private String damagedCheckpoint = "";
+  private String recoveryReason = "";
+
+  EpochDriver(ActiveJob job, ProgramClass.Instance program) {
+    this.job = job;
+    this.records = new RecordSequence(job, program);
+  }
+
+  void advanceEpochs() {
+    if (barrier != null && !barrier.hasSameOwners()) {
+      barrier = null;
+    }
+    if (barrier != null) {
+      advanceBarrier(barrier);
+    } else if (!isEpochProposed) {
+      planEpoch();
+    }
+  }
+
+  void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    EpochBarrier current = barrier;
+    if (current == null || message.getEpoch() != job.data.getEpoch()) {
+      return;
+    }
+    Failure failure = message.getFailure();
+    if (message.hasPeerUnreachable()) {
+      handleUnreachablePeer(current, worker, message.getPeerUnreachable());
+    } else if (!message.hasFailure() || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
+      current.handleMessage(worker.getIncarnation(), message);
+    } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
+      job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
+    } else if (failure.getKind() == Failure.Kind.DAMAGED_CHECKPOINT) {
+      damagedCheckpoint = failure.getMessage();
+      barrier = null;
+    } else {
+      job.failJob(failure.getMessage());
+    }
+  }
+
+  private void advanceBarrier(EpochBarrier current) {
+    try {
+      current.advanceSupersteps();
+    } catch (JobFailedException exception) {
+      job.failJob(String.valueOf(exception.getMessage()));
+    }
+    if (job.isOutcomeProposed()) {
+      return;
+    }
+    List<ShardAssignment> movedShards = current.getReadyMove();
+    if (!movedShards.isEmpty()) {
+      proposeEpoch(StartEpoch.newBuilder().addAllShards(movedShards));
+    } else if (!current.getPauseReason().isEmpty()) {
+      job.showState(JobState.PAUSED, current.getPauseReason());
+    } else if (current.isRecovering()) {
+      job.showState(JobState.RECOVERING, recoveryReason);
+    } else {
+      recoveryReason = "";
+      boolean isLoading = records.getCount() == 0 && !current.isSynced();
+      job.showState(
+          isLoading
+              ? JobState.LOADING
+              : records.hasHalted() ? JobState.WRITING_OUTPUT : JobState.RUNNING,
+          "");
+    }
+  }
+
+  private void planEpoch() {
+    Membership membership = job.membership;
+    List<ShardAssignment> shards = job.data.getShardsList();
+    List<ShardAssignment> liveShards =
+        shards.stream().filter(shard -> membership.isLive(shard.getIncarnation())).toList();
+    // An owner without a connection either returns with its state or is evicted soon.
+    if (liveShards.stream()
+            .anyMatch(
+                shard ->
+                    membership.getConnectionId(shard.getIncarnation()) == Membership.NO_CONNECTION)
+        || (liveShards.isEmpty() && !membership.areAllConnected())
+        || (liveShards.isEmpty()
+            && !shards.isEmpty()
+            && membership.getMillisSinceLastJoin() < JOIN_SETTLE_MILLIS)
+        || failIfPartitionKillsWorkers()) {
+      return;
+    }
+    boolean hasLostShard = liveShards.size() < shards.size();
+    boolean restoresAll =
+        !damagedCheckpoint.isEmpty()
+            || job.getRun().getCheckpointInterval() == 0
+            || (hasLostShard
+                && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
+    ShardPlanner.Plan plan = new ShardPlanner(job).planRecovery(restoresAll);
+    if (plan.shards().isEmpty()) {
+      // A graph that never fitted fails. One that fitted before a worker was lost waits for
+      // another.
+      boolean neverFitted =
+          shards.isEmpty() && !membership.getUsableWorkers().isEmpty() && !hasLostWorker();
+      if (neverFitted) {
+        job.failJob(plan.obstacle());
+      } else {
+        job.showState(JobState.PAUSED, plan.obstacle());
+      }
+      return;
+    }
+    boolean isRecovery = !shards.isEmpty() && (hasLostShard || restoresAll);
+    if (!damagedCheckpoint.isEmpty()) {
+      recoveryReason = "recomputing every partition from the input: " + damagedCheckpoint;
+    }
+    if (isRecovery) {
+      job.showState(JobState.RECOVERING, recoveryReason);
+    }
+    proposeEpoch(
+        StartEpoch.newBuilder()
+            .addAllShards(plan.shards())
+            .setIsRecovery(isRecovery)
+            .setDiscardsCheckpoint(!damagedCheckpoint.isEmpty()));
+    damagedCheckpoint = "";
+  }
+
+  private boolean hasLostWorker() {
+    return job.data.getEventsList().stream().anyMatch(JobEvent::hasWorkerLost);
+  }
+
+  private void proposeEpoch(StartEpoch.Builder start) {
+    Set<ShardAssignment> keptShards = new HashSet<>(start.getShardsList());
+    List<ShardAssignment> retiredShards =
+        job.data.getShardsList().stream().filter(shard -> !keptShards.contains(shard)).toList();
+    if (!retiredShards.isEmpty()) {
+      start.addAllRetiredComputeCounts(job.computeCounts.getTotalCounts(retiredShards));
+    }
+    barrier = null;
+    isEpochProposed = true;
+    long startNanos = job.context.scheduler.getMonotonicNanos();
+    job.proposeCommand(
+        Command.newBuilder().setStartEpoch(start),
+        () -> {
+          isEpochProposed = false;
+          EpochOwners owners = new EpochOwners(job);
+          if (!job.isOutcomeProposed() && owners.areAllConnected()) {
+            barrier = new EpochBarrier(job, records, owners, startNanos);
+          }
+        });
+  }
+
+  private boolean failIfPartitionKillsWorkers() {
+    List<ShardAssignment> crashedShards = job.data.getCrashedShardsList();
+    if (crashedShards.size() < MAX_CRASH_COUNT) {
+      return false;
+    }
+    int[] crashCounts = new int[job.data.getGraph().getPartitionCostsCount()];
+    for (ShardAssignment shard : crashedShards) {
+      for (int index = 0; index < shard.getPartitionCount(); index++) {
+        int partition = shard.getFirstPartition() + index;
+        if (++crashCounts[partition] == MAX_CRASH_COUNT) {
+          job.failJob(
+              "%d worker processes in a row exited while they owned partition %d, before superstep %d completed"
+                  .formatted(MAX_CRASH_COUNT, partition, records.getCount()));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Delivers the lost frames again in a new epoch, or evicts one of a pair that keeps failing. */
+  private void handleUnreachablePeer(EpochBarrier current, WorkerInfo reporter, long peer) {
+    boolean isFirstReport =
+        peerFaults.addReport(
+            reporter.getIncarnation(), peer, job.data.getEpoch(), records.getCount());
+    if (isFirstReport) {
+      job.context.scheduleCallback(
+          REDELIVERY_DELAY_MILLIS,
+          () -> {
+            if (current.equals(barrier)) {
+              barrier = null;
+              peerFaults
+                  .findCulprit(job.membership::isLive)
+                  .ifPresent(
+                      culprit ->
+                          job.membership.quarantineWorker(
+                              culprit, "other workers cannot exchange frames with it"));
+            }
+          });
+    }
+  }
+}

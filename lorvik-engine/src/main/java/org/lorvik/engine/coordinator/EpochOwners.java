@@ -1,0 +1,69 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** The workers that own shards in one epoch, and the connections on which they were configured. */
+final class EpochOwners {
+  private final ActiveJob job;
+  private final long epoch;
+  private final Map<Long, Long> connectionIds = new LinkedHashMap<>();
+  private long checkedVersion = -1;
+
+  EpochOwners(ActiveJob job) {
+    this.job = job;
+    this.epoch = job.data.getEpoch();
+    for (ShardAssignment shard : job.data.getShardsList()) {
+      connectionIds.put(
+          shard.getIncarnation(), job.membership.getConnectionId(shard.getIncarnation()));
+    }
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  Set<Long> getIncarnations() {
+    return connectionIds.keySet();
+  }
+
+  /** Returns whether every owner still has its connection, so that no message was lost. */
+  boolean areAllConnected() {
+    if (checkedVersion != job.membership.getVersion()) {
+      for (Map.Entry<Long, Long> owner : connectionIds.entrySet()) {
+        long connectionId = job.membership.getConnectionId(owner.getKey());
+        if (connectionId == Membership.NO_CONNECTION || connectionId != owner.getValue()) {
+          return false;
+        }
+      }
+      checkedVersion = job.membership.getVersion();
+    }
+    return true;
+  }
+
+  void broadcastMessage(CoordinatorMessage.Builder message) {
+    CoordinatorMessage built = message.setEpoch(epoch).build();
+    connectionIds.values().forEach(id -> job.context.network.sendToWorker(id, built));
+  }
+
+  void broadcastConfiguration() {
+    Configure.Builder configuration =
+        Configure.newBuilder()
+            .setRun(job.getRun())
+            .setGraphDescriptor(job.data.getGraph().getGraphDescriptor())
+            .addAllShards(job.data.getShardsList());
+    for (long incarnation : connectionIds.keySet()) {
+      configuration.addOwners(
+          Objects.requireNonNull(job.context.state.getWorkers().get(incarnation)));
+    }
+    if (job.data.hasCheckpoint()) {
+      configuration.setCheckpoint(job.data.getCheckpoint());
+    }
+    broadcastMessage(job.createMessage().setConfigure(configuration));
+  }
+}

@@ -1,0 +1,89 @@
+package org.lorvik.engine.coordinator;
+
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.storage.Storage;
+
+/** Takes the active job through its phases: stages, supersteps, and publication or cleanup. */
+final class JobDriver {
+  private final ActiveJob job;
+  private final JobFinisher finisher;
+  private @Nullable StageDriver stages;
+  private @Nullable EpochDriver epochs;
+
+  JobDriver(ActiveJob job) {
+    this.job = job;
+    this.finisher = new JobFinisher(job);
+    if (job.data.getState().getState() == JobState.QUEUED) {
+      job.showState(JobState.LOADING, "");
+    }
+    if (job.data.getSpec().hasRun()) {
+      loadProgram();
+    } else {
+      stages = new StageDriver(job, GraphRequirements.getDefaultInstance());
+    }
+  }
+
+  ActiveJob getJob() {
+    return job;
+  }
+
+  int getCompletedTaskCount() {
+    return stages == null ? 0 : stages.getCompletedTaskCount();
+  }
+
+  /** Starts whatever the current state allows. Safe to call at any time. */
+  void advanceJob() {
+    if (job.data.hasOutcome()) {
+      finisher.advanceCleanup();
+    } else if (!job.isOutcomeProposed() && stages != null) {
+      int liveCount = job.membership.getLiveCount();
+      int minWorkers = Math.max(1, job.getRun().getMinWorkers());
+      if (liveCount < minWorkers) {
+        job.showState(
+            JobState.PAUSED,
+            "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
+      } else if (epochs != null && job.data.hasGraph()) {
+        epochs.advanceEpochs();
+      } else {
+        stages.advanceStages();
+      }
+    }
+  }
+
+  void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    if (message.hasJobEnded()) {
+      finisher.confirmStopped(worker.getIncarnation());
+    } else if (job.isOutcomeProposed()) {
+      return;
+    } else if (message.hasTaskResult() && stages != null) {
+      stages.handleResult(message.getTaskResult());
+    } else if (epochs != null) {
+      epochs.handleMessage(worker, message);
+    }
+  }
+
+  private void loadProgram() {
+    ProgramSpec spec = job.getRun().getProgram();
+    Storage storage = job.context.storage;
+    job.context.runWithRetries(
+        () -> ProgramClass.load(spec, storage).createInstance(),
+        instance -> {
+          stages = new StageDriver(job, instance.schema().getRequirements());
+          epochs = new EpochDriver(job, instance);
+        },
+        (failure, isRetried) -> {
+          if (!isRetried) {
+            job.failJob(failure.getMessage());
+          } else if (!job.isOutcomeProposed()) {
+            job.showState(JobState.PAUSED, "cannot read the program: " + failure.getMessage());
+          }
+          return !job.isOutcomeProposed();
+        });
+  }
+}

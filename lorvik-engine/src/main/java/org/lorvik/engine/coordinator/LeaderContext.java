@@ -1,0 +1,110 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.concurrent.Callable;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.Storage;
+
+/**
+ * What the parts of one leadership share. Each callback is followed by {@code onChange}, and none
+ * runs once the leadership has ended.
+ */
+final class LeaderContext {
+  final CoordinatorConfig config;
+  final ClusterState state;
+  final Scheduler scheduler;
+  final CoordinatorNetwork network;
+  final Storage storage;
+  final long term;
+  private final Runnable onChange;
+  private boolean isActive = true;
+
+  LeaderContext(
+      CoordinatorConfig config,
+      ClusterState state,
+      Scheduler scheduler,
+      CoordinatorNetwork network,
+      Storage storage,
+      long term,
+      Runnable onChange) {
+    this.config = config;
+    this.state = state;
+    this.scheduler = scheduler;
+    this.network = network;
+    this.storage = storage;
+    this.term = term;
+    this.onChange = onChange;
+  }
+
+  void endLeadership() {
+    isActive = false;
+  }
+
+  long getNowMillis() {
+    return scheduler.getMonotonicMillis();
+  }
+
+  String getClusterDirectory() {
+    return config.storageLocation() + "/" + state.getClusterName();
+  }
+
+  void proposeCommand(Command.Builder command, Runnable onApplied) {
+    network.proposeCommand(
+        command.setTimeMs(scheduler.getWallClockMillis()).build(), guardCallback(onApplied));
+  }
+
+  void scheduleCallback(long delayMillis, Runnable callback) {
+    scheduler.scheduleCallback(delayMillis, guardCallback(callback));
+  }
+
+  /**
+   * Runs storage work in the background and retries it as {@link Failures#shouldRetry} says.
+   *
+   * @param onFailure told of each failure and of whether a retry would follow. It returns whether
+   *     to go on.
+   */
+  <T> void runWithRetries(
+      Callable<T> work, Consumer<T> onSuccess, BiPredicate<Failure, Boolean> onFailure) {
+    runAttempt(work, onSuccess, onFailure, 1);
+  }
+
+  /** Deletes files in the background. What a failure leaves is deleted with the job's directory. */
+  void runCleanup(Callable<?> work) {
+    runWithRetries(work, _ -> {}, (_, _) -> false);
+  }
+
+  Runnable guardCallback(Runnable callback) {
+    return () -> {
+      if (isActive) {
+        callback.run();
+        onChange.run();
+      }
+    };
+  }
+
+  private <T> void runAttempt(
+      Callable<T> work,
+      Consumer<T> onSuccess,
+      BiPredicate<Failure, Boolean> onFailure,
+      int attemptCount) {
+    Consumer<Throwable> retry =
+        throwable -> {
+          Failure failure = Failures.classifyFailure(throwable);
+          boolean shouldRetry = Failures.shouldRetry(failure, attemptCount);
+          if (onFailure.test(failure, shouldRetry) && shouldRetry) {
+            scheduleCallback(
+                Failures.getRetryDelayMillis(attemptCount),
+                () -> runAttempt(work, onSuccess, onFailure, attemptCount + 1));
+          }
+        };
+    scheduler.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        work,
+        result -> guardCallback(() -> onSuccess.accept(result)).run(),
+        throwable -> guardCallback(() -> retry.accept(throwable)).run());
+  }
+}

@@ -1,0 +1,232 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.RemoveWorker;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMetrics;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's view of the workers: their connections, their liveness and their eviction. */
+final class Membership {
+  static final long NO_CONNECTION = -1;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+  private static final long TICK_MILLIS = 100;
+  private static final long QUARANTINE_MILLIS = 30_000;
+  // When every worker is silent, the coordinator's own network is the likelier cause.
+  private static final int TOTAL_SILENCE_FACTOR = 3;
+
+  private static final class Member {
+    final WorkerInfo info;
+    long connectionId = NO_CONNECTION;
+    long lastHeardMillis;
+    WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
+
+    Member(WorkerInfo info, long lastHeardMillis) {
+      this.info = info;
+      this.lastHeardMillis = lastHeardMillis;
+    }
+  }
+
+  private final LeaderContext context;
+  // The replicated members, less those whose eviction is proposed.
+  private final Map<Long, Member> members = new LinkedHashMap<>();
+  private final Map<Long, Member> membersByConnection = new HashMap<>();
+  private final Map<String, Long> quarantineEndMillis = new HashMap<>();
+  private long version;
+  private long lastJoinMillis;
+  private long lastTickMillis;
+
+  Membership(LeaderContext context) {
+    this.context = context;
+    this.lastTickMillis = context.getNowMillis();
+    for (WorkerInfo worker : context.state.getWorkers().values()) {
+      // Workers need up to one timeout to notice that the leader has changed.
+      Member member = new Member(worker, lastTickMillis + context.config.heartbeatTimeoutMillis());
+      members.put(worker.getIncarnation(), member);
+      probeMember(member);
+    }
+    context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
+  }
+
+  /** Returns a number that changes whenever a connection or the set of usable workers does. */
+  long getVersion() {
+    return version;
+  }
+
+  void markChanged() {
+    version++;
+  }
+
+  long getMillisSinceLastJoin() {
+    return context.getNowMillis() - lastJoinMillis;
+  }
+
+  List<WorkerInfo> getLiveWorkers() {
+    return members.values().stream().map(member -> member.info).toList();
+  }
+
+  int getLiveCount() {
+    return members.size();
+  }
+
+  boolean isLive(long incarnation) {
+    return members.containsKey(incarnation);
+  }
+
+  boolean areAllConnected() {
+    return membersByConnection.size() == members.size();
+  }
+
+  long getConnectionId(long incarnation) {
+    Member member = members.get(incarnation);
+    return member == null ? NO_CONNECTION : member.connectionId;
+  }
+
+  /** Returns the worker that registered on a connection, if it is still a member. */
+  @Nullable WorkerInfo findWorker(long connectionId) {
+    Member member = membersByConnection.get(connectionId);
+    return member == null ? null : member.info;
+  }
+
+  WorkerMetrics getMetrics(long incarnation) {
+    Member member = members.get(incarnation);
+    return member == null ? WorkerMetrics.getDefaultInstance() : member.metrics;
+  }
+
+  /** Returns the connected workers that may get new work. Quarantined ones are a last resort. */
+  List<WorkerInfo> getUsableWorkers() {
+    List<WorkerInfo> workers =
+        members.values().stream()
+            .filter(member -> member.connectionId != NO_CONNECTION)
+            .map(member -> member.info)
+            .filter(worker -> !context.state.isDraining(worker.getIncarnation()))
+            .toList();
+    List<WorkerInfo> trusted =
+        workers.stream()
+            .filter(worker -> !quarantineEndMillis.containsKey(worker.getId()))
+            .toList();
+    return trusted.isEmpty() ? workers : trusted;
+  }
+
+  void sendMessage(long incarnation, CoordinatorMessage message) {
+    long connectionId = getConnectionId(incarnation);
+    if (connectionId != NO_CONNECTION) {
+      context.network.sendToWorker(connectionId, message);
+    }
+  }
+
+  void addMember(WorkerInfo worker) {
+    lastJoinMillis = context.getNowMillis();
+    members.putIfAbsent(worker.getIncarnation(), new Member(worker, lastJoinMillis));
+    version++;
+  }
+
+  /** Makes {@code connectionId} the member's connection. */
+  void attachConnection(long incarnation, long connectionId) {
+    Member member = Objects.requireNonNull(members.get(incarnation));
+    if (member.connectionId != connectionId) {
+      closeConnection(member);
+      member.connectionId = connectionId;
+      member.lastHeardMillis = context.getNowMillis();
+      membersByConnection.put(connectionId, member);
+    }
+  }
+
+  void recordHeartbeat(long connectionId, WorkerMetrics metrics) {
+    Member member = membersByConnection.get(connectionId);
+    if (member != null) {
+      member.lastHeardMillis = context.getNowMillis();
+      member.metrics = metrics;
+    }
+  }
+
+  void detachConnection(long connectionId) {
+    Member member = membersByConnection.remove(connectionId);
+    if (member != null) {
+      member.connectionId = NO_CONNECTION;
+      version++;
+      probeMember(member);
+    }
+  }
+
+  /** Evicts a worker that is alive but faulty, and avoids its next incarnation for a while. */
+  void quarantineWorker(long incarnation, String cause) {
+    Member member = members.get(incarnation);
+    if (member != null) {
+      quarantineEndMillis.put(member.info.getId(), context.getNowMillis() + QUARANTINE_MILLIS);
+      evictWorker(incarnation, cause, false);
+    }
+  }
+
+  /** Stops using a worker at once. Commands proposed from now on apply after its removal. */
+  void evictWorker(long incarnation, String cause, boolean hasExited) {
+    Member member = members.remove(incarnation);
+    if (member == null) {
+      return;
+    }
+    LOGGER.warn("evicting worker {}: {}", member.info.getId(), cause);
+    closeConnection(member);
+    context.proposeCommand(
+        Command.newBuilder()
+            .setRemoveWorker(
+                RemoveWorker.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setCause(cause)
+                    .setHasExited(hasExited)),
+        () -> {});
+  }
+
+  private void closeConnection(Member member) {
+    version++;
+    if (member.connectionId != NO_CONNECTION) {
+      membersByConnection.remove(member.connectionId);
+      context.network.closeConnection(member.connectionId);
+    }
+  }
+
+  /** Tells an exited process from a lost connection, which only costs a new epoch. */
+  private void probeMember(Member member) {
+    context.network.probeWorker(
+        member.info,
+        context.guardCallback(
+            () -> {
+              if (member.connectionId == NO_CONNECTION) {
+                evictWorker(member.info.getIncarnation(), "the process has exited", true);
+              }
+            }));
+  }
+
+  private void checkHeartbeats() {
+    long now = context.getNowMillis();
+    // While this process did not run, it could not have heard anything.
+    long pausedMillis = Math.max(0, now - lastTickMillis - 2 * TICK_MILLIS);
+    lastTickMillis = now;
+    long timeout = context.config.heartbeatTimeoutMillis();
+    long shortestSilence = Long.MAX_VALUE;
+    for (Member member : members.values()) {
+      if (member.lastHeardMillis < now) {
+        member.lastHeardMillis = Math.min(now, member.lastHeardMillis + pausedMillis);
+      }
+      shortestSilence = Math.min(shortestSilence, now - member.lastHeardMillis);
+    }
+    boolean areAllSilent = members.size() > 1 && shortestSilence > timeout / 2;
+    long limit = areAllSilent ? TOTAL_SILENCE_FACTOR * timeout : timeout;
+    for (Member member : List.copyOf(members.values())) {
+      if (now - member.lastHeardMillis > limit) {
+        evictWorker(member.info.getIncarnation(), "no heartbeat for " + limit + " ms", false);
+      }
+    }
+    if (quarantineEndMillis.values().removeIf(endMillis -> endMillis <= now)) {
+      version++;
+    }
+    context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
+  }
+}

@@ -1,0 +1,116 @@
+package org.lorvik.engine.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Register;
+import org.lorvik.engine.proto.Welcome;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits workers, once they have shown that they see the cluster's storage. */
+final class Registrar {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
+
+  private final LeaderContext context;
+  private final Membership membership;
+  // Registrations that wait for the cluster's name or for their own commit.
+  private final Map<Long, Register> pendingByConnection = new LinkedHashMap<>();
+
+  Registrar(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    if (context.state.getClusterName().isEmpty()) {
+      initializeCluster();
+    }
+  }
+
+  void registerWorker(long connectionId, Register register) {
+    WorkerInfo worker = register.getInfo();
+    long incarnation = worker.getIncarnation();
+    String clusterName = context.state.getClusterName();
+    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder().setTerm(context.term);
+    if (clusterName.isEmpty()) {
+      pendingByConnection.put(connectionId, register);
+      return;
+    } else if (membership.isLive(incarnation)) {
+      membership.attachConnection(incarnation, connectionId);
+      reply.setWelcome(
+          Welcome.newBuilder()
+              .setLastEndedJobNumber(context.state.getLastEndedJobNumber())
+              .setHeartbeatTimeoutMs(context.config.heartbeatTimeoutMillis()));
+    } else if (context.state.getWorkers().containsKey(incarnation)) {
+      // Its eviction is not committed yet, and a new leader might still need its state.
+      reply.setRefusal("its eviction is in progress");
+    } else if (register.getIsMember()) {
+      reply.setFenced(true);
+    } else if (!register.getNonce().toStringUtf8().equals(clusterName)) {
+      reply.setNonceLocation(context.getClusterDirectory() + "/nonce");
+    } else if (!evictPredecessor(worker)) {
+      reply.setRefusal("another live worker has the id " + worker.getId());
+    } else {
+      addWorker(connectionId, register);
+      return;
+    }
+    context.network.sendToWorker(connectionId, reply.build());
+  }
+
+  void forgetConnection(long connectionId) {
+    pendingByConnection.remove(connectionId);
+  }
+
+  /** Evicts an earlier incarnation with the same id. Returns false if that one is still running. */
+  private boolean evictPredecessor(WorkerInfo worker) {
+    for (WorkerInfo other : membership.getLiveWorkers()) {
+      if (other.getId().equals(worker.getId())) {
+        boolean hasSameAddress =
+            other.getHost().equals(worker.getHost()) && other.getPort() == worker.getPort();
+        if (!hasSameAddress
+            && membership.getConnectionId(other.getIncarnation()) != Membership.NO_CONNECTION) {
+          return false;
+        }
+        membership.evictWorker(other.getIncarnation(), "the worker has restarted", true);
+      }
+    }
+    return true;
+  }
+
+  private void addWorker(long connectionId, Register register) {
+    pendingByConnection.put(connectionId, register);
+    context.proposeCommand(
+        Command.newBuilder().setAddWorker(register.getInfo()),
+        () -> {
+          membership.addMember(register.getInfo());
+          if (pendingByConnection.remove(connectionId) != null) {
+            registerWorker(connectionId, register);
+          }
+        });
+  }
+
+  private void initializeCluster() {
+    String name = "cluster-" + Long.toHexString(context.scheduler.nextRandomLong());
+    context.runWithRetries(
+        () -> {
+          context.storage.writeFile(
+              context.config.storageLocation() + "/" + name + "/nonce", name.getBytes(UTF_8));
+          return true;
+        },
+        _ ->
+            context.proposeCommand(
+                Command.newBuilder().setInitializeCluster(name),
+                () -> {
+                  Map<Long, Register> waiting = new LinkedHashMap<>(pendingByConnection);
+                  pendingByConnection.clear();
+                  waiting.forEach(this::registerWorker);
+                }),
+        (failure, _) -> {
+          LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
+          context.scheduleCallback(1000, this::initializeCluster);
+          return false;
+        });
+  }
+}

@@ -1,0 +1,221 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.lorvik.engine.proto.CheckpointCommitted;
+import org.lorvik.engine.proto.CheckpointFile;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CommitCheckpoint;
+import org.lorvik.engine.proto.JobData;
+import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.PartitionsMoved;
+import org.lorvik.engine.proto.RecoveryCompleted;
+import org.lorvik.engine.proto.RecoveryStarted;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.StartEpoch;
+import org.lorvik.engine.proto.StateChanged;
+import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerLost;
+
+/** One job's part of the replicated state, and the events that its changes produce. */
+final class ReplicatedJob {
+  private final JobData.Builder data;
+
+  ReplicatedJob(JobData data) {
+    this.data = data.toBuilder();
+  }
+
+  static ReplicatedJob createJob(long number, String id, Command submission) {
+    ReplicatedJob job =
+        new ReplicatedJob(
+            JobData.newBuilder()
+                .setNumber(number)
+                .setId(id)
+                .setSpec(submission.getSubmitJob())
+                .setSubmitTimeMs(submission.getTimeMs())
+                .build());
+    job.addEvent(
+        submission.getTimeMs(), JobEvent.newBuilder().setStateChanged(job.data.getState()));
+    return job;
+  }
+
+  JobDataOrBuilder getData() {
+    return data;
+  }
+
+  JobData takeSnapshot() {
+    return data.build();
+  }
+
+  boolean hasEnded() {
+    return switch (data.getState().getState()) {
+      case COMPLETED, FAILED, CANCELLED -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the superstep of the last committed record, or -1. */
+  int getCommittedSuperstep() {
+    return data.getRecordsCount() - 1;
+  }
+
+  /** Returns the superstep of the committed checkpoint, or -1 for the input. */
+  int getCheckpointSuperstep() {
+    return data.hasCheckpoint() ? data.getCheckpoint().getSuperstep() : -1;
+  }
+
+  List<ShardAssignment> getShardsOf(long incarnation) {
+    return data.getShardsList().stream()
+        .filter(shard -> shard.getIncarnation() == incarnation)
+        .toList();
+  }
+
+  /** Applies a command. {@code newEpoch} is the number of the epoch that it starts, if it does. */
+  void applyCommand(Command command, long newEpoch) {
+    long timeMs = command.getTimeMs();
+    // After the outcome is decided, only its publication can still pause or finish.
+    if (data.hasOutcome() && !command.hasFinishJob() && !command.hasSetState()) {
+      return;
+    }
+    switch (command.getTypeCase()) {
+      case SET_STATE -> changeState(command.getSetState(), timeMs);
+      case START_STAGE -> data.setStage(command.getStartStage());
+      case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
+      case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
+      case APPEND_RECORD -> appendRecord(command.getAppendRecord());
+      case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint(), timeMs);
+      case COMPLETE_RECOVERY -> completeRecovery(command.getCompleteRecovery(), timeMs);
+      case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
+      case FINISH_JOB -> finishJob(command.getFinishJob(), timeMs);
+      default -> throw new IllegalArgumentException("unknown command " + command.getTypeCase());
+    }
+  }
+
+  void recordLostWorker(WorkerInfo worker, Command removal) {
+    List<ShardAssignment> shards = getShardsOf(worker.getIncarnation());
+    if (removal.getRemoveWorker().getHasExited()) {
+      data.addAllCrashedShards(shards);
+    }
+    addEvent(
+        removal.getTimeMs(),
+        JobEvent.newBuilder()
+            .setWorkerLost(
+                WorkerLost.newBuilder()
+                    .setWorker(worker.getId())
+                    .addAllShards(shards)
+                    .setCause(removal.getRemoveWorker().getCause())));
+  }
+
+  /** Enters a terminal state, and drops what only a running job needs. */
+  void finishJob(StateChanged finalState, long timeMs) {
+    data.putAllSummary(data.getOutcome().getOutput().getSummaryMap())
+        .setOutcome(data.getOutcome().toBuilder().clearOutput())
+        .clearStage()
+        .clearCrashedShards();
+    if (data.hasGraph()) {
+      data.setGraph(
+          data.getGraph().toBuilder()
+              .clearGraphDescriptor()
+              .clearPartitionCosts()
+              .clearPartitionMemoryBytes());
+    }
+    changeState(finalState, timeMs);
+  }
+
+  private void changeState(StateChanged state, long timeMs) {
+    if (!state.equals(data.getState())) {
+      data.setState(state);
+      addEvent(timeMs, JobEvent.newBuilder().setStateChanged(state));
+    }
+  }
+
+  private void startEpoch(StartEpoch start, long epoch, long timeMs) {
+    boolean isFirstPlacement = data.getShardsCount() == 0;
+    List<ShardAssignment> newShards =
+        start.getShardsList().stream()
+            .filter(shard -> shard.getId() >= data.getNextShardId())
+            .toList();
+    if (start.getDiscardsCheckpoint()) {
+      data.clearCheckpoint();
+    }
+    Map<Integer, Integer> restoredSupersteps = new TreeMap<>();
+    for (ShardAssignment shard : start.getShardsList()) {
+      restoredSupersteps.put(
+          shard.getId(),
+          data.getRestoredSuperstepsOrDefault(shard.getId(), getCheckpointSuperstep()));
+    }
+    data.setEpoch(epoch)
+        .clearShards()
+        .addAllShards(start.getShardsList())
+        .clearRestoredSupersteps()
+        .putAllRestoredSupersteps(restoredSupersteps)
+        .setNextShardId(data.getNextShardId() + newShards.size());
+    if (start.getRetiredComputeCountsCount() > 0) {
+      data.clearRetiredComputeCounts()
+          .addAllRetiredComputeCounts(start.getRetiredComputeCountsList());
+    }
+    if (start.getIsRecovery()) {
+      data.addAllRecoveringShards(newShards);
+      addEvent(
+          timeMs,
+          JobEvent.newBuilder()
+              .setRecoveryStarted(
+                  RecoveryStarted.newBuilder()
+                      .setEpoch(epoch)
+                      .setCheckpointSuperstep(getCheckpointSuperstep())
+                      .setTargetSuperstep(getCommittedSuperstep())
+                      .addAllAssignments(newShards)
+                      .setPredictedMs(start.getPredictedMs())));
+    } else if (!isFirstPlacement && !newShards.isEmpty()) {
+      addEvent(
+          timeMs,
+          JobEvent.newBuilder()
+              .setPartitionsMoved(PartitionsMoved.newBuilder().addAllAssignments(newShards)));
+    }
+  }
+
+  private void appendRecord(SuperstepRecord record) {
+    if (record.getSuperstep() == data.getRecordsCount()) {
+      data.addRecords(record).putAllSummary(record.getSummaryMap()).clearCrashedShards();
+      addEvent(
+          record.getMetrics().getTimeMs(),
+          JobEvent.newBuilder().setSuperstepCompleted(record.getMetrics()));
+    }
+  }
+
+  private void commitCheckpoint(CommitCheckpoint commit, long timeMs) {
+    // A manifest from an older epoch would release logs that a recovery is reading.
+    if (commit.getEpoch() != data.getEpoch()) {
+      return;
+    }
+    CheckpointManifest manifest = commit.getManifest();
+    data.setCheckpoint(manifest);
+    long bytes = manifest.getFilesList().stream().mapToLong(CheckpointFile::getSize).sum();
+    addEvent(
+        timeMs,
+        JobEvent.newBuilder()
+            .setCheckpointCommitted(
+                CheckpointCommitted.newBuilder()
+                    .setSuperstep(manifest.getSuperstep())
+                    .setBytes(bytes)));
+  }
+
+  private void completeRecovery(RecoveryCompleted completion, long timeMs) {
+    // A shard that was lost again has been replaced by others that cover its partitions.
+    List<ShardAssignment> recomputed =
+        data.getShardsList().stream().filter(data.getRecoveringShardsList()::contains).toList();
+    data.clearRecoveringShards();
+    addEvent(
+        timeMs,
+        JobEvent.newBuilder()
+            .setRecoveryCompleted(completion.toBuilder().addAllRecomputed(recomputed)));
+  }
+
+  private void addEvent(long timeMs, JobEvent.Builder event) {
+    data.addEvents(event.setTimeMs(timeMs));
+  }
+}

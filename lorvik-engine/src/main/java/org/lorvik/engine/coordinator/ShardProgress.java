@@ -1,0 +1,98 @@
+package org.lorvik.engine.coordinator;
+
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardReport;
+
+/** The supersteps that the shards of one epoch have completed since the checkpoint. */
+final class ShardProgress {
+  /** The reports of one superstep so far. */
+  static final class Tally {
+    int shardCount;
+    long digest;
+  }
+
+  private final List<ShardAssignment> shards;
+  private final int checkpointSuperstep;
+  private final Map<Integer, ShardReport> lastReports = new HashMap<>();
+  private final Map<Integer, Tally> tallies = new HashMap<>();
+  private int minSuperstep;
+  private int maxSuperstep;
+
+  ShardProgress(List<ShardAssignment> shards, int checkpointSuperstep) {
+    this.shards = List.copyOf(shards);
+    this.checkpointSuperstep = checkpointSuperstep;
+    this.minSuperstep = checkpointSuperstep;
+    this.maxSuperstep = checkpointSuperstep;
+  }
+
+  /** Adds a report. Each shard's reports come in superstep order. */
+  void addReport(ShardReport report) {
+    if (report.getSuperstep() > getCompletedSuperstep(report.getShard())) {
+      lastReports.put(report.getShard(), report);
+      Tally tally = tallies.computeIfAbsent(report.getSuperstep(), _ -> new Tally());
+      tally.shardCount++;
+      tally.digest += report.getDigest();
+      maxSuperstep = Math.max(maxSuperstep, report.getSuperstep());
+    }
+  }
+
+  /** Returns the last superstep that {@link #takeCompletedTally} has passed. */
+  int getMinSuperstep() {
+    return minSuperstep;
+  }
+
+  int getMaxSuperstep() {
+    return maxSuperstep;
+  }
+
+  /** Advances the minimum by one and returns that superstep's tally, if every shard reported it. */
+  @Nullable Tally takeCompletedTally() {
+    Tally tally = tallies.get(minSuperstep + 1);
+    if (tally == null || tally.shardCount < shards.size()) {
+      return null;
+    }
+    return tallies.remove(++minSuperstep);
+  }
+
+  /** Returns each shard's last report in partition order. Every shard must have one. */
+  List<ShardReport> getLastReports() {
+    return shards.stream()
+        .map(shard -> Objects.requireNonNull(lastReports.get(shard.getId())))
+        .toList();
+  }
+
+  /** Returns the bit set of the shards that have not completed {@code superstep}. */
+  ByteString selectTargets(int superstep) {
+    return selectShards(shard -> getCompletedSuperstep(shard.getId()) < superstep);
+  }
+
+  /** Returns the bit set of the shards that are known to have sent nothing in {@code superstep}. */
+  ByteString selectSilentShards(int superstep) {
+    return selectShards(
+        shard -> {
+          ShardReport report = lastReports.get(shard.getId());
+          return report != null && report.getSuperstep() == superstep && !report.getHasOutbox();
+        });
+  }
+
+  private int getCompletedSuperstep(int shardId) {
+    ShardReport report = lastReports.get(shardId);
+    return report == null ? checkpointSuperstep : report.getSuperstep();
+  }
+
+  private ByteString selectShards(Predicate<ShardAssignment> isSelected) {
+    BitSet bits = new BitSet();
+    for (int index = 0; index < shards.size(); index++) {
+      bits.set(index, isSelected.test(shards.get(index)));
+    }
+    return ByteString.copyFrom(bits.toByteArray());
+  }
+}

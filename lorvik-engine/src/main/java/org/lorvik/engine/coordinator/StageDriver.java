@@ -1,0 +1,231 @@
+package org.lorvik.engine.coordinator;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.RunTask;
+import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.engine.proto.StageProgress;
+import org.lorvik.engine.proto.TaskResult;
+import org.lorvik.engine.proto.WorkerInfo;
+
+/**
+ * Runs the stages that generate, import or prepare a graph, and repeats the tasks that are lost.
+ */
+final class StageDriver {
+  private static final int PLANNING_TASK = -1;
+  private static final int MAX_RESTART_COUNT = 2;
+  private static final int MAX_LOST_ATTEMPT_COUNT = 5;
+  // The rest of a worker's memory is for its JVM and for estimates that are too low.
+  private static final double TASK_MEMORY_FRACTION = 0.7;
+
+  private record Attempt(int taskIndex, long incarnation, long connectionId) {}
+
+  private final ActiveJob job;
+  private final GraphRequirements requirements;
+  private final ArrayDeque<Integer> waitingTasks = new ArrayDeque<>();
+  private final Map<String, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<Integer, ByteString> results = new TreeMap<>();
+  private final Map<Integer, Integer> failureCounts = new HashMap<>();
+  private final Map<Integer, Integer> lostCounts = new HashMap<>();
+  private final List<Attempt> lostAttempts = new ArrayList<>();
+  private long stageNumber;
+  private long membershipVersion = -1;
+  private boolean hasNewWork;
+  private String pauseReason = "";
+
+  StageDriver(ActiveJob job, GraphRequirements requirements) {
+    this.job = job;
+    this.requirements = requirements;
+    beginStage();
+  }
+
+  int getCompletedTaskCount() {
+    return results.size();
+  }
+
+  void advanceStages() {
+    if (membershipVersion != job.membership.getVersion()) {
+      membershipVersion = job.membership.getVersion();
+      requeueLostAttempts();
+    }
+    if (hasNewWork && job.membership.areAllConnected()) {
+      hasNewWork = false;
+      startAttempts();
+    }
+    if (attempts.isEmpty() && !hasNewWork && !waitingTasks.isEmpty()) {
+      job.showState(JobState.PAUSED, "every live worker is draining");
+    } else {
+      job.showState(pauseReason.isEmpty() ? JobState.LOADING : JobState.PAUSED, pauseReason);
+    }
+  }
+
+  void handleResult(TaskResult result) {
+    Attempt attempt = attempts.remove(result.getAttemptName());
+    if (attempt == null) {
+      return;
+    }
+    hasNewWork = true;
+    if (result.hasFailure()) {
+      handleFailure(attempt.taskIndex(), result.getFailure());
+      return;
+    }
+    pauseReason = "";
+    if (result.hasPlan()) {
+      followPlan(result.getPlan());
+    } else {
+      results.put(attempt.taskIndex(), result.getResult());
+      enqueuePlanningIfDone();
+    }
+  }
+
+  private void beginStage() {
+    IntStream.range(0, getStage().getTaskCount()).forEach(waitingTasks::add);
+    enqueuePlanningIfDone();
+    hasNewWork = true;
+  }
+
+  private Stage getStage() {
+    return job.data.getStage().getStage();
+  }
+
+  private void enqueuePlanningIfDone() {
+    if (results.size() == getStage().getTaskCount()) {
+      waitingTasks.add(PLANNING_TASK);
+    }
+  }
+
+  private void followPlan(StagePlan plan) {
+    if (plan.hasStage()) {
+      proposeStage(job.data.getStage().toBuilder().setStage(plan.getStage()));
+    } else if (plan.hasGraph()) {
+      job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), () -> {});
+    } else {
+      job.decideOutcome(JobState.COMPLETED, "", plan.getOutput());
+    }
+  }
+
+  private void proposeStage(StageProgress.Builder progress) {
+    stageNumber++;
+    waitingTasks.clear();
+    attempts.clear();
+    results.clear();
+    failureCounts.clear();
+    lostCounts.clear();
+    job.proposeCommand(Command.newBuilder().setStartStage(progress), this::beginStage);
+  }
+
+  private void handleFailure(int taskIndex, Failure failure) {
+    int failureCount = failureCounts.merge(taskIndex, 1, Integer::sum);
+    int restartCount = job.data.getStage().getRestartCount();
+    if (Failures.shouldRetry(failure, failureCount)) {
+      if (failureCount >= Failures.DAMAGE_ATTEMPT_COUNT && pauseReason.isEmpty()) {
+        pauseReason = "storage is unavailable: " + failure.getMessage();
+      }
+      long failedStageNumber = stageNumber;
+      job.context.scheduleCallback(
+          Failures.getRetryDelayMillis(failureCount),
+          () -> {
+            if (stageNumber == failedStageNumber) {
+              waitingTasks.add(taskIndex);
+              hasNewWork = true;
+            }
+          });
+    } else if (failure.getKind() == Failure.Kind.DAMAGED_FILE && restartCount < MAX_RESTART_COUNT) {
+      // Temporary files do not survive a power loss, but the input does.
+      proposeStage(StageProgress.newBuilder().setRestartCount(restartCount + 1));
+    } else {
+      job.failJob(failure.getMessage());
+    }
+  }
+
+  private void requeueLostAttempts() {
+    hasNewWork = true;
+    for (Map.Entry<String, Attempt> entry : List.copyOf(attempts.entrySet())) {
+      Attempt attempt = entry.getValue();
+      if (job.membership.getConnectionId(attempt.incarnation()) != attempt.connectionId()) {
+        attempts.remove(entry.getKey());
+        waitingTasks.addFirst(attempt.taskIndex());
+        lostAttempts.add(attempt);
+      }
+    }
+    lostAttempts.removeIf(this::countCrash);
+  }
+
+  /** Counts an attempt whose worker is gone, and returns whether its fate is known. */
+  private boolean countCrash(Attempt attempt) {
+    if (job.membership.isLive(attempt.incarnation())) {
+      return job.membership.getConnectionId(attempt.incarnation()) != Membership.NO_CONNECTION;
+    }
+    if (lostCounts.merge(attempt.taskIndex(), 1, Integer::sum) == MAX_LOST_ATTEMPT_COUNT) {
+      job.failJob(
+          "task %d of stage '%s' was running on %d workers when they were lost"
+              .formatted(attempt.taskIndex(), getStage().getName(), MAX_LOST_ATTEMPT_COUNT));
+    }
+    return true;
+  }
+
+  /** Gives each worker up to one task per thread, in rounds, so that few tasks spread widely. */
+  private void startAttempts() {
+    List<WorkerInfo> workers = job.membership.getUsableWorkers();
+    if (workers.isEmpty() || waitingTasks.isEmpty()) {
+      return;
+    }
+    Map<Long, Integer> runningCounts = new HashMap<>();
+    attempts
+        .values()
+        .forEach(attempt -> runningCounts.merge(attempt.incarnation(), 1, Integer::sum));
+    RunTask template = describeTask(workers);
+    int maxThreadCount = workers.stream().mapToInt(WorkerInfo::getThreadCount).max().orElseThrow();
+    for (int round = 0; round < maxThreadCount; round++) {
+      for (WorkerInfo worker : workers) {
+        if (!waitingTasks.isEmpty()
+            && round < worker.getThreadCount()
+            && round >= runningCounts.getOrDefault(worker.getIncarnation(), 0)) {
+          startAttempt(worker.getIncarnation(), template, waitingTasks.remove());
+        }
+      }
+    }
+  }
+
+  private void startAttempt(long incarnation, RunTask template, int taskIndex) {
+    String name = Long.toHexString(job.context.scheduler.nextRandomLong());
+    attempts.put(
+        name, new Attempt(taskIndex, incarnation, job.membership.getConnectionId(incarnation)));
+    RunTask.Builder task = template.toBuilder().setAttemptName(name).setTaskIndex(taskIndex);
+    if (taskIndex == PLANNING_TASK) {
+      task.addAllResults(results.values());
+    }
+    job.membership.sendMessage(incarnation, job.createMessage().setRunTask(task).build());
+  }
+
+  private RunTask describeTask(List<WorkerInfo> workers) {
+    long bytesPerThread =
+        workers.stream()
+            .mapToLong(worker -> worker.getMemoryBytes() / worker.getThreadCount())
+            .min()
+            .orElseThrow();
+    return RunTask.newBuilder()
+        .setSpec(job.data.getSpec())
+        .setRequirements(requirements)
+        .setJobDirectory(job.getLocations().jobDirectory())
+        .setStagingDirectory(job.getLocations().stagingDirectory())
+        .setStage(getStage())
+        .setClusterThreadCount(workers.stream().mapToInt(WorkerInfo::getThreadCount).sum())
+        .setTaskMemoryBytes((long) (bytesPerThread * TASK_MEMORY_FRACTION))
+        .setClusterMemoryBytes(workers.stream().mapToLong(WorkerInfo::getMemoryBytes).sum())
+        .build();
+  }
+}

@@ -1,0 +1,84 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.PartitionStatus;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.proto.WorkerStatus;
+
+/** Builds what clients see from the replicated state and the leader's latest reports. */
+final class StatusReports {
+  private StatusReports() {}
+
+  /** Returns a job's status without its partitions. */
+  static JobStatus.Builder describeJob(Leader leader, ReplicatedJob job) {
+    JobDataOrBuilder data = job.getData();
+    JobDriver driver = leader.findDriver(job);
+    Stage stage = data.getStage().getStage();
+    return JobStatus.newBuilder()
+        .setId(data.getId())
+        .setSpec(data.getSpec())
+        .setState(data.getState().getState())
+        .setReason(data.getState().getReason())
+        .setSuperstep(job.getCommittedSuperstep())
+        .setCheckpointSuperstep(job.getCheckpointSuperstep())
+        .putAllSummary(data.getSummaryMap())
+        .setStageName(stage.getName())
+        .setStageTaskCount(stage.getTaskCount())
+        .setStageCompletedTaskCount(
+            driver == null ? 0 : Math.min(stage.getTaskCount(), driver.getCompletedTaskCount()))
+        .setVertexCount(data.getGraph().getVertexCount())
+        .setEdgeCount(data.getGraph().getEdgeCount())
+        .setSubmitTimeMs(data.getSubmitTimeMs());
+  }
+
+  static List<PartitionStatus> describePartitions(Leader leader, ReplicatedJob job) {
+    JobDriver driver = leader.findDriver(job);
+    ComputeCounts progress =
+        driver == null ? new ComputeCounts(job) : driver.getJob().computeCounts;
+    List<ShardAssignment> shards = job.getData().getShardsList();
+    List<Integer> finalCounts = job.getData().getOutcome().getComputeCountsList();
+    List<Integer> counts = finalCounts.isEmpty() ? progress.getTotalCounts(shards) : finalCounts;
+    List<PartitionStatus> partitions = new ArrayList<>();
+    for (ShardAssignment shard : shards) {
+      PartitionStatus.Builder status =
+          PartitionStatus.newBuilder()
+              .setWorker(shard.getWorkerId())
+              .setCompletedSuperstep(progress.getCompletedSuperstep(shard));
+      for (int index = 0; index < shard.getPartitionCount(); index++) {
+        int id = shard.getFirstPartition() + index;
+        partitions.add(status.setId(id).setComputeCount(counts.get(id)).build());
+      }
+    }
+    return partitions;
+  }
+
+  static List<WorkerStatus> describeWorkers(Leader leader) {
+    ClusterState state = leader.context.state;
+    ReplicatedJob job = state.getActiveJob();
+    Map<Long, List<ShardAssignment>> shardsByOwner =
+        job == null
+            ? Map.of()
+            : job.getData().getShardsList().stream()
+                .collect(Collectors.groupingBy(ShardAssignment::getIncarnation));
+    return Stream.concat(state.getWorkers().values().stream(), state.getLostWorkers().stream())
+        .map(
+            worker -> {
+              long incarnation = worker.getIncarnation();
+              return WorkerStatus.newBuilder()
+                  .setInfo(worker)
+                  .setAlive(leader.membership.isLive(incarnation))
+                  .setDraining(state.isDraining(incarnation))
+                  .addAllShards(shardsByOwner.getOrDefault(incarnation, List.of()))
+                  .setMetrics(leader.membership.getMetrics(incarnation))
+                  .build();
+            })
+        .toList();
+  }
+}

@@ -1,0 +1,94 @@
+package org.lorvik.engine.exchange;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.MessageList;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.program.Reducer;
+
+/** One thread's stable sort of messages by key. */
+final class MessageSorter {
+  private static final int MAX_INSERTION_COUNT = 48;
+  private static final int MAX_DIGIT_BITS = 11;
+
+  private final MessageList temporary;
+  private final int[] offsets = new int[(1 << MAX_DIGIT_BITS) + 1];
+
+  MessageSorter(BufferPool pool) {
+    this.temporary = new MessageList(pool);
+  }
+
+  /** Sorts the list and, with a reducer, combines the messages to each key in send order. */
+  void sortMessages(MessageList messages, @Nullable Reducer reducer) {
+    MessageList sorted =
+        messages.getCount() <= MAX_INSERTION_COUNT
+            ? sortByInsertion(messages)
+            : sortByRadix(messages);
+    int count = 0;
+    for (int index = 0; index < sorted.getCount(); index++) {
+      long key = sorted.getKey(index);
+      long value = sorted.getValue(index);
+      if (reducer != null && count > 0 && messages.getKey(count - 1) == key) {
+        count--;
+        value = reducer.combineBits(messages.getValue(count), value);
+      }
+      messages.setMessage(count++, key, value);
+    }
+    messages.setCount(count);
+    temporary.clearMessages();
+  }
+
+  private static MessageList sortByInsertion(MessageList messages) {
+    for (int index = 1; index < messages.getCount(); index++) {
+      long key = messages.getKey(index);
+      long value = messages.getValue(index);
+      int position = index;
+      for (; position > 0 && messages.getKey(position - 1) > key; position--) {
+        messages.setMessage(
+            position, messages.getKey(position - 1), messages.getValue(position - 1));
+      }
+      messages.setMessage(position, key, value);
+    }
+    return messages;
+  }
+
+  /** Returns the list, of the two, that holds the result. */
+  private MessageList sortByRadix(MessageList messages) {
+    int count = messages.getCount();
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      min = Math.min(min, messages.getKey(index));
+      max = Math.max(max, messages.getKey(index));
+    }
+    int keyBits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+    int digitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
+    temporary.setCount(count);
+    MessageList source = messages;
+    MessageList target = temporary;
+    for (int shift = 0; shift < keyBits; shift += digitBits) {
+      distributeMessages(source, target, min, shift, (1 << digitBits) - 1);
+      MessageList previousSource = source;
+      source = target;
+      target = previousSource;
+    }
+    return source;
+  }
+
+  private void distributeMessages(
+      MessageList source, MessageList target, long min, int shift, int mask) {
+    Arrays.fill(offsets, 0, mask + 2, 0);
+    int count = source.getCount();
+    for (int index = 0; index < count; index++) {
+      offsets[((int) ((source.getKey(index) - min) >>> shift) & mask) + 1]++;
+    }
+    for (int digit = 1; digit <= mask; digit++) {
+      offsets[digit] += offsets[digit - 1];
+    }
+    for (int index = 0; index < count; index++) {
+      long key = source.getKey(index);
+      int position = offsets[(int) ((key - min) >>> shift) & mask]++;
+      target.setMessage(position, key, source.getValue(index));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package org.lorvik.engine.exchange;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.setInt;
+
+import org.lorvik.engine.compute.KeySpace;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+
+/**
+ * A view of a frame's payload: four int32 (type, channel, offset, count) and then the data.
+ *
+ * @param offset the position of the first value in the target shard's inbox
+ * @param data the address after the header
+ */
+record Part(Type type, int channel, int offset, int count, long data) {
+  static final int HEADER_BYTES = 16;
+
+  /** The most values in a part, chosen so that it fits in a 256 KiB buffer. */
+  static final int MAX_VALUE_COUNT = 30_720;
+
+  private static final Type[] TYPES = Type.values();
+
+  /** What the data holds. Also the kind of a log chunk. */
+  enum Type {
+    /** Nothing: the transfer is empty. */
+    EMPTY,
+    /** The low 32 bits of each subscribed slot, ascending. */
+    SLOTS,
+    /** One value per subscribed slot. */
+    VALUES,
+    /** The same, as a packed column of differences from the absent bits. */
+    PACKED_VALUES,
+    /** The targets' indexes, then the values. */
+    INDEX_MESSAGES,
+    /** The targets' ids, then the values. */
+    ID_MESSAGES;
+
+    static Type forKeySpace(KeySpace keySpace) {
+      return keySpace == KeySpace.INDEX ? INDEX_MESSAGES : ID_MESSAGES;
+    }
+
+    /** Returns the key of a log chunk of this type. */
+    long getChunkKey(int partitionIndex, int channel) {
+      return ((long) partitionIndex * Long.SIZE + channel) * TYPES.length + ordinal();
+    }
+  }
+
+  /** Writes one payload on a compute thread. */
+  @FunctionalInterface
+  interface Builder {
+    NativeBuffer buildPayload(int threadIndex);
+  }
+
+  static Part parsePayload(NativeBuffer payload) {
+    long address = payload.getAddress();
+    return new Part(
+        TYPES[getInt(address, 0)],
+        getInt(address, 1),
+        getInt(address, 2),
+        getInt(address, 3),
+        address + HEADER_BYTES);
+  }
+
+  /** Returns a payload with its header written and room for {@code dataBytes}. */
+  static NativeBuffer createPayload(
+      BufferPool pool, Type type, int channel, int offset, int count, long dataBytes) {
+    NativeBuffer payload = pool.acquireBuffer(HEADER_BYTES + dataBytes);
+    setInt(payload.getAddress(), 0, type.ordinal());
+    setInt(payload.getAddress(), 1, channel);
+    setInt(payload.getAddress(), 2, offset);
+    setInt(payload.getAddress(), 3, count);
+    return payload;
+  }
+}

@@ -1,0 +1,160 @@
+package org.lorvik.engine.exchange;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.ChannelInput;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** The messages that one shard sends and receives, on all channels. */
+public final class ShardExchange implements AutoCloseable {
+  private final ExchangeContext context;
+  private final ShardAssignment shard;
+  private final List<ChannelExchange> channels = new ArrayList<>();
+  private final List<DenseInbox> denseInboxes = new ArrayList<>();
+
+  /** Creates an exchange that needs {@link #addPartition} and {@link #buildInboxes} next. */
+  public ShardExchange(ExchangeContext context, ShardAssignment shard) {
+    this.context = context;
+    this.shard = shard;
+    try {
+      for (BoundChannel channel : context.channels) {
+        channels.add(new ChannelExchange(context, channel, shard));
+        DenseInbox inbox = channels.getLast().getDenseInbox();
+        if (inbox != null) {
+          denseInboxes.add(inbox);
+        }
+      }
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  /** Reads a loaded partition's imports. Called once per partition, from any thread. */
+  public void addPartition(int partitionIndex, PartitionTopology topology) {
+    // Channels with the same layout share one list of imports, which can be taken only once.
+    Map<LayoutKey, long[]> imports = new HashMap<>();
+    for (DenseInbox inbox : denseInboxes) {
+      inbox.addPartition(
+          partitionIndex,
+          imports.computeIfAbsent(
+              inbox.getLayoutKey(), key -> topology.getLayout(key).takeImports()));
+    }
+  }
+
+  public void buildInboxes() {
+    denseInboxes.forEach(DenseInbox::buildIndex);
+  }
+
+  /** Tells each of {@code sources} which of its export slots this shard reads. */
+  public void sendSubscriptions(List<ShardAssignment> sources, PayloadSink sink) {
+    TransferBatch batch = new TransferBatch(context, shard);
+    for (ShardAssignment source : sources) {
+      batch.addTransfer(
+          source,
+          denseInboxes.stream().flatMap(inbox -> inbox.planSubscription(source).stream()).toList());
+    }
+    batch.sendParts(sink);
+  }
+
+  /** Encodes the current outboxes for {@link #sendEncoded}, and logs them if given a segment. */
+  public void encodeOutboxes(
+      Partition[] partitions,
+      long denseChannels,
+      @Nullable LogSegment segment,
+      @Nullable LogSegment baseSegment) {
+    context.executor.runLoop(
+        partitions.length,
+        (threadIndex, index) -> {
+          for (ChannelExchange channel : channels) {
+            channel.encodePartition(threadIndex, index, partitions[index], denseChannels);
+            if (segment != null && baseSegment != null) {
+              channel.logPartition(index, denseChannels, segment, baseSegment);
+            }
+          }
+        });
+  }
+
+  /** Decodes from the log what {@code delivery} needs, for {@link #sendEncoded}. */
+  public void replayOutboxes(Delivery delivery, LogSegment segment, LogSegment baseSegment) {
+    List<Part> subscriptions =
+        delivery.targets().stream()
+            .flatMap(target -> delivery.getSubscription(target).stream())
+            .toList();
+    context.executor.runLoop(
+        shard.getPartitionCount(),
+        (threadIndex, index) -> {
+          for (ChannelExchange channel : channels) {
+            channel.replayPartition(
+                threadIndex, index, delivery.denseChannels(), segment, baseSegment, subscriptions);
+          }
+        });
+  }
+
+  /** Sends one transfer to each target, and returns the number of bytes for other workers. */
+  public long sendEncoded(Delivery delivery) {
+    TransferBatch batch = new TransferBatch(context, shard);
+    for (ShardAssignment target : delivery.targets()) {
+      List<Part> subscription = delivery.getSubscription(target);
+      List<Part.Builder> parts = new ArrayList<>();
+      for (ChannelExchange channel : channels) {
+        channel.planParts(target, delivery.denseChannels(), subscription, parts);
+      }
+      batch.addTransfer(target, parts);
+    }
+    long remoteBytes = batch.sendParts(delivery.sink());
+    channels.forEach(ChannelExchange::clearOutgoingMessages);
+    return remoteBytes;
+  }
+
+  /** Copies a superstep's whole input, given in source partition order, into the inboxes. */
+  public void receivePayloads(List<NativeBuffer> payloads) {
+    List<Part> parts = payloads.stream().map(Part::parsePayload).toList();
+    List<Part> denseParts =
+        parts.stream()
+            .filter(
+                part -> part.type() == Part.Type.VALUES || part.type() == Part.Type.PACKED_VALUES)
+            .toList();
+    context.executor.runLoop(
+        denseParts.size(),
+        (_, index) -> {
+          Part part = denseParts.get(index);
+          Objects.requireNonNull(channels.get(part.channel()).getDenseInbox()).receivePart(part);
+        });
+    for (ChannelExchange channel : channels) {
+      channel.receiveMessages(parts);
+    }
+  }
+
+  /** Returns a partition's input on each channel, valid until {@link #clearInputs}. */
+  public ChannelInput[] getInputs(
+      int partitionIndex, PartitionTopology topology, long denseChannels) {
+    ChannelInput[] inputs = new ChannelInput[channels.size()];
+    for (int channel = 0; channel < inputs.length; channel++) {
+      inputs[channel] = channels.get(channel).getInput(partitionIndex, topology, denseChannels);
+    }
+    return inputs;
+  }
+
+  /** Frees a partition's point-to-point input. */
+  public void clearInputs(int partitionIndex) {
+    for (ChannelExchange channel : channels) {
+      channel.clearInput(partitionIndex);
+    }
+  }
+
+  @Override
+  public void close() {
+    channels.forEach(ChannelExchange::close);
+  }
+}

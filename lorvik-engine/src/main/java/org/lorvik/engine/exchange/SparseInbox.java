@@ -1,0 +1,105 @@
+package org.lorvik.engine.exchange;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+
+import java.util.List;
+import org.lorvik.engine.compute.KeySpace;
+import org.lorvik.engine.compute.MessageList;
+import org.lorvik.engine.compute.MessageRun;
+import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** One shard's incoming point-to-point messages on one channel and key space, by partition. */
+final class SparseInbox {
+  private final ExchangeContext context;
+  private final KeySpace keySpace;
+  private final long[] firstKeys;
+  private final int firstPartition;
+  private final MessageList[] lists;
+
+  SparseInbox(ExchangeContext context, KeySpace keySpace, ShardAssignment shard) {
+    this.context = context;
+    this.keySpace = keySpace;
+    this.firstKeys = context.getFirstKeys(keySpace);
+    this.firstPartition = shard.getFirstPartition();
+    this.lists = MessageStream.createLists(context, shard.getPartitionCount());
+  }
+
+  /** Distributes the messages with a parallel counting sort, which keeps the parts' order. */
+  void receiveParts(List<Part> parts) {
+    if (parts.isEmpty()) {
+      return;
+    }
+    int groupCount = Math.min(parts.size(), context.executor.getThreadCount());
+    int[][] positions = new int[groupCount][lists.length];
+    scanParts(parts, positions, false);
+    for (int partitionIndex = 0; partitionIndex < lists.length; partitionIndex++) {
+      long total = 0;
+      for (int[] groupPositions : positions) {
+        int count = groupPositions[partitionIndex];
+        groupPositions[partitionIndex] = (int) total;
+        total += count;
+      }
+      lists[partitionIndex].setCount(total);
+    }
+    scanParts(parts, positions, true);
+  }
+
+  /** Adds a partition's messages, keyed by dense index, to {@code runs}. Called once. */
+  void addRun(int partitionIndex, PartitionTopology topology, List<MessageRun> runs) {
+    MessageList list = lists[partitionIndex];
+    if (keySpace == KeySpace.ID) {
+      for (int index = 0; index < list.getCount(); index++) {
+        list.setMessage(index, topology.findVertexIndex(list.getKey(index)), list.getValue(index));
+      }
+    }
+    if (list.getCount() > 0) {
+      runs.add(list.getRun(0, list.getCount()));
+    }
+  }
+
+  void clearPartition(int partitionIndex) {
+    lists[partitionIndex].clearMessages();
+  }
+
+  private void scanParts(List<Part> parts, int[][] positions, boolean copiesMessages) {
+    context.executor.runLoop(
+        positions.length,
+        (_, group) -> {
+          int start = (int) ((long) parts.size() * group / positions.length);
+          int end = (int) ((long) parts.size() * (group + 1) / positions.length);
+          for (Part part : parts.subList(start, end)) {
+            scanPart(part, positions[group], copiesMessages);
+          }
+        });
+  }
+
+  private void scanPart(Part part, int[] positions, boolean copiesMessages) {
+    int partitionIndex = 0;
+    for (int index = 0; index < part.count(); index++) {
+      long key = getLong(part.data(), index);
+      partitionIndex = findPartitionIndex(key, partitionIndex);
+      int position = positions[partitionIndex]++;
+      if (copiesMessages) {
+        lists[partitionIndex].setMessage(
+            position, key, getLong(part.data(), (long) part.count() + index));
+      }
+    }
+  }
+
+  /** Finds a key's partition. Keys arrive in sorted runs, so it is often the previous key's. */
+  private int findPartitionIndex(long key, int previousIndex) {
+    int partition = firstPartition + previousIndex;
+    if (key >= firstKeys[partition]
+        && (previousIndex == lists.length - 1 || key < firstKeys[partition + 1])) {
+      return previousIndex;
+    }
+    int low = firstPartition;
+    for (int length = lists.length; length > 1; ) {
+      int half = length >>> 1;
+      low += firstKeys[low + half] <= key ? half : 0;
+      length -= half;
+    }
+    return low - firstPartition;
+  }
+}

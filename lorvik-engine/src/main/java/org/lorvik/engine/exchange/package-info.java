@@ -1,0 +1,5 @@
+/** Encodes outboxes as frames and log chunks, and turns received frames into partitions' input. */
+@NullMarked
+package org.lorvik.engine.exchange;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,82 @@
+package org.lorvik.engine.job;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.storage.CorruptFileException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides from an exception whether to retry, and how long to wait. */
+public final class Failures {
+  /** A file counts as damaged only after this many reads have failed. */
+  public static final int DAMAGE_ATTEMPT_COUNT = 3;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+
+  private Failures() {}
+
+  /** Returns the kind of failure that {@code throwable} stands for, with a message for the user. */
+  public static Failure classifyFailure(Throwable throwable) {
+    return switch (throwable) {
+      case ClassifiedException exception -> exception.failure;
+      case JobFailedException _ -> createFailure(Failure.Kind.JOB_FAILED, throwable.getMessage());
+      case UncheckedIOException exception when exception.getCause() instanceof IOException cause ->
+          classifyFailure(cause);
+      case NoSuchFileException exception ->
+          createFailure(Failure.Kind.DAMAGED_FILE, "file " + exception.getFile() + " is missing");
+      case CorruptFileException _, EOFException _ ->
+          createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage());
+      case AccessDeniedException exception ->
+          createFailure(Failure.Kind.JOB_FAILED, "permission denied: " + exception.getFile());
+      case FileAlreadyExistsException _, NotDirectoryException _ ->
+          createFailure(Failure.Kind.JOB_FAILED, "not a directory: " + throwable.getMessage());
+      case IOException _ -> createFailure(Failure.Kind.STORAGE_UNAVAILABLE, throwable.getMessage());
+      case CancellationException _ -> createFailure(Failure.Kind.JOB_FAILED, "the job has ended");
+      default -> {
+        LOGGER.error("unexpected failure", throwable);
+        yield createFailure(Failure.Kind.JOB_FAILED, "internal error: " + throwable);
+      }
+    };
+  }
+
+  /** Returns an exception that has the kind {@code kind} and the message of {@code failure}. */
+  public static RuntimeException reclassifyFailure(Failure failure, Failure.Kind kind) {
+    return new ClassifiedException(failure.toBuilder().setKind(kind).build());
+  }
+
+  /** Returns whether an operation that has failed {@code attemptCount} times should run again. */
+  public static boolean shouldRetry(Failure failure, int attemptCount) {
+    return switch (failure.getKind()) {
+      case STORAGE_UNAVAILABLE -> true;
+      case DAMAGED_FILE, DAMAGED_CHECKPOINT -> attemptCount < DAMAGE_ATTEMPT_COUNT;
+      default -> false;
+    };
+  }
+
+  public static long getRetryDelayMillis(int attemptCount) {
+    return 50L << Math.min(attemptCount, 5);
+  }
+
+  private static Failure createFailure(Failure.Kind kind, @Nullable String message) {
+    return Failure.newBuilder().setKind(kind).setMessage(String.valueOf(message)).build();
+  }
+
+  private static final class ClassifiedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Failure failure;
+
+    ClassifiedException(Failure failure) {
+      super(failure.getMessage());
+      this.failure = failure;
+    }
+  }
+}

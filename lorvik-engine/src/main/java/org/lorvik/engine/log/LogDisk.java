@@ -1,0 +1,25 @@
+package org.lorvik.engine.log;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+
+/** A worker's local scratch files. They need not survive the process. Thread-safe. */
+public interface LogDisk {
+  /** One file. Every exception names it. */
+  interface LogFile {
+    String getName();
+
+    void writeBytes(long offset, MemorySegment source) throws IOException;
+
+    void readBytes(long offset, MemorySegment destination) throws IOException;
+
+    /** Gives the file up. The disk may reuse it. */
+    void releaseFile();
+  }
+
+  /** Returns a file with undefined contents. */
+  LogFile acquireFile() throws IOException;
+
+  /** Deletes the released files. */
+  void deleteUnusedFiles();
+}

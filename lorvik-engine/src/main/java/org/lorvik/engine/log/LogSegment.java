@@ -1,0 +1,118 @@
+package org.lorvik.engine.log;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.storage.CorruptFileException;
+
+/**
+ * One shard's outboxes of one superstep, as independently readable chunks. Thread-safe.
+ *
+ * <p>A chunk stays in memory until it is on disk, so a failed write loses nothing. The file has a
+ * header (magic number, version, shard, superstep) and then the chunks. Their offsets and CRC32C
+ * values stay in memory, because only the process that wrote a log reads it.
+ */
+public final class LogSegment {
+  private static final int MAGIC = 0x4C564B4C;
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 16;
+
+  private final int shard;
+  private final int superstep;
+  private final Map<Long, Chunk> chunks = new ConcurrentSkipListMap<>();
+  private volatile LogDisk.@Nullable LogFile file;
+
+  LogSegment(int shard, int superstep) {
+    this.shard = shard;
+    this.superstep = superstep;
+  }
+
+  /** Adds a chunk and takes ownership of {@code content}. */
+  public void addChunk(long key, NativeBuffer content) {
+    chunks.put(key, new Chunk(content));
+  }
+
+  public boolean hasChunk(long key) {
+    return chunks.containsKey(key);
+  }
+
+  /** Reads an existing chunk into {@code scratch}, and returns its address. */
+  public long readChunk(long key, ScratchBuffer scratch) throws IOException {
+    Chunk chunk = Objects.requireNonNull(chunks.get(key));
+    long address = scratch.reserveBytes(chunk.size);
+    MemorySegment destination = NativeMemory.getSegment(address, chunk.size);
+    synchronized (chunk) {
+      if (chunk.content != null) {
+        destination.copyFrom(chunk.content.getSegment());
+        return address;
+      }
+    }
+    LogDisk.LogFile source = Objects.requireNonNull(file);
+    source.readBytes(chunk.offset, destination);
+    if (NativeMemory.computeChecksum(address, chunk.size) != chunk.checksum) {
+      throw new CorruptFileException(source.getName(), "wrong checksum at offset " + chunk.offset);
+    }
+    return address;
+  }
+
+  /** Returns the number of bytes in the chunks. */
+  public long getSize() {
+    return chunks.values().stream().mapToLong(chunk -> chunk.size).sum();
+  }
+
+  /** Writes the chunks and frees their memory. Called once, after the last chunk was added. */
+  public void writeToDisk(LogDisk disk) throws IOException {
+    if (chunks.isEmpty()) {
+      return;
+    }
+    LogDisk.LogFile target = disk.acquireFile();
+    file = target;
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
+    target.writeBytes(0, MemorySegment.ofArray(header.array()));
+    long offset = HEADER_BYTES;
+    for (Chunk chunk : chunks.values()) {
+      NativeBuffer content = Objects.requireNonNull(chunk.content);
+      chunk.offset = offset;
+      chunk.checksum = NativeMemory.computeChecksum(content.getAddress(), chunk.size);
+      target.writeBytes(offset, content.getSegment());
+      offset += chunk.size;
+      chunk.freeContent();
+    }
+  }
+
+  /** Frees the memory and the file, after the last read and the write have returned. */
+  public void releaseSegment() {
+    chunks.values().forEach(Chunk::freeContent);
+    LogDisk.LogFile usedFile = file;
+    if (usedFile != null) {
+      usedFile.releaseFile();
+    }
+  }
+
+  private static final class Chunk {
+    final long size;
+    @Nullable NativeBuffer content;
+    long offset;
+    int checksum;
+
+    Chunk(NativeBuffer content) {
+      this.size = content.getSize();
+      this.content = content;
+    }
+
+    synchronized void freeContent() {
+      if (content != null) {
+        content.close();
+        content = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package org.lorvik.engine.memory;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setInt;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+/**
+ * Losslessly packs a column of 64-bit values as differences from a base, with random access.
+ *
+ * <p>Each block of 64 values has a 20-byte header: the offset of its data, a mask of the non-zero
+ * differences, and their minimum. The headers are followed by the total size, and then by the data:
+ * each non-zero difference less the minimum, in the fewest bytes that hold the block's largest. The
+ * width is not stored, as it follows from the next offset. Encoding and decoding may access {@link
+ * NativeAllocator#PADDING_BYTES} past the end.
+ */
+public final class ColumnCodec {
+  private static final int BLOCK_LENGTH = 64;
+  private static final int HEADER_BYTES = 20;
+
+  private ColumnCodec() {}
+
+  public static long getMaxEncodedSize(int count) {
+    return getDataOffset(count) + (long) count * Long.BYTES;
+  }
+
+  /** Encodes differences from a constant, and returns the encoded size. */
+  public static int encodeColumn(long values, int count, long baseValue, long target) {
+    return encodeBlocks(values, count, 0, baseValue, target);
+  }
+
+  /** Encodes differences from another column, and returns the encoded size. */
+  public static int encodeDifferences(long values, int count, long baseColumn, long target) {
+    return encodeBlocks(values, count, baseColumn, 0, target);
+  }
+
+  /** Reverses {@link #encodeColumn}, and returns the encoded size. */
+  public static int decodeColumn(long source, int count, long baseValue, long values) {
+    long header = source;
+    for (int start = 0; start < count; start += BLOCK_LENGTH, header += HEADER_BYTES) {
+      long block = values + (long) start * Long.BYTES;
+      long mask = getLong(header + Integer.BYTES, 0);
+      if (mask != -1) {
+        NativeMemory.fillLongs(block, Math.min(BLOCK_LENGTH, count - start), baseValue);
+      }
+      if (mask != 0) {
+        long first = baseValue + getLong(header + Integer.BYTES, 1);
+        int width = getWidth(header, mask);
+        long widthMask = getWidthMask(width);
+        for (long data = source + getInt(header, 0); mask != 0; mask &= mask - 1, data += width) {
+          setLong(block, Long.numberOfTrailingZeros(mask), first + (getLong(data, 0) & widthMask));
+        }
+      }
+    }
+    return getInt(header, 0);
+  }
+
+  /** Returns the value at {@code index} less its base. */
+  public static long getDifference(long source, int index) {
+    long header = source + (long) (index / BLOCK_LENGTH) * HEADER_BYTES;
+    long mask = getLong(header + Integer.BYTES, 0);
+    long bit = 1L << index;
+    if ((mask & bit) == 0) {
+      return 0;
+    }
+    int width = getWidth(header, mask);
+    long data = source + getInt(header, 0) + (long) Long.bitCount(mask & (bit - 1)) * width;
+    return getLong(header + Integer.BYTES, 1) + (getLong(data, 0) & getWidthMask(width));
+  }
+
+  private static int encodeBlocks(
+      long values, int count, long baseColumn, long baseValue, long target) {
+    long header = target;
+    long data = target + getDataOffset(count);
+    long[] differences = new long[BLOCK_LENGTH];
+    for (int start = 0; start < count; start += BLOCK_LENGTH, header += HEADER_BYTES) {
+      int length = Math.min(BLOCK_LENGTH, count - start);
+      long mask = 0;
+      int storedCount = 0;
+      for (int index = 0; index < length; index++) {
+        long base = baseColumn == 0 ? baseValue : getLong(baseColumn, start + (long) index);
+        long difference = getLong(values, start + (long) index) - base;
+        long nonZero = (difference | -difference) >>> 63;
+        differences[storedCount & (BLOCK_LENGTH - 1)] = difference;
+        storedCount += (int) nonZero;
+        mask |= nonZero << index;
+      }
+      long min = Long.MAX_VALUE;
+      long max = Long.MIN_VALUE;
+      for (int index = 0; index < storedCount; index++) {
+        min = Math.min(min, differences[index]);
+        max = Math.max(max, differences[index]);
+      }
+      setInt(header, 0, Math.toIntExact(data - target));
+      setLong(header + Integer.BYTES, 0, mask);
+      setLong(header + Integer.BYTES, 1, min);
+      int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(max - min)) / Byte.SIZE;
+      for (int index = 0; index < storedCount; index++, data += width) {
+        setLong(data, 0, differences[index] - min);
+      }
+    }
+    int size = Math.toIntExact(data - target);
+    setInt(header, 0, size);
+    return size;
+  }
+
+  private static long getDataOffset(int count) {
+    return (long) Math.ceilDiv(count, BLOCK_LENGTH) * HEADER_BYTES + Integer.BYTES;
+  }
+
+  private static int getWidth(long header, long mask) {
+    return (getInt(header + HEADER_BYTES, 0) - getInt(header, 0)) / Long.bitCount(mask);
+  }
+
+  private static long getWidthMask(int width) {
+    return width == Long.BYTES ? -1 : (1L << width * Byte.SIZE) - 1;
+  }
+}

@@ -1,0 +1,53 @@
+package org.lorvik.engine.program;
+
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.api.VertexProgram;
+import org.lorvik.engine.job.JobFailedException;
+
+/**
+ * Loads a user's jar from memory. The jar sees the JDK and the vertex program API, but none of the
+ * engine's libraries, so it can bundle other versions of them.
+ */
+final class JarClassLoader extends ClassLoader {
+  private static final String API_PREFIX = VertexProgram.class.getPackageName() + ".";
+
+  private final Map<String, byte[]> entries = new HashMap<>();
+
+  JarClassLoader(byte[] jar) throws IOException {
+    super(ClassLoader.getPlatformClassLoader());
+    try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(jar))) {
+      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+        entries.put(entry.getName(), input.readAllBytes());
+      }
+    } catch (ZipException | EOFException exception) {
+      throw new JobFailedException("the jar is damaged: " + exception.getMessage(), exception);
+    }
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (name.startsWith(API_PREFIX)) {
+      return Class.forName(name, false, VertexProgram.class.getClassLoader());
+    }
+    byte[] bytes = entries.get(name.replace('.', '/') + ".class");
+    if (bytes == null) {
+      throw new ClassNotFoundException(name);
+    }
+    return defineClass(name, bytes, 0, bytes.length);
+  }
+
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
+    byte[] bytes = entries.get(name);
+    return bytes == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(bytes);
+  }
+}

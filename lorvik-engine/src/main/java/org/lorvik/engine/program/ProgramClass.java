@@ -1,0 +1,85 @@
+package org.lorvik.engine.program;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import org.lorvik.api.Parameters;
+import org.lorvik.api.Schema;
+import org.lorvik.api.VertexProgram;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.storage.Storage;
+
+/** A job's program class with its parameters. Every error in it is a JobFailedException. */
+public final class ProgramClass {
+  /** One instance, for use by one thread, and what its constructor declared. */
+  public record Instance(VertexProgram program, ProgramSchema schema) {}
+
+  private final ProgramSpec spec;
+  private final Constructor<? extends VertexProgram> constructor;
+
+  private ProgramClass(ProgramSpec spec, Constructor<? extends VertexProgram> constructor) {
+    this.spec = spec;
+    this.constructor = constructor;
+  }
+
+  /** Loads the class from the job's jar, or from the engine's class path if it has none. */
+  public static ProgramClass load(ProgramSpec spec, Storage storage) throws IOException {
+    ClassLoader loader =
+        spec.getJarLocation().isEmpty()
+            ? ProgramClass.class.getClassLoader()
+            : new JarClassLoader(storage.readFile(spec.getJarLocation()));
+    String name = spec.getClassName();
+    try {
+      return new ProgramClass(
+          spec,
+          Class.forName(name, false, loader)
+              .asSubclass(VertexProgram.class)
+              .getConstructor(Schema.class, Parameters.class));
+    } catch (ClassNotFoundException exception) {
+      throw new JobFailedException("program class " + name + " was not found", exception);
+    } catch (ClassCastException | NoSuchMethodException exception) {
+      throw new JobFailedException(
+          "class %s must implement VertexProgram and have a public constructor (Schema, Parameters)"
+              .formatted(name),
+          exception);
+    } catch (LinkageError error) {
+      throw new JobFailedException("program class " + name + " cannot be loaded: " + error, error);
+    }
+  }
+
+  /** Calls the constructor, and checks that it declared an output and read every parameter. */
+  public Instance createInstance() {
+    ProgramSchema schema = new ProgramSchema();
+    Parameters parameters = new Parameters(spec.getParametersMap());
+    String name = spec.getClassName();
+    VertexProgram program;
+    try {
+      program = constructor.newInstance(schema, parameters);
+    } catch (InvocationTargetException exception) {
+      if (exception.getCause() instanceof IllegalArgumentException cause) {
+        throw new JobFailedException(String.valueOf(cause.getMessage()), cause);
+      }
+      throw describeFailure("the constructor of " + name, exception.getTargetException());
+    } catch (ReflectiveOperationException | LinkageError exception) {
+      throw describeFailure("the constructor of " + name, exception);
+    }
+    if (schema.getPropertyCount() == 0) {
+      throw new JobFailedException("program " + name + " declares no property to write as output");
+    }
+    if (!parameters.getUnreadNames().isEmpty()) {
+      throw new JobFailedException(
+          "program " + name + " does not use the parameters " + parameters.getUnreadNames());
+    }
+    return new Instance(program, schema);
+  }
+
+  /** Returns the failure of a job whose code threw {@code cause}, with the stack trace. */
+  public static JobFailedException describeFailure(String activity, Throwable cause) {
+    StringWriter trace = new StringWriter();
+    cause.printStackTrace(new PrintWriter(trace));
+    return new JobFailedException(activity + " threw " + trace.toString().strip(), cause);
+  }
+}

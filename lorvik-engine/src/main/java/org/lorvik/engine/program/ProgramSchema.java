@@ -1,0 +1,160 @@
+package org.lorvik.engine.program;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.DoubleAggregator;
+import org.lorvik.api.DoubleChannel;
+import org.lorvik.api.DoubleGlobal;
+import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.LongAggregator;
+import org.lorvik.api.LongChannel;
+import org.lorvik.api.LongGlobal;
+import org.lorvik.api.LongProperty;
+import org.lorvik.api.Schema;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.LayoutKey;
+
+/** The declarations of one program instance. */
+public final class ProgramSchema implements Schema {
+  // A superstep record has one bit per channel.
+  private static final int MAX_CHANNEL_COUNT = Long.SIZE;
+
+  private final List<ChannelSpec> channels = new ArrayList<>();
+  private final List<Reducer> aggregators = new ArrayList<>();
+  private final GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
+  private int propertyCount;
+  private int globalCount;
+  private boolean outputIsDouble;
+
+  @Override
+  public DoubleProperty addDoubleProperty(String name) {
+    outputIsDouble |= propertyCount == 0;
+    return new DoubleProperty(propertyCount++);
+  }
+
+  @Override
+  public LongProperty addLongProperty(String name) {
+    return new LongProperty(propertyCount++);
+  }
+
+  @Override
+  public DoubleChannel addDoubleChannel(String name, ChannelOptions options) {
+    return new DoubleChannel(addChannel(name, options, true));
+  }
+
+  @Override
+  public LongChannel addLongChannel(String name, ChannelOptions options) {
+    return new LongChannel(addChannel(name, options, false));
+  }
+
+  @Override
+  public DoubleAggregator addDoubleAggregator(String name, Combiner combiner) {
+    aggregators.add(Reducer.forCombiner(combiner, true));
+    return new DoubleAggregator(aggregators.size() - 1);
+  }
+
+  @Override
+  public LongAggregator addLongAggregator(String name, Combiner combiner) {
+    aggregators.add(Reducer.forCombiner(combiner, false));
+    return new LongAggregator(aggregators.size() - 1);
+  }
+
+  @Override
+  public DoubleGlobal addDoubleGlobal(String name) {
+    return new DoubleGlobal(globalCount++);
+  }
+
+  @Override
+  public LongGlobal addLongGlobal(String name) {
+    return new LongGlobal(globalCount++);
+  }
+
+  @Override
+  public void requireVertex(long id, String role) {
+    requirements.putVertices(id, role);
+  }
+
+  @Override
+  public void requireNonNegativeWeights() {
+    requirements.setNonNegativeWeights(true);
+  }
+
+  public List<ChannelSpec> getChannels() {
+    return channels;
+  }
+
+  public List<Reducer> getAggregators() {
+    return aggregators;
+  }
+
+  /** Returns each aggregator's identity in a new array. */
+  public long[] createAggregates() {
+    return aggregators.stream().mapToLong(Reducer::getIdentityBits).toArray();
+  }
+
+  public int getPropertyCount() {
+    return propertyCount;
+  }
+
+  public int getGlobalCount() {
+    return globalCount;
+  }
+
+  public boolean isOutputDouble() {
+    return outputIsDouble;
+  }
+
+  /** Returns what the stages must prepare and check before superstep 0. */
+  public GraphRequirements getRequirements() {
+    Set<LayoutKey> layouts = new LinkedHashSet<>();
+    Set<LayoutKey> edgeLists = new LinkedHashSet<>();
+    int columnCount = propertyCount;
+    for (ChannelSpec channel : channels) {
+      LayoutKey key = channel.layoutKey();
+      if (key != null) {
+        columnCount++;
+        layouts.add(key);
+        if (!channel.alwaysDense()) {
+          edgeLists.add(key);
+        }
+      }
+    }
+    // A checkpoint that is being uploaded holds a second copy of each column.
+    return requirements
+        .clone()
+        .addAllLayouts(layouts)
+        .addAllEdgeLists(edgeLists)
+        .setStateBytesPerVertex(2 * columnCount * Long.BYTES)
+        .build();
+  }
+
+  private int addChannel(String name, ChannelOptions options, boolean isDouble) {
+    if (channels.size() == MAX_CHANNEL_COUNT) {
+      throw new IllegalArgumentException(
+          "channel '" + name + "' exceeds the limit of " + MAX_CHANNEL_COUNT + " channels");
+    }
+    Combiner combiner = options.combiner();
+    boolean hasEdgeFunction = options.edgeFunction() != null;
+    if (hasEdgeFunction && (!isDouble || combiner == null)) {
+      throw new IllegalArgumentException(
+          "channel '" + name + "' has an edge function, so it needs doubles and a combiner");
+    }
+    LayoutKey key =
+        options.direction() == null
+            ? null
+            : LayoutKey.newBuilder()
+                .setDirection(EdgeDirection.valueOf(options.direction().name()))
+                .setCombined(combiner != null)
+                .setWeighted(hasEdgeFunction)
+                .build();
+    Reducer reducer = combiner == null ? null : Reducer.forCombiner(combiner, isDouble);
+    channels.add(
+        new ChannelSpec(name, reducer, key, options.edgeFunction(), options.alwaysDense()));
+    return channels.size() - 1;
+  }
+}

@@ -1,0 +1,110 @@
+package org.lorvik.engine.program;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.api.DoubleGlobal;
+import org.lorvik.api.LongGlobal;
+import org.lorvik.api.Master;
+import org.lorvik.engine.proto.PreparedGraph;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.SuperstepRecord;
+
+/** Derives a superstep's record from the shards' reports, independently of the placement. */
+public final class RecordBuilder extends SuperstepValues implements Master {
+  // A point-to-point message costs about as much as this many gathered edges.
+  private static final int SPARSE_COST_FACTOR = 16;
+
+  private final ProgramClass.Instance instance;
+  private final SuperstepRecord.Builder record = SuperstepRecord.newBuilder();
+
+  private RecordBuilder(ProgramClass.Instance instance, PreparedGraph graph) {
+    super(instance.schema(), graph.getVertexCount(), graph.getEdgeCount());
+    this.instance = instance;
+  }
+
+  /**
+   * Reduces the aggregates, runs the master computation and chooses each channel's encoding.
+   *
+   * @param reports one per shard, in partition order
+   */
+  public static SuperstepRecord.Builder buildRecord(
+      ProgramClass.Instance instance,
+      PreparedGraph graph,
+      @Nullable SuperstepRecord previous,
+      List<ShardReport> reports) {
+    RecordBuilder builder = new RecordBuilder(instance, graph);
+    builder.loadRecord(previous);
+    if (previous != null) {
+      builder.record.putAllSummary(previous.getSummaryMap());
+    }
+    builder.reduceAggregates(reports);
+    builder.chooseEncodings(reports);
+    builder.record.setHalted(
+        reports.stream().noneMatch(report -> report.getHasActiveVertex() || report.getHasOutbox()));
+    builder.runMaster();
+    return builder.record.setSuperstep(builder.getSuperstep());
+  }
+
+  @Override
+  public void setGlobal(DoubleGlobal global, double value) {
+    globals[global.index()] = Double.doubleToRawLongBits(value);
+  }
+
+  @Override
+  public void setGlobal(LongGlobal global, long value) {
+    globals[global.index()] = value;
+  }
+
+  @Override
+  public void setSummary(String name, String value) {
+    record.putSummary(name, value);
+  }
+
+  @Override
+  public void haltJob() {
+    record.setHalted(true);
+  }
+
+  private void reduceAggregates(List<ShardReport> reports) {
+    List<Reducer> reducers = instance.schema().getAggregators();
+    for (int aggregator = 0; aggregator < reducers.size(); aggregator++) {
+      Reducer reducer = reducers.get(aggregator);
+      long bits = reducer.getIdentityBits();
+      for (ShardReport report : reports) {
+        for (int index = aggregator;
+            index < report.getAggregatesCount();
+            index += reducers.size()) {
+          bits = reducer.combineBits(bits, report.getAggregates(index));
+        }
+      }
+      aggregates[aggregator] = bits;
+      record.addAggregates(bits);
+    }
+  }
+
+  private void chooseEncodings(List<ShardReport> reports) {
+    List<ChannelSpec> channels = instance.schema().getChannels();
+    long graphSize = getGraphVertexCount() + getGraphEdgeCount();
+    for (int channel = 0; channel < channels.size(); channel++) {
+      long frontierSize = 0;
+      for (ShardReport report : reports) {
+        frontierSize += report.getFrontierSizes(channel);
+      }
+      long threshold = channels.get(channel).alwaysDense() ? 0 : graphSize / SPARSE_COST_FACTOR;
+      if (frontierSize > threshold) {
+        record.setDenseChannels(record.getDenseChannels() | 1L << channel);
+      }
+    }
+  }
+
+  private void runMaster() {
+    try {
+      instance.program().computeMaster(this);
+    } catch (Throwable throwable) {
+      throw ProgramClass.describeFailure("computeMaster in superstep " + getSuperstep(), throwable);
+    }
+    for (long bits : globals) {
+      record.addGlobals(bits);
+    }
+  }
+}

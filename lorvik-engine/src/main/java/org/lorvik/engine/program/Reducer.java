@@ -1,0 +1,62 @@
+package org.lorvik.engine.program;
+
+import org.lorvik.api.Combiner;
+
+/** A combiner for one value type, applied to the values' 64-bit representations. */
+public enum Reducer {
+  DOUBLE_SUM(0L),
+  DOUBLE_MIN(Double.doubleToRawLongBits(Double.POSITIVE_INFINITY)),
+  DOUBLE_MAX(Double.doubleToRawLongBits(Double.NEGATIVE_INFINITY)),
+  LONG_SUM(0L),
+  LONG_MIN(Long.MAX_VALUE),
+  LONG_MAX(Long.MIN_VALUE);
+
+  private final long identityBits;
+
+  Reducer(long identityBits) {
+    this.identityBits = identityBits;
+  }
+
+  static Reducer forCombiner(Combiner combiner, boolean isDouble) {
+    return switch (combiner) {
+      case SUM -> isDouble ? DOUBLE_SUM : LONG_SUM;
+      case MIN -> isDouble ? DOUBLE_MIN : LONG_MIN;
+      case MAX -> isDouble ? DOUBLE_MAX : LONG_MAX;
+    };
+  }
+
+  /** Returns what a program reads when nothing was sent. */
+  public long getIdentityBits() {
+    return identityBits;
+  }
+
+  /**
+   * Returns the identity that marks "no message". For a sum it is -0.0, so that 0.0 is a message.
+   */
+  public long getAbsentBits() {
+    return this == DOUBLE_SUM ? Double.doubleToRawLongBits(-0.0) : identityBits;
+  }
+
+  /** Keeps an edge function's result of -0.0 from reading as "no message" in a sum. */
+  public double normalizeEdgeMessage(double message) {
+    return this == DOUBLE_SUM ? message + 0.0 : message;
+  }
+
+  /** Reduces two values. It compares references because the JIT compiler cannot fold a switch. */
+  public long combineBits(long left, long right) {
+    if (this == LONG_SUM) {
+      return left + right;
+    } else if (this == LONG_MIN) {
+      return Math.min(left, right);
+    } else if (this == LONG_MAX) {
+      return Math.max(left, right);
+    }
+    double leftValue = Double.longBitsToDouble(left);
+    double rightValue = Double.longBitsToDouble(right);
+    if (this == DOUBLE_SUM) {
+      return Double.doubleToRawLongBits(leftValue + rightValue);
+    }
+    return Double.doubleToRawLongBits(
+        this == DOUBLE_MIN ? Math.min(leftValue, rightValue) : Math.max(leftValue, rightValue));
+  }
+}

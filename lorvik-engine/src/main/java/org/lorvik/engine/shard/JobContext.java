@@ -1,0 +1,76 @@
+package org.lorvik.engine.shard;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.compute.PartitionRunner;
+import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.storage.Storage;
+
+/** What the shards of one job on one worker share: the graph, the program and the threads. */
+final class JobContext implements AutoCloseable {
+  final Storage storage;
+  final BufferPool pool;
+  final ParallelExecutor executor;
+  final boolean keepsLog;
+  final StoredGraph graph;
+  final ProgramSchema schema;
+  final List<BoundChannel> channels;
+  final PartitionRunner[] runners;
+  final ExchangeContext exchange;
+  private final BooleanSupplier isCancelled;
+
+  JobContext(
+      Configure configuration,
+      Storage storage,
+      BufferPool pool,
+      ParallelExecutor executor,
+      BooleanSupplier isCancelled)
+      throws IOException {
+    this.storage = storage;
+    this.pool = pool;
+    this.executor = executor;
+    this.isCancelled = isCancelled;
+    this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;
+    this.graph = StoredGraph.open(storage, configuration.getGraphDescriptor());
+    ProgramSpec spec = configuration.getRun().getProgram();
+    ProgramClass programClass = ProgramClass.load(spec, storage);
+    this.schema = programClass.createInstance().schema();
+    this.channels = BoundChannel.bindChannels(schema, graph);
+    this.runners = new PartitionRunner[executor.getThreadCount()];
+    for (int index = 0; index < runners.length; index++) {
+      runners[index] =
+          new PartitionRunner(graph, programClass.createInstance(), channels, spec.getSeed());
+    }
+    this.exchange = new ExchangeContext(graph, channels, pool, executor);
+  }
+
+  /** Runs a parallel loop that stops early once the job has ended. */
+  void runLoop(int count, ParallelExecutor.LoopBody body) {
+    executor.runLoop(
+        count,
+        (threadIndex, index) -> {
+          if (isCancelled.getAsBoolean()) {
+            throw new CancellationException();
+          }
+          body.runIteration(threadIndex, index);
+        });
+  }
+
+  @Override
+  public void close() {
+    exchange.close();
+    for (PartitionRunner runner : runners) {
+      runner.close();
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package org.lorvik.engine.shard;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.CheckpointReader;
+import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.compute.KeySpace;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.PayloadSink;
+import org.lorvik.engine.exchange.ShardExchange;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.log.MessageLog;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.SuperstepRecord;
+
+/** A contiguous run of partitions that were loaded together and that advance together. */
+final class Shard implements AutoCloseable {
+  private final JobContext context;
+  private final ShardAssignment assignment;
+  private final LogSink logSink;
+  private final PartitionTopology[] topologies;
+  private final Partition[] partitions;
+  private final ShardExchange exchange;
+  private final MessageLog log;
+  // The supersteps after the checkpoint. All but the last have only their digest.
+  private final NavigableMap<Integer, ShardReport> reports = new TreeMap<>();
+  private int completedSuperstep;
+  private long networkBytes;
+  private long logBytes;
+
+  /** Loads the partitions and restores {@code checkpoint}, or the initial state without one. */
+  Shard(
+      JobContext context,
+      ShardAssignment assignment,
+      @Nullable CheckpointManifest checkpoint,
+      LogSink logSink) {
+    this.context = context;
+    this.assignment = assignment;
+    this.logSink = logSink;
+    this.topologies = new PartitionTopology[assignment.getPartitionCount()];
+    this.partitions = new Partition[topologies.length];
+    this.log = new MessageLog(assignment.getId());
+    this.completedSuperstep = checkpoint == null ? -1 : checkpoint.getSuperstep();
+    this.exchange = new ShardExchange(context.exchange, assignment);
+    CheckpointReader reader =
+        checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
+    try {
+      context.runLoop(partitions.length, (_, index) -> loadPartition(index, reader));
+      exchange.buildInboxes();
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  Partition[] getPartitions() {
+    return partitions;
+  }
+
+  List<ShardReport> getReports() {
+    return new ArrayList<>(reports.values());
+  }
+
+  void sendSubscriptions(List<ShardAssignment> sources, PayloadSink sink) {
+    exchange.sendSubscriptions(sources, sink);
+  }
+
+  /** Sends the outboxes of {@code superstep}: the current ones, or older ones from the log. */
+  void deliverOutboxes(int superstep, Delivery delivery) {
+    if (superstep < completedSuperstep) {
+      exchange.replayOutboxes(delivery, log.getSegment(superstep), log.getBaseSegment(superstep));
+      exchange.sendEncoded(delivery);
+      return;
+    }
+    checkSuperstep(superstep);
+    if (!context.keepsLog || log.hasSegment(superstep)) {
+      exchange.encodeOutboxes(partitions, delivery.denseChannels(), null, null);
+    } else {
+      LogSegment segment = log.addSegment(superstep);
+      exchange.encodeOutboxes(
+          partitions, delivery.denseChannels(), segment, log.getBaseSegment(superstep));
+      logBytes = segment.getSize();
+      logSink.appendSegment(segment);
+    }
+    networkBytes = exchange.sendEncoded(delivery);
+  }
+
+  /**
+   * Runs the superstep after {@code previous}, whose outboxes this shard has just delivered.
+   *
+   * @param payloads the whole input in source partition order
+   */
+  ShardReport computeSuperstep(@Nullable SuperstepRecord previous, List<NativeBuffer> payloads) {
+    checkSuperstep(previous == null ? -1 : previous.getSuperstep());
+    long denseChannels = previous == null ? 0 : previous.getDenseChannels();
+    exchange.receivePayloads(payloads);
+    context.runLoop(
+        partitions.length,
+        (threadIndex, index) -> {
+          context.runners[threadIndex].runSuperstep(
+              partitions[index],
+              previous,
+              exchange.getInputs(index, topologies[index], denseChannels));
+          exchange.clearInputs(index);
+        });
+    reports.computeIfPresent(
+        completedSuperstep,
+        (superstep, report) ->
+            ShardReport.newBuilder()
+                .setShard(report.getShard())
+                .setSuperstep(superstep)
+                .setDigest(report.getDigest())
+                .build());
+    completedSuperstep++;
+    ShardReport report = buildReport();
+    reports.put(completedSuperstep, report);
+    return report;
+  }
+
+  ShardSnapshot takeSnapshot(int superstep) {
+    checkSuperstep(superstep);
+    log.requestBaseSegment();
+    return new ShardSnapshot(partitions, context.pool, context.executor);
+  }
+
+  /** Drops what a recovery from a committed checkpoint does not need. */
+  void releaseLog(int checkpointSuperstep) {
+    log.removeSegmentsBelow(checkpointSuperstep, logSink::releaseSegment);
+    reports.headMap(Math.min(checkpointSuperstep + 1, completedSuperstep)).clear();
+  }
+
+  @Override
+  public void close() {
+    log.removeSegmentsBelow(Integer.MAX_VALUE, logSink::releaseSegment);
+    exchange.close();
+    for (int index = 0; index < partitions.length; index++) {
+      if (partitions[index] != null) {
+        partitions[index].close();
+      }
+      if (topologies[index] != null) {
+        topologies[index].close();
+      }
+    }
+  }
+
+  private void loadPartition(int index, @Nullable CheckpointReader reader) throws IOException {
+    int id = assignment.getFirstPartition() + index;
+    long firstVertexIndex = context.exchange.getFirstKeys(KeySpace.INDEX)[id];
+    topologies[index] =
+        new PartitionTopology(context.graph, id, firstVertexIndex, context.channels);
+    exchange.addPartition(index, topologies[index]);
+    partitions[index] =
+        new Partition(topologies[index], context.schema, context.channels, context.pool);
+    if (reader != null) {
+      reader.restorePartition(partitions[index]);
+    }
+  }
+
+  private void checkSuperstep(int expectedSuperstep) {
+    if (completedSuperstep != expectedSuperstep) {
+      throw new IllegalStateException(
+          "shard %d has completed superstep %d, expected %d"
+              .formatted(assignment.getId(), completedSuperstep, expectedSuperstep));
+    }
+  }
+
+  private ShardReport buildReport() {
+    ShardReport.Builder report =
+        ShardReport.newBuilder()
+            .setShard(assignment.getId())
+            .setSuperstep(completedSuperstep)
+            .setNetworkBytes(networkBytes)
+            .setLogBytes(logBytes);
+    for (Partition partition : partitions) {
+      for (long bits : partition.getResult().aggregates()) {
+        report.addAggregates(bits);
+      }
+      report
+          .setDigest(report.getDigest() + partition.getResult().digest())
+          .setComputedVertexCount(
+              report.getComputedVertexCount() + partition.getResult().computedVertexCount())
+          .setHasActiveVertex(report.getHasActiveVertex() || partition.hasActiveVertex())
+          .addComputeCounts(partition.getComputeCount());
+    }
+    for (int channel = 0; channel < context.channels.size(); channel++) {
+      long frontierSize = 0;
+      for (Partition partition : partitions) {
+        frontierSize += partition.getOutbox(channel).getFrontierSize();
+        report.setHasOutbox(report.getHasOutbox() || !partition.getOutbox(channel).isEmpty());
+      }
+      report.addFrontierSizes(frontierSize);
+    }
+    return report.build();
+  }
+}

@@ -1,0 +1,157 @@
+package org.lorvik.engine.shard;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.PayloadSink;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.StagedDirectory;
+import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.storage.Storage;
+
+/**
+ * One worker's shards of one job. Its operations block, and run one at a time.
+ *
+ * <p>A failed delivery or superstep leaves the shards unusable, so every later operation repeats
+ * that failure. The other operations can be retried.
+ */
+public final class ShardSet implements AutoCloseable {
+  private final Storage storage;
+  private final BufferPool pool;
+  private final ParallelExecutor executor;
+  private final LogSink logSink;
+  private final BooleanSupplier isCancelled;
+  private final Map<Integer, Shard> shards = new LinkedHashMap<>();
+  private @Nullable JobContext context;
+  private @Nullable RuntimeException permanentFailure;
+
+  /** Creates an empty set. Long operations stop early once {@code isCancelled} is true. */
+  public ShardSet(
+      Storage storage,
+      BufferPool pool,
+      ParallelExecutor executor,
+      LogSink logSink,
+      BooleanSupplier isCancelled) {
+    this.storage = storage;
+    this.pool = pool;
+    this.executor = executor;
+    this.logSink = logSink;
+    this.isCancelled = isCancelled;
+  }
+
+  /** Keeps or loads {@code ownShards}, drops all others, and returns their progress. */
+  public List<ShardReport> configureShards(Configure configuration, List<ShardAssignment> ownShards)
+      throws IOException {
+    if (permanentFailure != null) {
+      throw permanentFailure;
+    }
+    if (context == null) {
+      context = new JobContext(configuration, storage, pool, executor, isCancelled);
+    }
+    for (int id : List.copyOf(shards.keySet())) {
+      if (ownShards.stream().noneMatch(assignment -> assignment.getId() == id)) {
+        shards.remove(id).close();
+      }
+    }
+    CheckpointManifest checkpoint =
+        configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
+    if (checkpoint != null) {
+      releaseLog(checkpoint.getSuperstep());
+    }
+    for (ShardAssignment assignment : ownShards) {
+      if (!shards.containsKey(assignment.getId())) {
+        shards.put(assignment.getId(), new Shard(context, assignment, checkpoint, logSink));
+      }
+    }
+    return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
+  }
+
+  public void sendSubscriptions(int shardId, List<ShardAssignment> sources, PayloadSink sink) {
+    getShard(shardId).sendSubscriptions(sources, sink);
+  }
+
+  /** Sends a shard's outboxes of {@code superstep}, from memory or from its log. */
+  public void deliverOutboxes(int shardId, int superstep, Delivery delivery) {
+    runIrreversible(
+        () -> {
+          getShard(shardId).deliverOutboxes(superstep, delivery);
+          return true;
+        });
+  }
+
+  /** Runs a shard's next superstep on its whole input, given in source partition order. */
+  public ShardReport computeSuperstep(
+      int shardId, @Nullable SuperstepRecord previous, List<NativeBuffer> payloads) {
+    return runIrreversible(() -> getShard(shardId).computeSuperstep(previous, payloads));
+  }
+
+  /** Copies each shard's state. The caller closes the snapshots. */
+  public List<ShardSnapshot> takeSnapshots(int superstep) {
+    List<ShardSnapshot> snapshots = new ArrayList<>();
+    try {
+      shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot(superstep)));
+    } catch (RuntimeException exception) {
+      snapshots.forEach(ShardSnapshot::close);
+      throw exception;
+    }
+    return snapshots;
+  }
+
+  /** Drops the log segments below a committed checkpoint. */
+  public void releaseLog(int checkpointSuperstep) {
+    shards.values().forEach(shard -> shard.releaseLog(checkpointSuperstep));
+  }
+
+  /** Writes every partition's output durably to {@code directory}. */
+  public StagedDirectory writeOutput(String directory) {
+    return OutputStager.writePartitions(
+        Objects.requireNonNull(context),
+        shards.values().stream().flatMap(shard -> Stream.of(shard.getPartitions())).toList(),
+        directory);
+  }
+
+  @Override
+  public void close() {
+    shards.values().forEach(Shard::close);
+    shards.clear();
+    if (context != null) {
+      context.close();
+    }
+  }
+
+  private Shard getShard(int id) {
+    return Objects.requireNonNull(shards.get(id));
+  }
+
+  private <T> T runIrreversible(Supplier<T> operation) {
+    if (permanentFailure == null) {
+      try {
+        return operation.get();
+      } catch (RuntimeException | Error throwable) {
+        Failure failure = Failures.classifyFailure(throwable);
+        boolean failsJob = failure.getKind() == Failure.Kind.JOB_FAILED;
+        permanentFailure =
+            Failures.reclassifyFailure(
+                failure, failsJob ? Failure.Kind.JOB_FAILED : Failure.Kind.WORKER_FAULT);
+      }
+    }
+    throw permanentFailure;
+  }
+}

@@ -1,0 +1,62 @@
+package org.lorvik.engine.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.lorvik.engine.protocol.Frame;
+
+/**
+ * The one fencing check of frames. It passes those of the current epoch, holds those of later
+ * epochs, and drops the rest. Epochs increase across jobs.
+ */
+final class FrameGate {
+  private List<Frame> earlyFrames = new ArrayList<>();
+  private long lastEndedJobNumber;
+  private long epoch;
+  private Predicate<Frame> isFromOwner = _ -> false;
+  private Consumer<Frame> receiver = _ -> {};
+  private long rejectedFrameCount;
+
+  void acceptFrame(Frame frame) {
+    if (frame.jobNumber() > lastEndedJobNumber && frame.epoch() > epoch) {
+      earlyFrames.add(frame);
+    } else if (frame.epoch() == epoch && isFromOwner.test(frame)) {
+      receiver.accept(frame);
+    } else {
+      rejectedFrameCount++;
+      frame.payload().close();
+    }
+  }
+
+  /** Passes the frames of {@code newEpoch} whose sender owns their source shard. */
+  void openEpoch(long newEpoch, Predicate<Frame> newIsFromOwner, Consumer<Frame> newReceiver) {
+    epoch = newEpoch;
+    isFromOwner = newIsFromOwner;
+    receiver = newReceiver;
+    checkEarlyFrames();
+  }
+
+  void closeEpoch() {
+    isFromOwner = _ -> false;
+    receiver = _ -> {};
+  }
+
+  /** Drops the frames of this job and of earlier ones. */
+  void rejectJobs(long jobNumber) {
+    lastEndedJobNumber = jobNumber;
+    if (earlyFrames.stream().anyMatch(frame -> frame.jobNumber() <= jobNumber)) {
+      checkEarlyFrames();
+    }
+  }
+
+  long getRejectedFrameCount() {
+    return rejectedFrameCount;
+  }
+
+  private void checkEarlyFrames() {
+    List<Frame> frames = earlyFrames;
+    earlyFrames = new ArrayList<>();
+    frames.forEach(this::acceptFrame);
+  }
+}

@@ -1,0 +1,67 @@
+package org.lorvik.engine.worker;
+
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Scheduler;
+
+/** One job's access to the scheduler and the network, which knows when the job's work is over. */
+final class JobChannel {
+  final long jobNumber;
+  final long incarnation;
+  final Scheduler scheduler;
+  final WorkerNetwork network;
+  private volatile boolean isClosed;
+  private int pendingWorkCount;
+  private @Nullable Runnable onIdle;
+
+  JobChannel(long jobNumber, long incarnation, Scheduler scheduler, WorkerNetwork network) {
+    this.jobNumber = jobNumber;
+    this.incarnation = incarnation;
+    this.scheduler = scheduler;
+    this.network = network;
+  }
+
+  /** Thread-safe. */
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void sendMessage(WorkerMessage.Builder message) {
+    if (!isClosed) {
+      network.sendToCoordinator(message.setJobNumber(jobNumber).build());
+    }
+  }
+
+  /** Like {@link Scheduler#submitWork}. The callbacks also run after the job has ended. */
+  <T> void submitWork(
+      Scheduler.Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    pendingWorkCount++;
+    scheduler.submitWork(
+        lane,
+        work,
+        result -> {
+          onSuccess.accept(result);
+          finishWork();
+        },
+        throwable -> {
+          onFailure.accept(throwable);
+          finishWork();
+        });
+  }
+
+  /** Marks the job as ended. {@code callback} runs when the last work completes, so submit some. */
+  void closeChannel(Runnable callback) {
+    isClosed = true;
+    onIdle = callback;
+  }
+
+  private void finishWork() {
+    Runnable callback = onIdle;
+    if (--pendingWorkCount == 0 && callback != null) {
+      onIdle = null;
+      callback.run();
+    }
+  }
+}

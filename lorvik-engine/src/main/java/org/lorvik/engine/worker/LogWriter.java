@@ -1,0 +1,115 @@
+package org.lorvik.engine.worker;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.lorvik.engine.log.LogDisk;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.LogSink;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes and releases a job's log segments in the background, and accounts for their space. */
+final class LogWriter implements LogSink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
+  private static final int MAX_PENDING_BATCH_COUNT = 2;
+
+  private record Request(LogSegment segment, boolean isRelease) {}
+
+  private final JobChannel channel;
+  private final LogDisk disk;
+  private final long budgetBytes;
+  private final Runnable onBatchDone;
+  // Filled by the compute lane.
+  private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+  private final Map<LogSegment, Long> segmentSizes = new HashMap<>();
+  private final Set<LogSegment> unwrittenSegments = new HashSet<>();
+  private long usedBytes;
+  private int pendingBatchCount;
+
+  LogWriter(JobChannel channel, LogDisk disk, long budgetBytes, Runnable onBatchDone) {
+    this.channel = channel;
+    this.disk = disk;
+    this.budgetBytes = budgetBytes;
+    this.onBatchDone = onBatchDone;
+  }
+
+  @Override
+  public void appendSegment(LogSegment segment) {
+    requests.add(new Request(segment, false));
+  }
+
+  @Override
+  public void releaseSegment(LogSegment segment) {
+    requests.add(new Request(segment, true));
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Returns the used fraction of the budget. Segments that the disk refused count as all of it. */
+  double getPressure() {
+    return unwrittenSegments.isEmpty() ? (double) usedBytes / budgetBytes : 1;
+  }
+
+  /** Returns whether the disk is so far behind that the next superstep must wait. */
+  boolean isBacklogged() {
+    return pendingBatchCount > MAX_PENDING_BATCH_COUNT;
+  }
+
+  /** Starts the requests that the compute lane has made. */
+  void submitRequests() {
+    List<Request> batch = new ArrayList<>();
+    for (Request request = requests.poll(); request != null; request = requests.poll()) {
+      batch.add(request);
+      LogSegment segment = request.segment();
+      if (request.isRelease()) {
+        usedBytes -= segmentSizes.getOrDefault(segment, 0L);
+        segmentSizes.remove(segment);
+        unwrittenSegments.remove(segment);
+      } else {
+        usedBytes += segmentSizes.computeIfAbsent(segment, LogSegment::getSize);
+      }
+    }
+    if (batch.isEmpty()) {
+      return;
+    }
+    pendingBatchCount++;
+    channel.submitWork(
+        Scheduler.Lane.LOG,
+        () -> runBatch(batch),
+        failedSegments -> {
+          pendingBatchCount--;
+          failedSegments.stream().filter(segmentSizes::containsKey).forEach(unwrittenSegments::add);
+          onBatchDone.run();
+        },
+        WorkerJob::rethrowFailure);
+  }
+
+  /** Returns the segments that stay in memory because the disk refused them. */
+  private List<LogSegment> runBatch(List<Request> batch) {
+    List<LogSegment> failedSegments = new ArrayList<>();
+    for (Request request : batch) {
+      if (request.isRelease()) {
+        request.segment().releaseSegment();
+        continue;
+      }
+      try {
+        request.segment().writeToDisk(disk);
+      } catch (IOException exception) {
+        LOGGER.warn(
+            "job {} keeps a log segment in memory: {}", channel.jobNumber, exception.getMessage());
+        failedSegments.add(request.segment());
+      }
+    }
+    return failedSegments;
+  }
+}

@@ -1,0 +1,183 @@
+package org.lorvik.engine.worker;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Register;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WorkerMetrics;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A worker's membership: registration, heartbeats and fencing. Jobs run in a {@link WorkerJob}. */
+public final class Worker implements WorkerEvents {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+  private static final long DEFAULT_HEARTBEAT_TIMEOUT_MILLIS = 4000;
+  private static final int HEARTBEATS_PER_TIMEOUT = 8;
+  // Early enough to reach another coordinator before this worker's own heartbeat timeout.
+  private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 4;
+
+  private final WorkerConfig config;
+  private final Scheduler scheduler;
+  private final WorkerNetwork network;
+  private final WorkerResources resources;
+  private final FrameGate gate = new FrameGate();
+  private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
+  private long incarnation;
+  private boolean isMember;
+  private ByteString nonce = ByteString.EMPTY;
+  private long term;
+  private int unansweredHeartbeatCount;
+  private long lastEndedJobNumber;
+  private @Nullable WorkerJob job;
+
+  /** Creates a worker with a new incarnation. */
+  public Worker(
+      WorkerConfig config, Scheduler scheduler, WorkerNetwork network, WorkerResources resources) {
+    this.config = config;
+    this.scheduler = scheduler;
+    this.network = network;
+    this.resources = resources;
+    this.incarnation = scheduler.nextRandomLong() | 1;
+  }
+
+  /** Starts the heartbeats. */
+  public void start() {
+    scheduler.scheduleCallback(
+        heartbeatTimeoutMillis / HEARTBEATS_PER_TIMEOUT, this::sendHeartbeat);
+  }
+
+  @Override
+  public void onCoordinatorConnected() {
+    unansweredHeartbeatCount = 0;
+    sendRegistration();
+  }
+
+  @Override
+  public void onCoordinatorMessage(CoordinatorMessage message) {
+    if (message.getTerm() < term) {
+      network.reconnectToCoordinator();
+      return;
+    }
+    term = message.getTerm();
+    unansweredHeartbeatCount = 0;
+    switch (message.getTypeCase()) {
+      case HEARTBEAT -> {}
+      case NONCE_LOCATION -> readNonce(message.getNonceLocation());
+      case REFUSAL -> LOGGER.warn("the coordinator refused this worker: {}", message.getRefusal());
+      case FENCED -> startNewIncarnation();
+      case WELCOME -> {
+        LOGGER.info("worker {} registered in term {}", config.info().getId(), term);
+        isMember = true;
+        heartbeatTimeoutMillis = message.getWelcome().getHeartbeatTimeoutMs();
+        endJobs(message.getWelcome().getLastEndedJobNumber(), () -> {});
+      }
+      case END_JOB -> {
+        WorkerMessage reply =
+            WorkerMessage.newBuilder()
+                .setJobNumber(message.getJobNumber())
+                .setJobEnded(true)
+                .build();
+        endJobs(message.getJobNumber(), () -> network.sendToCoordinator(reply));
+      }
+      default -> dispatchToJob(message);
+    }
+  }
+
+  @Override
+  public void onFrame(Frame frame) {
+    gate.acceptFrame(frame);
+  }
+
+  @Override
+  public void onPeerUnreachable(long peerIncarnation) {
+    if (job != null) {
+      job.reportUnreachablePeer(peerIncarnation);
+    }
+  }
+
+  private void dispatchToJob(CoordinatorMessage message) {
+    if (message.getJobNumber() <= lastEndedJobNumber) {
+      return;
+    }
+    endJobs(message.getJobNumber() - 1, () -> {});
+    if (job == null) {
+      JobChannel channel = new JobChannel(message.getJobNumber(), incarnation, scheduler, network);
+      job = new WorkerJob(channel, config, resources, gate);
+    }
+    job.handleMessage(message);
+  }
+
+  /** Drops the jobs up to {@code jobNumber}, and calls back once they write nothing more. */
+  private void endJobs(long jobNumber, Runnable onStopped) {
+    lastEndedJobNumber = Math.max(lastEndedJobNumber, jobNumber);
+    gate.rejectJobs(lastEndedJobNumber);
+    if (job != null && job.getJobNumber() <= jobNumber) {
+      job.closeJob(onStopped);
+      job = null;
+    } else {
+      onStopped.run();
+    }
+  }
+
+  private void startNewIncarnation() {
+    LOGGER.warn("worker {} was evicted, and rejoins without state", config.info().getId());
+    if (job != null) {
+      job.closeJob(() -> {});
+      job = null;
+    }
+    incarnation = scheduler.nextRandomLong() | 1;
+    isMember = false;
+    network.reconnectToCoordinator();
+  }
+
+  private void sendRegistration() {
+    network.sendToCoordinator(
+        WorkerMessage.newBuilder()
+            .setRegister(
+                Register.newBuilder()
+                    .setInfo(config.info().toBuilder().setIncarnation(incarnation))
+                    .setIsMember(isMember)
+                    .setNonce(nonce))
+            .build());
+  }
+
+  private void readNonce(String location) {
+    scheduler.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> ByteString.copyFrom(resources.storage().readFile(location)),
+        content -> {
+          if (!content.equals(nonce)) {
+            nonce = content;
+            sendRegistration();
+          }
+        },
+        throwable ->
+            LOGGER.error(
+                "this worker cannot join, because it does not see the cluster's storage: {}",
+                Failures.classifyFailure(throwable).getMessage()));
+  }
+
+  private void sendHeartbeat() {
+    if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEAT_COUNT) {
+      unansweredHeartbeatCount = 0;
+      network.reconnectToCoordinator();
+    }
+    network.sendToCoordinator(
+        WorkerMessage.newBuilder()
+            .setHeartbeat(
+                WorkerMetrics.newBuilder()
+                    .setNativeMemoryBytes(NativeAllocator.getAllocatedBytes())
+                    .setLogBytes(job == null ? 0 : job.getLogBytes())
+                    .setRejectedFrameCount(gate.getRejectedFrameCount()))
+            .build());
+    if (job == null) {
+      resources.pool().freeUnusedBuffers();
+    }
+    start();
+  }
+}

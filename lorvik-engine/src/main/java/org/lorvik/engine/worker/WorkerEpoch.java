@@ -1,0 +1,258 @@
+package org.lorvik.engine.worker;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.Progress;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one epoch's commands in order. Work that has started finishes even if the epoch ends, and
+ * the next epoch's load reports its result.
+ */
+final class WorkerEpoch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerEpoch.class);
+
+  private final WorkerJob job;
+  private final long number;
+  private final Configure configuration;
+  private final EpochPeers peers;
+  private final EpochReceiver receiver;
+  private final Queue<CoordinatorMessage> commands = new ArrayDeque<>();
+  private @Nullable SuperstepRun run;
+  private boolean isBusy;
+  private boolean isClosed;
+
+  WorkerEpoch(WorkerJob job, long number, Configure configuration) {
+    this.job = job;
+    this.number = number;
+    this.configuration = configuration;
+    this.peers = new EpochPeers(job.channel, number, configuration);
+    this.receiver = new EpochReceiver(job, peers);
+  }
+
+  long getNumber() {
+    return number;
+  }
+
+  EpochPeers getPeers() {
+    return peers;
+  }
+
+  /** Loads the new shards, sends the missing subscriptions, and reports every shard's progress. */
+  void loadShards() {
+    Map<Integer, List<ShardAssignment>> missingExporters = new LinkedHashMap<>();
+    for (ShardAssignment shard : peers.getOwnShards()) {
+      missingExporters.put(
+          shard.getId(),
+          peers.getShards().stream()
+              .filter(
+                  exporter -> !job.subscriptions.isAcknowledged(exporter.getId(), shard.getId()))
+              .toList());
+    }
+    runStep(
+        () -> {
+          List<ShardReport> reports =
+              job.shards.configureShards(configuration, peers.getOwnShards());
+          missingExporters.forEach(
+              (id, exporters) ->
+                  job.shards.sendSubscriptions(
+                      id, exporters, peers.createSink(Frame.Kind.SUBSCRIPTION, 0)));
+          return reports;
+        },
+        reports ->
+            sendMessage(
+                WorkerMessage.newBuilder()
+                    .setSynced(
+                        createProgress(reports)
+                            .addAllUncommittedRecords(job.getUncommittedRecords()))));
+  }
+
+  void enqueueCommand(CoordinatorMessage command) {
+    commands.add(command);
+    advanceCommands();
+  }
+
+  void receiveFrame(Frame frame) {
+    if (receiver.addFrame(frame)) {
+      advanceCommands();
+    }
+  }
+
+  void reportUnreachablePeer(long peerIncarnation) {
+    if (peers.isOwner(peerIncarnation)) {
+      sendMessage(WorkerMessage.newBuilder().setPeerUnreachable(peerIncarnation));
+    }
+  }
+
+  void closeEpoch() {
+    isClosed = true;
+    receiver.close();
+  }
+
+  /** Starts the next step if it is ready. */
+  void advanceCommands() {
+    if (isBusy || isClosed) {
+      return;
+    }
+    if (run != null) {
+      advanceSuperstep(run);
+    } else if (!commands.isEmpty()) {
+      CoordinatorMessage command = commands.remove();
+      if (command.hasRunSuperstep()) {
+        run = new SuperstepRun(job, peers, command.getRunSuperstep());
+        advanceSuperstep(run);
+      } else if (command.hasTakeCheckpoint()) {
+        takeCheckpoint(command.getTakeCheckpoint());
+      } else {
+        writeOutput(command.getWriteOutput());
+      }
+    }
+  }
+
+  private void advanceSuperstep(SuperstepRun current) {
+    if (!current.isDelivered()) {
+      if (current.canDeliver()) {
+        runStep(current.prepareDelivery(), _ -> {});
+      }
+    } else if (!current.hasOwnTarget()) {
+      run = null;
+      advanceCommands();
+    } else if (current.hasWholeInput(receiver)) {
+      run = null;
+      long endMillis = current.getStartMillis() + configuration.getRun().getMinSuperstepMs();
+      runStep(current.prepareCompute(receiver), reports -> reportSuperstep(reports, endMillis));
+    }
+  }
+
+  private void reportSuperstep(List<ShardReport> reports, long endMillis) {
+    long remainingMillis = endMillis - job.channel.scheduler.getMonotonicMillis();
+    isBusy = remainingMillis > 0;
+    if (isBusy) {
+      job.channel.scheduler.scheduleCallback(
+          remainingMillis,
+          () -> {
+            reportSuperstep(reports, endMillis);
+            advanceCommands();
+          });
+    } else {
+      sendMessage(WorkerMessage.newBuilder().setSuperstepDone(createProgress(reports)));
+    }
+  }
+
+  private void takeCheckpoint(TakeCheckpoint request) {
+    runStep(
+        () -> job.shards.takeSnapshots(request.getSuperstep()),
+        snapshots -> uploadCheckpoint(request, snapshots, 1));
+  }
+
+  private void uploadCheckpoint(
+      TakeCheckpoint request, List<ShardSnapshot> snapshots, int attemptCount) {
+    Runnable freeSnapshots = () -> snapshots.forEach(ShardSnapshot::close);
+    if (isClosed) {
+      freeSnapshots.run();
+      return;
+    }
+    job.channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> {
+          CheckpointManifest.Builder manifest = CheckpointManifest.newBuilder();
+          for (ShardSnapshot snapshot : snapshots) {
+            manifest.addFiles(snapshot.writeFile(job.resources.storage(), request));
+          }
+          return manifest;
+        },
+        manifest -> {
+          freeSnapshots.run();
+          sendMessage(WorkerMessage.newBuilder().setCheckpointWritten(manifest));
+        },
+        throwable -> {
+          Runnable retry = () -> uploadCheckpoint(request, snapshots, attemptCount + 1);
+          if (!scheduleRetry(throwable, attemptCount, retry)) {
+            freeSnapshots.run();
+          }
+        });
+  }
+
+  private void writeOutput(String stagingDirectory) {
+    String directory =
+        stagingDirectory + "/epoch-" + number + "-" + peers.getOwnShards().getFirst().getId();
+    runStep(
+        () -> job.shards.writeOutput(directory),
+        staged ->
+            sendMessage(
+                WorkerMessage.newBuilder()
+                    .setOutputWritten(OutputManifest.newBuilder().addDirectories(staged))));
+  }
+
+  /** Runs {@code work} on the shards, with retries. No other step starts until it has succeeded. */
+  private <T> void runStep(Callable<T> work, Consumer<T> onSuccess) {
+    isBusy = true;
+    runAttempt(work, onSuccess, 1);
+  }
+
+  private <T> void runAttempt(Callable<T> work, Consumer<T> onSuccess, int attemptCount) {
+    job.runOnShards(
+        work,
+        result -> {
+          isBusy = false;
+          onSuccess.accept(result);
+          advanceCommands();
+        },
+        throwable ->
+            scheduleRetry(
+                throwable,
+                attemptCount,
+                () -> {
+                  if (!isClosed) {
+                    runAttempt(work, onSuccess, attemptCount + 1);
+                  }
+                }));
+  }
+
+  /** Reports a failure where the coordinator must know, and returns whether a retry follows. */
+  private boolean scheduleRetry(Throwable throwable, int attemptCount, Runnable retry) {
+    if (isClosed) {
+      return false;
+    }
+    Failure failure = Failures.classifyFailure(throwable);
+    LOGGER.warn("job {} epoch {}: {}", job.getJobNumber(), number, failure.getMessage());
+    boolean shouldRetry = Failures.shouldRetry(failure, attemptCount);
+    if (!shouldRetry || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
+      sendMessage(WorkerMessage.newBuilder().setFailure(failure));
+    }
+    if (shouldRetry) {
+      job.channel.scheduler.scheduleCallback(Failures.getRetryDelayMillis(attemptCount), retry);
+    }
+    return shouldRetry;
+  }
+
+  private Progress.Builder createProgress(List<ShardReport> reports) {
+    return Progress.newBuilder().addAllReports(reports).setLogPressure(job.logWriter.getPressure());
+  }
+
+  private void sendMessage(WorkerMessage.Builder message) {
+    if (!isClosed) {
+      job.channel.sendMessage(message.setEpoch(number));
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package org.lorvik.engine.worker;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.RunSuperstep;
+import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.ShardSet;
+
+/** What a worker keeps of one job across epochs: shards, log, subscriptions and recent records. */
+final class WorkerJob {
+  final JobChannel channel;
+  final WorkerResources resources;
+  final LogWriter logWriter;
+  final SubscriptionTable subscriptions = new SubscriptionTable();
+  // Used only on the compute lane.
+  final ShardSet shards;
+  private final FrameGate gate;
+  private final TaskExecutor taskExecutor;
+  private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
+  private @Nullable WorkerEpoch epoch;
+
+  WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, FrameGate gate) {
+    this.channel = channel;
+    this.resources = resources;
+    this.gate = gate;
+    this.taskExecutor = new TaskExecutor(channel, resources);
+    this.logWriter =
+        new LogWriter(channel, resources.logDisk(), config.logBudgetBytes(), this::advanceEpoch);
+    this.shards =
+        new ShardSet(
+            resources.storage(),
+            resources.pool(),
+            resources.executor(),
+            logWriter,
+            channel::isClosed);
+  }
+
+  /** Ends the process for a failure of work that cannot fail. */
+  static void rethrowFailure(Throwable throwable) {
+    throw new IllegalStateException("a background operation failed", throwable);
+  }
+
+  long getJobNumber() {
+    return channel.jobNumber;
+  }
+
+  long getLogBytes() {
+    return logWriter.getUsedBytes();
+  }
+
+  List<SuperstepRecord> getUncommittedRecords() {
+    return List.copyOf(uncommittedRecords.values());
+  }
+
+  void handleMessage(CoordinatorMessage message) {
+    if (message.hasRunTask()) {
+      taskExecutor.startTask(message.getRunTask());
+    } else if (message.hasConfigure()) {
+      if (epoch == null || message.getEpoch() > epoch.getNumber()) {
+        startEpoch(message);
+      }
+    } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
+      if (message.hasReleaseLog()) {
+        runCleanup(() -> shards.releaseLog(message.getReleaseLog()));
+      } else {
+        keepRecord(message.getRunSuperstep());
+        epoch.enqueueCommand(message);
+      }
+    }
+  }
+
+  void reportUnreachablePeer(long peerIncarnation) {
+    if (epoch != null) {
+      epoch.reportUnreachablePeer(peerIncarnation);
+    }
+  }
+
+  /** Runs {@code work} on the compute lane, and then the log requests that it made. */
+  <T> void runOnShards(Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    channel.submitWork(
+        Scheduler.Lane.COMPUTE,
+        work,
+        result -> {
+          logWriter.submitRequests();
+          onSuccess.accept(result);
+        },
+        throwable -> {
+          logWriter.submitRequests();
+          onFailure.accept(throwable);
+        });
+  }
+
+  /** Frees the job's memory and files, and calls back once none of its work is left. */
+  void closeJob(Runnable onStopped) {
+    channel.closeChannel(
+        () ->
+            channel.scheduler.submitWork(
+                Scheduler.Lane.LOG,
+                () -> {
+                  resources.logDisk().deleteUnusedFiles();
+                  resources.pool().freeUnusedBuffers();
+                  return true;
+                },
+                _ -> onStopped.run(),
+                WorkerJob::rethrowFailure));
+    closeEpoch();
+    retainSubscriptions(Set.of());
+    runCleanup(shards::close);
+  }
+
+  private void startEpoch(CoordinatorMessage message) {
+    closeEpoch();
+    WorkerEpoch newEpoch = new WorkerEpoch(this, message.getEpoch(), message.getConfigure());
+    epoch = newEpoch;
+    retainSubscriptions(newEpoch.getPeers().getShardIds());
+    gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
+    newEpoch.loadShards();
+  }
+
+  private void closeEpoch() {
+    if (epoch != null) {
+      gate.closeEpoch();
+      epoch.closeEpoch();
+    }
+  }
+
+  private void advanceEpoch() {
+    if (epoch != null) {
+      epoch.advanceCommands();
+    }
+  }
+
+  private void keepRecord(RunSuperstep run) {
+    if (run.hasPrevious()) {
+      uncommittedRecords.put(run.getPrevious().getSuperstep(), run.getPrevious());
+      uncommittedRecords.headMap(run.getCommittedSuperstep(), true).clear();
+    }
+  }
+
+  private void retainSubscriptions(Set<Integer> shardIds) {
+    // A delivery of the previous epoch may still be reading them.
+    List<NativeBuffer> unused = subscriptions.retainShards(shardIds);
+    runCleanup(() -> unused.forEach(NativeBuffer::close));
+  }
+
+  private void runCleanup(Runnable cleanup) {
+    runOnShards(Executors.callable(cleanup, true), _ -> {}, WorkerJob::rethrowFailure);
+  }
+}

@@ -1,0 +1,15 @@
+package org.lorvik.engine.worker;
+
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.job.StageRunner;
+import org.lorvik.engine.log.LogDisk;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.storage.Storage;
+
+/** What a worker's background operations use. */
+public record WorkerResources(
+    Storage storage,
+    LogDisk logDisk,
+    StageRunner stageRunner,
+    BufferPool pool,
+    ParallelExecutor executor) {}
