@@ -29,8 +29,10 @@ final class ModeFinder {
     if (count <= 2) {
       return count == 0 ? currentLabel : Math.min(messages.getLong(0), messages.getLong(count - 1));
     }
-    if (countLabel(messages, currentLabel) > count / 2) {
-      return currentLabel;
+    // A message predicts the majority better than the current label, which often oscillates.
+    long candidate = messages.getLong(count / 2);
+    if (countLabel(messages, candidate) > count / 2) {
+      return candidate;
     }
     bestCount = 0;
     if (count <= MAX_PAIRWISE_COUNT) {

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.jgrapht.Graph;
 import org.jgrapht.alg.shortestpath.DijkstraShortestPath;
 import org.jgrapht.graph.DefaultWeightedEdge;
 import org.jgrapht.graph.DirectedWeightedPseudograph;
@@ -37,16 +38,36 @@ class AlgorithmsTest {
     return graph;
   }
 
-  @Property(tries = 50, seed = "1")
-  void multiSourceDistancesMatchDijkstra(@ForAll Random random) throws Exception {
-    TestGraph graph = createRandomGraph(random);
+  private static Graph<Long, DefaultWeightedEdge> convertGraph(TestGraph graph) {
     var reference =
         new DirectedWeightedPseudograph<Long, DefaultWeightedEdge>(DefaultWeightedEdge.class);
     graph.ids.forEach(reference::addVertex);
     for (TestGraph.Edge edge : graph.edges) {
       reference.setEdgeWeight(reference.addEdge(edge.source(), edge.target()), edge.weight());
     }
-    var dijkstra = new DijkstraShortestPath<>(reference);
+    return reference;
+  }
+
+  @Property(tries = 50, seed = "4")
+  void weightedRanksMatchIndependentImplementation(@ForAll Random random) throws Exception {
+    TestGraph graph = createRandomGraph(random);
+    Map<String, String> parameters =
+        Map.of("weighted", "true", "damping", "0.6", "iterations", "7");
+
+    Map<Long, Number> ranks = runProgram("pagerank", graph, parameters).getOutput();
+
+    // The reference divides by a total weight of 0, so it gets no zero-weight edges.
+    graph.edges.removeIf(edge -> edge.weight() == 0);
+    var reference = new org.jgrapht.alg.scoring.PageRank<>(convertGraph(graph), 0.6, 7, 1e-300);
+    for (long id : graph.ids) {
+      assertThat((Double) ranks.get(id)).isCloseTo(reference.getVertexScore(id), within(1e-14));
+    }
+  }
+
+  @Property(tries = 50, seed = "1")
+  void multiSourceDistancesMatchDijkstra(@ForAll Random random) throws Exception {
+    TestGraph graph = createRandomGraph(random);
+    var dijkstra = new DijkstraShortestPath<>(convertGraph(graph));
 
     Map<Long, Number> distances = runProgram("sssp", graph, Map.of("source", "3, 7,3")).getOutput();
 

@@ -1,0 +1,42 @@
+# Graph generators
+
+Benchmarks need graphs of up to 40B edges that depend only on their options, are generated in independent chunks, and have no more locality than a real crawl.
+
+## Web model
+
+A chunk is a range of ids with an exact share of the edges. Hosts have Pareto sizes from 24 pages, and end at the chunk's end, so no table of hosts is needed
+and construction takes constant time. Each page has a link from an earlier page that is not dangling, so vertex 0 reaches every page. These links are
+emitted with their target, so the output is not quite sorted by source. Of the other links, 89% try the page's own host, at a Zipf distance
+from the page or from the host's first page. A link that would repeat falls back to a uniform page of the host and then leaves the host: otherwise
+small hosts would fill with parallel edges, which flatter caches. Links that leave go to Zipf hubs or to uniform pages.
+
+| Seed 1 | cnr-2000 | web, same size | web, 1M pages |
+|---|---|---|---|
+| Mean degree | 9.9 | 9.9 | 20 |
+| Dangling pages | 24% | 18% | 18% |
+| Parallel edges / self-loops | 0 / 2.7% | 0.8% / 0.3% | 0.7% / 0.3% |
+| Pages that link to the top hub | 5.6% | 2.6% | 2.9% |
+| In-degree p50 / p99 / p99.9 | 2 / 67 / 741 | 8 / 45 / 232 | 16 / 83 / 376 |
+| Out-degree p50 / p99 / p99.9 / max | 3 / 59 / 141 / 2,716 | 5 / 81 / 273 / 1,836 | 10 / 171 / 577 / 3,921 |
+| % of edges with an id gap below 16 / 256 / 4,096 / 65,536 | 30 / 56 / 81 / 99 | 22 / 54 / 80 / 92 | 19 / 51 / 75 / 85 |
+| BFS from 0: vertices, depth | 311, 8 | all, 10 | all, 7 |
+
+The model is less local than cnr-2000 at each of these gaps. The last gap figure implies that about 83% of links stay in their host at degree 20.
+Two differences matter for benchmarks: in-degrees are less skewed, and BFS is much shallower (cnr-2000 has depth 37 from vertex 100000).
+
+The first version capped hosts at 50,000 pages for every graph size. At 200,000 pages, the top in-degree was then 6.7% of the pages. Capping hosts at
+4% of the pages brought it under the tested 5%.
+
+## R-MAT
+
+One lookup in a 4,096-entry alias table draws six levels, so scale 31 needs 6 random numbers per edge instead of 31. The per-level loop was not measured.
+Edges beyond a vertex count that is not a power of two are drawn again.
+
+## Speed
+
+Nanoseconds per edge at 2B vertices and 40B edges. A guide only: one thread on a shared AMD EPYC with a load of 16, best of 3.
+
+| | To a counting sink | With shuffled ids | Written as text |
+|---|---|---|---|
+| web | 21 | 30 | 39 |
+| rmat | 20 | 25 | 49 |

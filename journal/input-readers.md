@@ -1,0 +1,54 @@
+# Input readers
+
+Users' files come in many text dialects, and import must still run at several hundred MB/s per core, in independent splits.
+All timings are a guide only: one thread on a shared 32-core AMD EPYC with a load of 7 to 16, files in the page cache, best of 4 passes.
+
+## One tokenizer for all text formats
+
+Whitespace text, CSV, KONECT, Matrix Market and DIMACS differ only in their preamble, delimiter and columns. Each split detects a `TextLayout` from the
+file's first 64 KiB, and one reader handles all of them. A line of two unsigned ids and an optional weight takes a one-pass path that converts
+8 digits at a time. Any other line goes through the general field scanner, which alone reports errors in the line's shape.
+
+For CSV, the alternative was FastCSV 4.1.0. With `CsvRecord` and `Long.parseLong`, it took 74 ns per edge against 22, which is above the
+limit of 3 times plain text. Its callback interface would be faster and was not measured; it still decodes to `char[]` and has no byte offsets for splits.
+Libraries do the rest: fastdoubleparser, Commons Compress, zstd-jni, Hardwood and WebGraph.
+
+The same 20M-edge web graph in each format. Every integer format gave the same checksum of its edges (Matrix Market and DIMACS with ids shifted by 1).
+
+| Input | ns per edge | Ratio |
+|---|---|---|
+| Plain text (636 MB/s) | 22 | 1 |
+| CSV, Matrix Market | 22 | 1.0 |
+| Adjacency lists | 20 | 0.9 |
+| DIMACS (has weights) | 36 | 1.6 |
+| Text with weights | 38 and 58 in two runs | 1.7 to 2.7 |
+| CSV with every field quoted (general path) | 52 | 2.4 |
+| CSV with string ids | 34 | 1.6 |
+| CSV, zstd | 48 | 2.2 |
+| CSV, gzip | 65 | 3.0, the cost of inflating |
+| Parquet (the library decodes on other threads) | 13; 22 with weights or strings | 0.6 to 1.0 |
+| BVGraph (cnr-2000) | 31 | 1.4 |
+
+bzip2 was not timed. The five small published files (1 KB to 1 MB) took 68 to 181 ms in a cold JVM, and 2 to 10 ms when read again.
+The first BVGraph read took 0.35 s. A text read loads no class of Hardwood or WebGraph.
+
+Writers, in ns per row: TSV or CSV with integers 26 to 30, with doubles 76 to 88 (`Double.toString` dominates), Parquet 31 to 41.
+DuckDB read the same 8M doubles, `Infinity` included, from all three.
+
+## Decisions
+
+- **Line numbers.** Splits track byte offsets, and an error reads the file again to count lines. A negative weight is not an error for PageRank, so each split of
+  a signed graph would do that, in quadratic time. Beyond 256 MiB, that message gives a byte offset.
+- **Quoted line breaks.** A split cannot know whether it starts inside quotes. The split that holds the opening quote fails if the field crosses its end,
+  so a job that succeeds had only splits that start at a record.
+- **Gzip.** The JDK's `GZIPInputStream` treats a damaged header of a later member as the end of the data. Commons Compress reports it. Tests truncate each codec at every byte after its magic number.
+- **Unknown numeric column.** Refusing `src,dst,km` would bother PageRank users, and ignoring `km` would give wrong distances. It is reported like a negative weight, so only weighted algorithms fail.
+- **BVGraph.** The library opens only local files. A subclass feeds its protected decoder from a storage stream, and only the properties are copied.
+  It is one split, since starting in the middle needs the offsets and random access.
+
+## Failures
+
+- With a byte order mark and splits of under 4 bytes, no split read the first line. Running every test case at split sizes 1, 2 and 7 found it.
+- Variants of ten sample files (305 in all) found two silent misreads. `1.425` for 1425 in a semicolon file is now an ambiguity error.
+  `#DIV/0!` in a tab-separated weight was taken for a comment, and now fails as a number. Title rows, decimal commas and thousands separators stay errors that name the cause.
+- Wrong guess: that decoding needs only `webgraph-big`, `dsiutils` and `fastutil-core`. Class verification also needs `webgraph` and `jsap`.
