@@ -1,6 +1,7 @@
 package org.lorvik.engine.checkpoint;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
@@ -48,7 +49,7 @@ public final class ShardSnapshot implements AutoCloseable {
       offset += state.getSize();
     }
     try (StorageOutput output = storage.createFile(file.getLocation(), Durability.DURABLE)) {
-      output.write(prefix.array());
+      output.write(MemorySegment.ofBuffer(prefix.flip()));
       for (NativeBuffer state : states) {
         output.write(state.getSegment());
       }

@@ -11,6 +11,8 @@ import java.util.function.Function;
 import org.lorvik.engine.consensus.ConsensusOptions;
 import org.lorvik.engine.consensus.ReplicatedLog;
 import org.lorvik.engine.coordinator.ClientRequests;
+import org.lorvik.engine.coordinator.Coordinator;
+import org.lorvik.engine.coordinator.CoordinatorConfig;
 import org.lorvik.engine.coordinator.CoordinatorEvents;
 import org.lorvik.engine.coordinator.CoordinatorNetwork;
 import org.lorvik.engine.coordinator.CoordinatorService;
@@ -46,9 +48,12 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   /** Returns once the ports are bound. The only coordinator of a cluster also leads by then. */
-  @SuppressWarnings("DoNotCallSuggester")
   public static CoordinatorProcess start(CoordinatorOptions options) throws IOException {
-    throw new UnsupportedOperationException("the coordinator state machine is not wired yet");
+    CoordinatorConfig config =
+        new CoordinatorConfig(options.storageLocation(), options.heartbeatTimeoutMillis());
+    return start(
+        options,
+        (scheduler, network, storage) -> new Coordinator(config, scheduler, network, storage));
   }
 
   static <S extends CoordinatorEvents & ClientRequests> CoordinatorProcess start(

@@ -5,13 +5,18 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.log.FileLogDisk;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.engine.transport.WorkerEndpoint;
-import org.lorvik.engine.worker.WorkerEvents;
+import org.lorvik.engine.worker.Worker;
+import org.lorvik.engine.worker.WorkerConfig;
+import org.lorvik.engine.worker.WorkerResources;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.Storage;
 
@@ -74,16 +79,22 @@ public final class WorkerProcess implements AutoCloseable {
         options.logBudgetBytes() != 0
             ? options.logBudgetBytes()
             : Files.getFileStore(directory).getUsableSpace() / 2;
-    WorkerEvents worker = createWorker(info, logBudgetBytes, storage);
+    Worker worker =
+        new Worker(
+            new WorkerConfig(info, logBudgetBytes),
+            eventThread,
+            network,
+            new WorkerResources(
+                storage,
+                new FileLogDisk(directory.resolve("log")),
+                new GraphPreparation(),
+                bufferPool,
+                resources.addResource(ParallelExecutor.create(threadCount))));
+    eventThread.execute(worker::start);
     List<InetSocketAddress> coordinators =
         options.addresses().coordinators().stream()
             .map(member -> InetSocketAddress.createUnresolved(member.host(), member.workerPort()))
             .toList();
     network.start(worker, coordinators);
-  }
-
-  @SuppressWarnings("UnusedVariable")
-  private static WorkerEvents createWorker(WorkerInfo info, long logBudgetBytes, Storage storage) {
-    throw new UnsupportedOperationException("the worker state machine is not wired yet");
   }
 }
