@@ -1,10 +1,9 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.ClusterSnapshot;
@@ -26,7 +25,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   private final Scheduler scheduler;
   private final CoordinatorNetwork network;
   private final Storage storage;
-  private final Set<CompletableFuture<?>> openRequests = new LinkedHashSet<>();
+  private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
   private ClusterState state = new ClusterState(ClusterSnapshot.getDefaultInstance());
   private @Nullable Leader leader;
   private @Nullable CompletableFuture<Void> nextEvent;
@@ -210,7 +209,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   }
 
   private <T> void completeRequest(CompletableFuture<T> request, @Nullable T result) {
-    openRequests.remove(request);
     request.complete(result);
+    openRequests.removeIf(CompletableFuture::isDone);
   }
 }
