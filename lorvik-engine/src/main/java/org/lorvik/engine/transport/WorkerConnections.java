@@ -3,6 +3,7 @@ package org.lorvik.engine.transport;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -30,8 +31,13 @@ public final class WorkerConnections {
       throws IOException {
     this.transport = transport;
     this.eventThread = eventThread;
-    transport.listen(
-        bindAddress, Transport.Protocol.CONTROL, channel -> () -> onAuthenticated(channel));
+    int port =
+        transport.listen(
+            bindAddress, Transport.Protocol.CONTROL, channel -> () -> onAuthenticated(channel));
+    // The first probe loads classes for tens of milliseconds, which must not delay a recovery.
+    EventLoop eventLoop = transport.selectEventLoop();
+    var ownAddress = InetSocketAddress.createUnresolved(bindAddress.getHostString(), port);
+    eventLoop.execute(() -> WorkerProbe.startProbe(eventLoop, ownAddress, () -> {}));
   }
 
   public void acceptConnections(CoordinatorEvents events) {

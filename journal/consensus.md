@@ -1,0 +1,74 @@
+# Consensus on Ratis
+
+All timings here were taken on a shared 32-core machine with a load average of 5 to 16, with the members in one JVM. They are a guide only.
+
+## Raft on our own transport
+
+| Option | Outcome |
+|---|---|
+| Ratis's gRPC transport with mutual TLS | A second network stack to start and secure, and no place to intercept votes. Not built |
+| Ratis's `RaftServerRpc` interface on our authenticated connections | Chosen: three calls, and the guards below see every vote and acknowledgement |
+
+| Members | Median commit | 99th percentile |
+|---|---|---|
+| 1 | 0.9 ms | 4 ms |
+| 3 | 6.1 ms | 16 ms |
+| 3, one down, marks in memory | 7.0 ms | 20 ms |
+
+With election timeouts of 0.5 to 1 s, six failovers took 0.76, 1.04, 1.20, 1.21, 1.31 and 1.58 s.
+
+Ratis's default appender sends no heartbeat while a follower syncs, and a leader steps down after a second without responses. The status poll
+therefore counts as a response. **Wrong guess:** counting every poll. Ratis schedules heartbeats from the last response, so an idle leader sent none and
+was voted out every 1.3 s. A poll now counts only while an append to that member is outstanding. With 450 ms added to every fsync, the first leader kept
+its term through 8 commits, and a failover finished 3.0 s after the leader began to close. With 1,200 ms no leader was elected in 60 s, because a vote
+takes longer to persist than a candidate waits. That limit remains.
+
+## Order and reads
+
+One batch is in flight. It carries the term that proposed it and is void if Ratis appends it in another term.
+
+Ratis's linearizable read cannot be used: `ReadIndexHeartbeats` skips the quorum round when the commit index was acknowledged before, so an idle former
+leader would answer. A read joins the next batch instead, which may be empty. A single member answers at once.
+
+## Empty and old disks
+
+Raft assumes that a member keeps what it acknowledged. If A and B commit while C lags, and B returns with an old disk while A is down, B elects C.
+
+| Option | Why not |
+|---|---|
+| A counter of starts per member in storage | Misses a copy taken while the member ran, such as a VM snapshot |
+| A mark per member before each acknowledgement | A storage write in every commit, and no commit while storage is down |
+| Every restarted member waits for a leader or for all members | With one of three lost, restarting another stops the cluster for good |
+| Removing the member and adding it again | Repairs, but needs one of the above to detect the problem |
+
+The chosen rule has two parts:
+
+- The leader applies an entry only when every member has it, or when a high-water mark in storage covers it. A healthy cluster never waits for
+  storage and writes a mark at most once a second. After an awaited write the leader needs one more quorum of heartbeats, since a member could have read the
+  earlier mark and voted in the meantime.
+- From its start until it has caught up with a leader, a member reads the marks before each vote. It neither supports a candidate nor campaigns
+  with a log that ends before the highest mark, and it rejects leaders of earlier terms.
+
+So a member that has not caught up can vote, but only for a candidate that provably has every applied entry. Forbidding that vote would be no
+safer, and in the example A could never be elected again, since both B and C are behind.
+
+Removing one rule at a time:
+
+| Removed | Result |
+|---|---|
+| The comparison with the mark | The lagging member is elected and 100 commands are lost, with an old disk and with an empty one |
+| Resetting the match index of a follower that lost entries | It does not catch up in 60 s, because Ratis never goes back below the match index |
+
+Ratis candidates also ignore the votes of members with an empty log, which would leave the only intact member of three without a majority. The reply
+omits the last entry for that reason.
+
+A single member cannot catch up, so it refuses to start when its last command precedes the mark. Comparing the last log entry would be wrong, since
+each refused start appends a configuration entry.
+
+### Limits
+
+- With a member down and storage down, commits wait. A member that restarts while storage is down also waits.
+- The mark of a healthy cluster lags by up to a second. Those entries can be lost if a majority of disks is rolled back and the other members are down, or
+  if the disk of a single member is rolled back by less than that.
+- By reasoning, not seen in a test: if the leader is paused between a commit and its mark, the other copy is rolled back, and the other two elect a
+  leader, that entry is replaced. Nobody was told of it, but the old leader rejects the replacement until it restarts or receives a snapshot.
