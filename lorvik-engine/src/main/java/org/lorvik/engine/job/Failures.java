@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Failure;
@@ -28,8 +29,8 @@ public final class Failures {
     return switch (throwable) {
       case ClassifiedException exception -> exception.failure;
       case JobFailedException _ -> createFailure(Failure.Kind.JOB_FAILED, throwable.getMessage());
-      case UncheckedIOException exception when exception.getCause() instanceof IOException cause ->
-          classifyFailure(cause);
+      case UncheckedIOException exception ->
+          classifyFailure(Objects.requireNonNull(exception.getCause()));
       case NoSuchFileException exception ->
           createFailure(Failure.Kind.DAMAGED_FILE, "file " + exception.getFile() + " is missing");
       case CorruptFileException _, EOFException _ ->

@@ -67,7 +67,8 @@ public final class ShardSet implements AutoCloseable {
     }
     for (int id : List.copyOf(shards.keySet())) {
       if (ownShards.stream().noneMatch(assignment -> assignment.getId() == id)) {
-        shards.remove(id).close();
+        getShard(id).close();
+        shards.remove(id);
       }
     }
     CheckpointManifest checkpoint =
