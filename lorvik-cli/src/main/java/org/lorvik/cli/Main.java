@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -27,20 +28,21 @@ import picocli.CommandLine.Command;
     abbreviateSynopsis = true,
     usageHelpWidth = 100,
     exitCodeListHeading = "%nExit codes:%n",
-    exitCodeList = {"0:Success", "1:A failed or cancelled job, or another error", "2:Bad usage"},
-    subcommands = {
-      DemoCommand.class,
-      RunCommand.class,
-      GenerateCommand.class,
-      ImportCommand.class,
-      JobCommands.class,
-      ClusterCommands.class,
-      CoordinatorCommand.class,
-      WorkerCommand.class
-    })
+    exitCodeList = {"0:Success", "1:A failed or cancelled job, or another error", "2:Bad usage"})
 public final class Main {
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
   private static final int INTERRUPTED_EXIT_CODE = 130;
+
+  private static final List<Class<?>> COMMAND_CLASSES =
+      List.of(
+          DemoCommand.class,
+          RunCommand.class,
+          GenerateCommand.class,
+          ImportCommand.class,
+          JobCommands.class,
+          ClusterCommands.class,
+          CoordinatorCommand.class,
+          WorkerCommand.class);
 
   private static volatile boolean isShuttingDown;
 
@@ -61,7 +63,7 @@ public final class Main {
         .addShutdownHook(new Thread(() -> interruptCommand(commandThread, commandEnd)));
     int exitCode;
     try {
-      exitCode = createCommandLine().execute(arguments);
+      exitCode = createCommandLine(arguments).execute(arguments);
     } finally {
       commandEnd.countDown();
     }
@@ -70,11 +72,22 @@ public final class Main {
     }
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+  /** Builds only the command that {@code arguments} names, since picocli's reflection is slow. */
+  static CommandLine createCommandLine(String... arguments) {
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+    CommandLine commandLine = new CommandLine(new Main());
+    COMMAND_CLASSES.stream()
+        .filter(
+            type ->
+                arguments.length > 0
+                    && type.getAnnotation(Command.class).name().equals(arguments[0]))
+        .findAny()
+        .ifPresentOrElse(
+            commandLine::addSubcommand, () -> COMMAND_CLASSES.forEach(commandLine::addSubcommand));
+    return commandLine
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(
-            (exception, arguments) -> reportBadUsage(exception.getCommandLine(), exception))
+            (exception, _) -> reportBadUsage(exception.getCommandLine(), exception))
         .setExecutionExceptionHandler(
             (exception, command, parseResult) -> reportFailure(command, exception));
   }

@@ -142,7 +142,7 @@ final class CommandLineTest {
   }
 
   private int executeCommand(String... arguments) {
-    return Main.createCommandLine()
+    return Main.createCommandLine(arguments)
         .setOut(new PrintWriter(stdout))
         .setErr(new PrintWriter(stderr))
         .execute(arguments);

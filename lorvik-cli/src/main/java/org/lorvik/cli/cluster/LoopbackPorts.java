@@ -13,7 +13,7 @@ import org.lorvik.client.LorvikException;
  * Chooses coordinator ports at random below Linux's ephemeral range, so that no outgoing connection
  * or worker takes one between the choice and the bind, or while the coordinator is down.
  */
-final class LoopbackPorts {
+public final class LoopbackPorts {
   static final String HOST = "127.0.0.1";
 
   private static final int FIRST_PORT = 12_000;
@@ -23,7 +23,7 @@ final class LoopbackPorts {
   private final Set<Integer> assignedPorts = new HashSet<>();
 
   /** Returns a coordinator with free ports. */
-  Coordinator createCoordinator(String id) {
+  public Coordinator createCoordinator(String id) {
     return new Coordinator(id, HOST, choosePort(), choosePort(), choosePort());
   }
 

@@ -1,0 +1,75 @@
+package org.lorvik.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.lorvik.cli.cluster.ClusterFiles;
+import org.lorvik.cli.cluster.LoopbackPorts;
+import org.lorvik.cli.cluster.ProcessIdentity;
+import org.lorvik.cli.cluster.WorkerResources;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.storage.Locations;
+import org.lorvik.storage.RoutingStorage;
+
+/**
+ * The training run of the JVM's ahead-of-time cache. It runs a coordinator, two workers and the
+ * common commands in one JVM, so that one cache holds the classes of every kind of process.
+ */
+public final class AotTraining {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private AotTraining() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("lorvik-training-");
+    AtomicBoolean hasSucceeded = new AtomicBoolean();
+    try (RoutingStorage storage = new RoutingStorage()) {
+      Path file = directory.resolve(ClusterFile.FILE_NAME);
+      String location = Locations.normalizeLocation(directory.toString());
+      ClusterFiles.writeDocument(
+          file,
+          ClusterFiles.createCluster(
+              location + "/storage", List.of(new LoopbackPorts().createCoordinator("c0"))));
+      Files.writeString(directory.resolve("edges"), "1 2\n2 3\n3 1\n3 4\n");
+      WorkerResources.computeShare(1, directory);
+      ProcessIdentity.findProcess(new ProcessBuilder("true").start().pid());
+      Thread.ofPlatform().start(() -> hasSucceeded.set(runCommands(directory))).join(TIMEOUT);
+      storage.deleteRecursively(location);
+    } finally {
+      System.exit(hasSucceeded.get() ? 0 : 1);
+    }
+  }
+
+  private static boolean runCommands(Path directory) {
+    Stream.of(
+            "coordinator --id c0 --data-directory /c0",
+            "worker --threads 2 --data-directory /w0",
+            "worker --threads 2 --data-directory /w1")
+        .forEach(command -> Thread.ofPlatform().start(() -> runCommand(directory, command)));
+    // Each attempt waits for the coordinator's port for about 2 s.
+    if (IntStream.range(0, 5).noneMatch(_ -> runCommand(directory, "job list") == 0)) {
+      return false;
+    }
+    return Stream.of(
+            "run pagerank --input /edges --output /ranks --partitions 4 --iterations 3"
+                + " --checkpoint-interval 2 --min-workers 2",
+            "run bfs --input /edges --output /hops --partitions 4 --source 1",
+            "job list",
+            "cluster status --json")
+        .allMatch(command -> runCommand(directory, command) == 0);
+  }
+
+  /** A word of {@code command} that starts with a slash is a path inside {@code directory}. */
+  private static int runCommand(Path directory, String command) {
+    return Main.createCommandLine()
+        .execute(
+            Stream.of((command + " --cluster /").split(" "))
+                .map(word -> word.startsWith("/") ? directory + word : word)
+                .toArray(String[]::new));
+  }
+}
