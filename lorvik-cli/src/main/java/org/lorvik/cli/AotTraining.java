@@ -34,7 +34,7 @@ public final class AotTraining {
       ClusterFiles.writeDocument(
           file,
           ClusterFiles.createCluster(
-              location + "/storage", List.of(new LoopbackPorts().createCoordinator("c0"))));
+              location + "/storage", List.of(new LoopbackPorts().createCoordinator("c0")), false));
       Files.writeString(directory.resolve("edges"), "1 2\n2 3\n3 1\n3 4\n");
       WorkerResources.computeShare(1, directory);
       ProcessIdentity.findProcess(new ProcessBuilder("true").start().pid());
@@ -59,7 +59,7 @@ public final class AotTraining {
             "run pagerank --input /edges --output /ranks --partitions 4 --iterations 3"
                 + " --checkpoint-interval 2 --min-workers 2",
             "run bfs --input /edges --output /hops --partitions 4 --source 1",
-            "job list",
+            "job list --json",
             "cluster status --json")
         .allMatch(command -> runCommand(directory, command) == 0);
   }

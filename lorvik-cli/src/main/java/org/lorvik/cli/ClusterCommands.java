@@ -29,6 +29,9 @@ import picocli.CommandLine.Parameters;
     description = "Starts, inspects, resizes and stops clusters.",
     synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommands {
+  private static final String TLS_HELP =
+      "Encrypt the connections between processes, but not the HTTP API.";
+
   @Command(
       name = "start",
       description = {
@@ -68,7 +71,8 @@ final class ClusterCommands {
               paramLabel = "MS",
               converter = Converters.PositiveLong.class,
               description = CoordinatorCommand.HEARTBEAT_HELP)
-          long heartbeatTimeoutMillis)
+          long heartbeatTimeoutMillis,
+      @Option(names = "--tls", description = TLS_HELP) boolean usesTls)
       throws IOException, InterruptedException {
     checkUsage(
         Set.of(0, 1, 3, 5).contains(coordinatorCount),
@@ -80,7 +84,8 @@ final class ClusterCommands {
                 coordinatorCount,
                 storage,
                 resources.getResources(),
-                heartbeatTimeoutMillis));
+                heartbeatTimeoutMillis,
+                usesTls));
     System.err.println("The cluster in " + directory + " is ready");
   }
 
@@ -174,7 +179,8 @@ final class ClusterCommands {
               description =
                   "The first of a coordinator's 3 ports: HTTP, workers, Raft. Default:"
                       + " ${DEFAULT-VALUE}.")
-          int basePort)
+          int basePort,
+      @Option(names = "--tls", description = TLS_HELP) boolean usesTls)
       throws IOException {
     checkUsage(
         Set.of(1, 3, 5).contains(hosts.size()) && !hosts.contains(""),
@@ -188,7 +194,7 @@ final class ClusterCommands {
       int port = basePort + 3 * Collections.frequency(hosts.subList(0, index), host);
       coordinators.add(new ClusterFile.Coordinator("c" + index, host, port + 1, port + 2, port));
     }
-    ClusterFiles.writeDocument(file, ClusterFiles.createCluster(storage, coordinators));
+    ClusterFiles.writeDocument(file, ClusterFiles.createCluster(storage, coordinators, usesTls));
     System.err.println("Wrote " + file);
   }
 

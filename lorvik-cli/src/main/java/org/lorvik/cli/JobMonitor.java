@@ -72,8 +72,7 @@ final class JobMonitor {
       throw new LorvikException(
           "job "
               + job.id()
-              + (job.state() == JobState.FAILED ? " failed" : " was cancelled")
-              + (job.reason() == null ? "" : ": " + job.reason()));
+              + (job.state() == JobState.FAILED ? " failed: " + job.reason() : " was cancelled"));
     }
     System.err.println(
         "Job "

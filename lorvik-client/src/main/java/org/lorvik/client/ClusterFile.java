@@ -13,9 +13,10 @@ import java.util.Objects;
  * A cluster's addresses and credentials, stored as JSON.
  *
  * @param storage the location of the cluster's durable storage
+ * @param tls whether the connections between processes are encrypted; the HTTP API is not
  */
 public record ClusterFile(
-    int formatVersion, String secret, String storage, List<Coordinator> coordinators) {
+    int formatVersion, String secret, String storage, List<Coordinator> coordinators, boolean tls) {
   public static final int FORMAT_VERSION = 1;
 
   /** The file's name inside a cluster directory. */

@@ -22,11 +22,16 @@ public final class ClusterFiles {
   private ClusterFiles() {}
 
   /** Returns a cluster file with a new random secret. */
-  public static ClusterFile createCluster(String storage, List<Coordinator> coordinators) {
+  public static ClusterFile createCluster(
+      String storage, List<Coordinator> coordinators, boolean usesTls) {
     byte[] secret = new byte[32];
     new SecureRandom().nextBytes(secret);
     return new ClusterFile(
-        ClusterFile.FORMAT_VERSION, HexFormat.of().formatHex(secret), storage, coordinators);
+        ClusterFile.FORMAT_VERSION,
+        HexFormat.of().formatHex(secret),
+        storage,
+        coordinators,
+        usesTls);
   }
 
   public static ClusterAddresses getAddresses(ClusterFile cluster) {
@@ -40,7 +45,8 @@ public final class ClusterFiles {
                         member.workerPort(),
                         member.raftPort(),
                         member.httpPort()))
-            .toList());
+            .toList(),
+        cluster.tls());
   }
 
   /** Replaces {@code file} atomically and durably with {@code document} as JSON, in mode 600. */

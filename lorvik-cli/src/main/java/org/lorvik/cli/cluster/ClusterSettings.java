@@ -3,18 +3,19 @@ package org.lorvik.cli.cluster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The options of {@code cluster start}. A 0 or null keeps an existing cluster's value, and selects
- * the default for a new one.
+ * The options of {@code cluster start}. A 0, null or false keeps an existing cluster's value, and
+ * selects the default for a new one.
  */
 public record ClusterSettings(
     int workerCount,
     int coordinatorCount,
     @Nullable String storage,
     WorkerResources resources,
-    long heartbeatTimeoutMillis) {
+    long heartbeatTimeoutMillis,
+    boolean usesTls) {
 
   public static ClusterSettings forWorkers(int workerCount, WorkerResources resources) {
-    return new ClusterSettings(workerCount, 0, null, resources, 0);
+    return new ClusterSettings(workerCount, 0, null, resources, 0, false);
   }
 
   ClusterSettings withFallback(ClusterSettings fallback) {
@@ -23,6 +24,7 @@ public record ClusterSettings(
         coordinatorCount > 0 ? coordinatorCount : fallback.coordinatorCount,
         storage != null ? storage : fallback.storage,
         resources.withFallback(fallback.resources),
-        heartbeatTimeoutMillis > 0 ? heartbeatTimeoutMillis : fallback.heartbeatTimeoutMillis);
+        heartbeatTimeoutMillis > 0 ? heartbeatTimeoutMillis : fallback.heartbeatTimeoutMillis,
+        usesTls || fallback.usesTls);
   }
 }

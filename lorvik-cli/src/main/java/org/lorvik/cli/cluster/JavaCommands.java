@@ -42,6 +42,8 @@ public final class JavaCommands {
     long memoryBytes = resources.memoryBytes();
     List<String> command = createBaseCommand();
     command.add("-Xms32m");
+    // Without relocation, the workers of one machine share the AOT cache's pages.
+    command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     command.add("-Xmx" + (Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes / 4) >> 20) + "m");
     command.add("-XX:MaxDirectMemorySize=" + Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes));
     // Sizes the compiler's and the libraries' thread pools for this worker's share.

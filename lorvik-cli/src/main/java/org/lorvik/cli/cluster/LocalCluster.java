@@ -99,12 +99,14 @@ public final class LocalCluster {
                 1,
                 null,
                 WorkerResources.DEFAULTS,
-                CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS);
+                CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS,
+                false);
     ClusterSettings settings = requested.withFallback(previous);
     if (Files.exists(directory.getClusterFile())) {
       ClusterFile cluster = ClusterFile.readFile(directory.root());
       checkUnchanged("--coordinators", cluster.coordinators().size(), settings.coordinatorCount());
       checkUnchanged("--storage", cluster.storage(), getStorage(settings));
+      checkUnchanged("--tls", cluster.tls(), cluster.tls() || settings.usesTls());
     }
     ClusterFiles.writeDocument(directory.getSettingsFile(), settings);
     return resolveResources(settings);
@@ -146,14 +148,17 @@ public final class LocalCluster {
       ProcessIdentity.killProcesses(directory.findLiveProcesses().values());
       List<Coordinator> coordinators =
           old.coordinators().stream().map(ports::replaceTakenPorts).toList();
-      cluster = new ClusterFile(old.formatVersion(), old.secret(), old.storage(), coordinators);
+      cluster =
+          new ClusterFile(
+              old.formatVersion(), old.secret(), old.storage(), coordinators, old.tls());
     } else {
       cluster =
           ClusterFiles.createCluster(
               getStorage(settings),
               IntStream.range(0, settings.coordinatorCount())
                   .mapToObj(index -> ports.createCoordinator("c" + index))
-                  .toList());
+                  .toList(),
+              settings.usesTls());
     }
     ClusterFiles.writeDocument(directory.getClusterFile(), cluster);
     return cluster;

@@ -90,7 +90,8 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   LorvikClient createClient(String secret, Duration timeout) {
-    return new LorvikClient(new ClusterFile(1, secret, STORAGE_LOCATION, addresses), timeout);
+    return new LorvikClient(
+        new ClusterFile(1, secret, STORAGE_LOCATION, addresses, false), timeout);
   }
 
   synchronized void putJob(JobStatus job) {

@@ -150,7 +150,8 @@ final class ClusterLifecycleTest {
   void foregroundProcessesFormClusterFromFile() throws Exception {
     // Takes free ports from a stopped cluster.
     Path file = directory.resolve("cluster/cluster.json");
-    TestCluster.startCluster(directory.resolve("cluster"), 1).close();
+    TestCluster.startCluster(directory.resolve("cluster"), 1, "--tls").close();
+    assertThat(ClusterFile.readFile(file).tls()).isTrue();
     try (var _ =
             RunningCommand.startCommand(
                 "coordinator",

@@ -127,7 +127,7 @@ final class JobErrorsTest {
     ClusterFile file = ClusterFile.readFile(cluster.getDirectory());
     Path otherFile = directory.resolve("other.json");
     ClusterFiles.writeDocument(
-        otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators()));
+        otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators(), false));
     assertThat(getErrorMessage(runCommand("job", "list", "--cluster", otherFile), 1))
         .contains("secret is wrong");
   }
