@@ -13,13 +13,11 @@ import org.lorvik.engine.consensus.ReplicatedLog;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.coordinator.CoordinatorConfig;
-import org.lorvik.engine.coordinator.CoordinatorEvents;
 import org.lorvik.engine.coordinator.CoordinatorNetwork;
 import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
-import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.engine.transport.WorkerConnections;
@@ -30,11 +28,6 @@ import org.lorvik.storage.Storage;
 public final class CoordinatorProcess implements AutoCloseable {
   private static final int NETWORK_THREAD_COUNT = 4;
   private static final int BACKGROUND_THREAD_COUNT = 16;
-
-  /** Creates the state machine on the given environment. */
-  interface StateMachineFactory<S extends CoordinatorEvents & ClientRequests> {
-    S createStateMachine(Scheduler scheduler, CoordinatorNetwork network, Storage storage);
-  }
 
   private final ProcessResources resources;
   private final Storage storage;
@@ -49,15 +42,6 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   /** Returns once the ports are bound. The only coordinator of a cluster also leads by then. */
   public static CoordinatorProcess start(CoordinatorOptions options) throws IOException {
-    CoordinatorConfig config =
-        new CoordinatorConfig(options.storageLocation(), options.heartbeatTimeoutMillis());
-    return start(
-        options,
-        (scheduler, network, storage) -> new Coordinator(config, scheduler, network, storage));
-  }
-
-  static <S extends CoordinatorEvents & ClientRequests> CoordinatorProcess start(
-      CoordinatorOptions options, StateMachineFactory<S> factory) throws IOException {
     CoordinatorAddress address = options.addresses().getCoordinator(options.id());
     ClusterSecret secret = new ClusterSecret(options.secret(), options.addresses().usesTls());
     ProcessResources resources = new ProcessResources();
@@ -80,7 +64,12 @@ public final class CoordinatorProcess implements AutoCloseable {
               transport,
               new InetSocketAddress(options.bindHost(), address.workerPort()),
               eventThread);
-      S stateMachine = factory.createStateMachine(eventThread, new Network(log, workers), storage);
+      Coordinator stateMachine =
+          new Coordinator(
+              new CoordinatorConfig(options.storageLocation(), options.heartbeatTimeoutMillis()),
+              eventThread,
+              new Network(log, workers),
+              storage);
       log.start(
           stateMachine,
           () -> {

@@ -51,6 +51,7 @@ public final class WorkerProcess implements AutoCloseable {
     BufferPool bufferPool = new BufferPool();
     resources.addResource(bufferPool::freeUnusedBuffers);
     Storage storage = resources.addResource(new RoutingStorage());
+    ParallelExecutor computeThreads = resources.addResource(ParallelExecutor.create(threadCount));
     EventThread eventThread = resources.addResource(new EventThread(2 * threadCount + 4));
     Transport transport =
         resources.addResource(
@@ -89,7 +90,7 @@ public final class WorkerProcess implements AutoCloseable {
                 new FileLogDisk(directory.resolve("log")),
                 new GraphPreparation(),
                 bufferPool,
-                resources.addResource(ParallelExecutor.create(threadCount))));
+                computeThreads));
     eventThread.execute(worker::start);
     List<InetSocketAddress> coordinators =
         options.addresses().coordinators().stream()
