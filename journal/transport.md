@@ -55,3 +55,16 @@ when it starts, which reduced the first real probe to 9 ms.
 
 TLS starts after the HMAC handshake. The probe then still gets the server's first bytes at once, and mixed settings give an error instead of a timeout.
 It is off by default because it took two to three times the CPU in the table above.
+
+## Memory of a worker
+
+A registered, idle worker with one compute thread has 16 threads. After a three-edge job it had 23 threads and 80 MiB PSS. Netty's allocator is limited
+to one arena with 256 KiB chunks, and the rest is the JVM:
+
+| Flags added to the launcher's, idle worker | PSS, MiB | Of that anonymous, so never shared | CPU seconds to start |
+|---|---|---|---|
+| None | 59 | 57 | 1.5 |
+| `-Dio.netty.jfr.enabled=false` (not adopted) | 58 | 56 | 2.0 |
+| `-XX:ArchiveRelocationMode=0` | 59 | 50 | 2.1 |
+| That and `-Xmn4m` | 53 | 46 | 1.5 |
+| Those and an AOT cache | 51 | 34 | 1.0 |
