@@ -39,7 +39,8 @@ final class DecodingStream extends BlockInputStream {
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
     } catch (IOException exception) {
-      throw new InvalidInputException(errorMessage + " (" + exception + ")", exception);
+      String detail = exception.getMessage() == null ? "" : " (" + exception.getMessage() + ")";
+      throw new InvalidInputException(errorMessage + detail, exception);
     }
   }
 }
