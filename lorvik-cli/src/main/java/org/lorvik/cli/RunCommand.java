@@ -4,6 +4,7 @@ import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ final class RunCommand implements Callable<Integer> {
   /** The options that are parameters of each built-in algorithm. */
   private static final Map<String, Set<String>> PARAMETER_NAMES =
       Map.of(
-          "pagerank", Set.of("iterations", "tolerance", "damping"),
+          "pagerank", Set.of("iterations", "tolerance", "damping", "sources", "weighted"),
           "cdlp", Set.of("iterations"),
           "sssp", Set.of("source"),
           "bfs", Set.of("source"),
@@ -73,7 +75,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--tolerance",
       paramLabel = "T",
-      description = "pagerank: stop when the ranks' L1 change is below T.")
+      description = "pagerank: stop when the ranks' L1 change is at most T.")
   private @Nullable Double tolerance;
 
   @Option(
@@ -85,8 +87,21 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--source",
       paramLabel = "ID",
-      description = "sssp and bfs: the source vertex. Required.")
-  private @Nullable Long sourceId;
+      split = ",",
+      description = "sssp and bfs: the source vertex, or several. Required.")
+  private List<Long> sourceIds = new ArrayList<>();
+
+  @Option(
+      names = "--sources",
+      paramLabel = "ID",
+      split = ",",
+      description = "pagerank: personalise the ranks to these vertices.")
+  private List<Long> teleportIds = new ArrayList<>();
+
+  @Option(
+      names = "--weighted",
+      description = "pagerank: divide a rank in proportion to the edge weights.")
+  private boolean isWeighted;
 
   @Option(names = "--jar", paramLabel = "FILE", description = "A local jar with a vertex program.")
   private @Nullable Path jar;
@@ -189,11 +204,21 @@ final class RunCommand implements Callable<Integer> {
       parameters.put("tolerance", tolerance.toString());
     }
     if (damping != null) {
-      checkUsage(damping >= 0 && damping <= 1, "--damping must be from 0 to 1, but is " + damping);
+      checkUsage(
+          damping >= 0 && damping < 1,
+          "--damping must be at least 0 and below 1, but is " + damping);
       parameters.put("damping", damping.toString());
     }
-    if (sourceId != null) {
-      parameters.put("source", sourceId.toString());
+    Map.of("source", sourceIds, "sources", teleportIds)
+        .forEach(
+            (name, ids) -> {
+              if (!ids.isEmpty()) {
+                parameters.put(
+                    name, ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
+              }
+            });
+    if (isWeighted) {
+      parameters.put("weighted", "true");
     }
     return parameters;
   }
@@ -213,7 +238,7 @@ final class RunCommand implements Callable<Integer> {
     parameters
         .keySet()
         .forEach(key -> checkUsage(names.contains(key), "--" + key + " does not apply to " + name));
-    checkUsage(sourceId != null || !names.contains("source"), name + " requires --source");
+    checkUsage(!sourceIds.isEmpty() || !names.contains("source"), name + " requires --source");
     return Algorithms.findProgramClass(name).orElseThrow().getName();
   }
 

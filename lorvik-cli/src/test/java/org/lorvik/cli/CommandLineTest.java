@@ -76,9 +76,9 @@ final class CommandLineTest {
     assertThat(pageRank.get("recovery_strategy").getAsString()).isEqualTo("GLOBAL_ROLLBACK");
     assertThat(pageRank.has("superstep_limit")).isFalse();
 
-    JsonObject search = createRunSpec("bfs --source -9223372036854775808 --iterations 7");
+    JsonObject search = createRunSpec("bfs --source -9223372036854775808,4 --iterations 7");
     assertThat(search.getAsJsonObject("program").get("parameters"))
-        .hasToString("{\"source\":\"-9223372036854775808\"}");
+        .hasToString("{\"source\":\"-9223372036854775808,4\"}");
     assertThat(search.get("superstep_limit").getAsInt()).isEqualTo(7);
   }
 

@@ -116,8 +116,7 @@ final class JobErrorsTest {
             "--worker-memory",
             "32M");
     assertThat(getErrorMessage(result, 1))
-        .containsPattern("\\d+ bytes.*\\d+")
-        .containsPattern("requires|required|needs");
+        .containsPattern("require \\d+ bytes.* 33554432 bytes available");
   }
 
   @Test
