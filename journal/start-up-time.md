@@ -34,6 +34,9 @@ With real transport and Raft, but a stub in place of the state machines:
 The cache made workers larger, because relocation dirties its pages in every process. Local workers therefore turn relocation off. The
 training run and the cache's assembly add about 10 s to a build, and `LORVIK_AOT=off` skips them.
 
+With the real engine and the cache (medians of 3 runs): `job status` took 0.44 s, and PageRank on ten edges 0.62 s on a running cluster and
+1.74 s on a temporary one of 4 workers.
+
 ## Wrong guess: the cache would remove picocli's cost
 
 None of the four archives held picocli's classes: about 180 to 250 classes were still loaded from jars, most of them picocli's. The
