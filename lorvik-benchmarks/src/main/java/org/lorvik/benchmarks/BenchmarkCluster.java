@@ -1,0 +1,151 @@
+package org.lorvik.benchmarks;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.cli.cluster.ClusterDirectory;
+import org.lorvik.client.ClusterStatus;
+import org.lorvik.client.EventPage;
+import org.lorvik.client.JobEvent;
+import org.lorvik.client.JobRequest;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.client.LorvikException;
+import org.lorvik.storage.Locations;
+import org.lorvik.storage.RoutingStorage;
+import org.lorvik.testing.cluster.Polling;
+import org.lorvik.testing.cluster.TestCluster;
+
+/** A local cluster in a scratch directory, which is deleted on close and on Ctrl-C. */
+final class BenchmarkCluster implements AutoCloseable {
+  /** Writing this to /proc/PID/clear_refs resets VmHWM to the current resident size. */
+  private static final String RESET_PEAK_MEMORY = "5";
+
+  final Path scratchDirectory;
+
+  private final BenchmarkOptions options;
+  private final Thread shutdownHook = new Thread(this::deleteAfterExit);
+  private @Nullable TestCluster cluster;
+
+  /** Kills the worker at {@code workerIndex}, in partition order, after {@code superstep}. */
+  record Crash(int superstep, int workerIndex) {}
+
+  BenchmarkCluster(BenchmarkOptions options) throws IOException {
+    this.options = options;
+    Path parent =
+        Objects.requireNonNullElse(
+            options.directory, Path.of(System.getProperty("java.io.tmpdir")));
+    this.scratchDirectory =
+        Files.createTempDirectory(
+            Files.createDirectories(parent.toAbsolutePath()), "lorvik-benchmark-");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  void startProcesses() throws IOException, InterruptedException {
+    cluster =
+        TestCluster.startCluster(
+            scratchDirectory.resolve("cluster"),
+            options.workerCount,
+            "--coordinators",
+            options.coordinatorCount,
+            options.threadCount == 0 ? List.of() : List.of("--threads", options.threadCount));
+  }
+
+  /** Restores the worker count, and runs a job to completion. */
+  JobTrace runJob(JobRequest request, @Nullable Crash crash)
+      throws IOException, InterruptedException {
+    TestCluster processes = Objects.requireNonNull(cluster);
+    int missingCount = options.workerCount - processes.listLiveWorkers().size();
+    if (missingCount > 0) {
+      processes.addWorkers(missingCount);
+    }
+    for (ClusterStatus.Worker worker : processes.listLiveWorkers()) {
+      Files.writeString(Path.of("/proc/" + worker.pid() + "/clear_refs"), RESET_PEAK_MEMORY);
+    }
+    LorvikClient client = processes.createClient();
+    String jobId = client.submitJob(request);
+    List<JobEvent> events = new ArrayList<>();
+    String victimId = "";
+    EventPage page = new EventPage(List.of(), 0, false);
+    while (!page.ended()) {
+      page = client.getEventPage(jobId, page.nextIndex(), Duration.ofSeconds(1));
+      for (JsonObject json : page.events()) {
+        JobEvent event = new JobEvent(json);
+        events.add(event);
+        if (crash != null && event.getType().equals(JobTrace.SUPERSTEP_COMPLETED)) {
+          // Selecting the worker early keeps a request out of the kill's latency.
+          victimId = victimId.isEmpty() ? selectVictim(processes, crash) : victimId;
+          if (event.getLong("superstep") == crash.superstep() && !victimId.isEmpty()) {
+            processes.destroyProcess(victimId);
+          }
+        }
+      }
+    }
+    JobStatus status = client.getJobStatus(jobId);
+    if (status.state() != JobState.COMPLETED) {
+      throw new LorvikException("job " + jobId + " is " + status.state() + ": " + status.reason());
+    }
+    Map<String, Long> peakMemoryBytes = new TreeMap<>();
+    for (ClusterStatus.Worker worker : processes.listLiveWorkers()) {
+      if (!worker.id().equals(victimId)) {
+        peakMemoryBytes.put(worker.id(), readPeakMemoryBytes(worker.pid()));
+      }
+    }
+    return new JobTrace(status, events, peakMemoryBytes);
+  }
+
+  /** Returns an empty id if no worker has partitions, because the job has ended. */
+  private static String selectVictim(TestCluster processes, Crash crash)
+      throws InterruptedException {
+    List<ClusterStatus.Worker> owners =
+        processes.listLiveWorkers().stream()
+            .filter(worker -> !worker.partitions().isEmpty())
+            .sorted(Comparator.comparing(worker -> worker.partitions().getFirst()))
+            .toList();
+    return owners.isEmpty() ? "" : owners.get(crash.workerIndex() % owners.size()).id();
+  }
+
+  private static long readPeakMemoryBytes(long pid) throws IOException {
+    return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+        .filter(line -> line.startsWith("VmHWM:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
+        .findFirst()
+        .orElseThrow(() -> new IOException("process " + pid + " has no VmHWM"));
+  }
+
+  static void deleteDirectory(Path directory) throws IOException {
+    try (RoutingStorage storage = new RoutingStorage()) {
+      storage.deleteRecursively(Locations.normalizeLocation(directory.toString()));
+    }
+  }
+
+  /** Runs beside the shutdown hook of {@link TestCluster}, which stops the processes. */
+  private void deleteAfterExit() {
+    try {
+      ClusterDirectory directory = new ClusterDirectory(scratchDirectory.resolve("cluster"));
+      Polling.waitUntil("the cluster has stopped", () -> directory.findLiveProcesses().isEmpty());
+      deleteDirectory(scratchDirectory);
+    } catch (IOException | InterruptedException exception) {
+      System.err.println("lorvik-benchmark: cannot delete " + scratchDirectory + ": " + exception);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+    deleteDirectory(scratchDirectory);
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+}

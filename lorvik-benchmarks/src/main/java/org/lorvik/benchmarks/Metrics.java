@@ -1,0 +1,54 @@
+package org.lorvik.benchmarks;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Named values in insertion order. */
+final class Metrics {
+  private static final MathContext PRECISION = new MathContext(4);
+
+  final Map<String, Object> values = new LinkedHashMap<>();
+
+  Metrics putValue(String name, Object value) {
+    values.put(name, value);
+    return this;
+  }
+
+  /** Adds a number with four significant digits and no exponent. NaN, for no sample, is omitted. */
+  Metrics putNumber(String name, double value) {
+    return Double.isNaN(value)
+        ? this
+        : putValue(
+            name,
+            new BigDecimal(
+                BigDecimal.valueOf(value).round(PRECISION).stripTrailingZeros().toPlainString()));
+  }
+
+  Metrics putAll(Metrics other) {
+    values.putAll(other.values);
+    return this;
+  }
+
+  /** Returns the value of a metric that {@link #putNumber} added, or NaN. */
+  double getNumber(String name) {
+    return values.get(name) instanceof Number number ? number.doubleValue() : Double.NaN;
+  }
+
+  static double computeMean(double[] samples) {
+    return Arrays.stream(samples).average().orElse(Double.NaN);
+  }
+
+  /** Interpolates between the two nearest ranks. Returns NaN if there is no sample. */
+  static double computeQuantile(double[] samples, double fraction) {
+    if (samples.length == 0) {
+      return Double.NaN;
+    }
+    double[] sorted = Arrays.stream(samples).sorted().toArray();
+    double rank = fraction * (sorted.length - 1);
+    double lower = sorted[(int) rank];
+    return lower + (rank % 1) * (sorted[(int) Math.ceil(rank)] - lower);
+  }
+}

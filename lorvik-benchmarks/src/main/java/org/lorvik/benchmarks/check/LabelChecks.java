@@ -1,0 +1,68 @@
+package org.lorvik.benchmarks.check;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/** Reference computations of labels. Indexes stand for labels, since they are ordered like ids. */
+final class LabelChecks {
+  private LabelChecks() {}
+
+  /** Runs a concurrent union-find whose roots are the smallest indexes. */
+  static void checkComponents(ResultGraph graph) {
+    AtomicIntegerArray parents = new AtomicIntegerArray(graph.streamIndexes().toArray());
+    graph.visitEdges(
+        (source, target, _) -> {
+          int lower;
+          int upper;
+          do {
+            int sourceRoot = findRoot(parents, source);
+            int targetRoot = findRoot(parents, target);
+            lower = Math.min(sourceRoot, targetRoot);
+            upper = Math.max(sourceRoot, targetRoot);
+          } while (lower != upper && !parents.compareAndSet(upper, upper, lower));
+        });
+    graph.checkLabels(graph.streamIndexes().map(index -> findRoot(parents, index)).toArray());
+  }
+
+  private static int findRoot(AtomicIntegerArray parents, int start) {
+    int index = start;
+    for (int parent = parents.get(index); parent != index; parent = parents.get(index)) {
+      int grandparent = parents.get(parent);
+      if (grandparent != parent) {
+        parents.compareAndSet(index, parent, grandparent);
+      }
+      index = grandparent;
+    }
+    return index;
+  }
+
+  static void checkPropagation(ResultGraph graph, int iterationCount) {
+    Adjacency rows = Adjacency.buildRows(graph, true);
+    int[] labels = graph.streamIndexes().toArray();
+    for (int iteration = 0; iteration < iterationCount; iteration++) {
+      int[] previous = labels;
+      labels = graph.streamIndexes().map(index -> findMode(rows, previous, index)).toArray();
+    }
+    graph.checkLabels(labels);
+  }
+
+  private static int findMode(Adjacency rows, int[] labels, int index) {
+    int[] votes =
+        Arrays.copyOfRange(rows.neighbors(), rows.offsets()[index], rows.offsets()[index + 1]);
+    for (int vote = 0; vote < votes.length; vote++) {
+      votes[vote] = labels[votes[vote]];
+    }
+    Arrays.sort(votes);
+    int mode = labels[index];
+    int modeCount = 0;
+    int runLength = 0;
+    for (int vote = 0; vote < votes.length; vote++) {
+      runLength = vote > 0 && votes[vote] == votes[vote - 1] ? runLength + 1 : 1;
+      if (runLength > modeCount) {
+        modeCount = runLength;
+        mode = votes[vote];
+      }
+    }
+    return mode;
+  }
+}
