@@ -17,11 +17,16 @@ All timings here were taken on a shared 32-core machine with a load average of 5
 
 With election timeouts of 0.5 to 1 s, six failovers took 0.76, 1.04, 1.20, 1.21, 1.31 and 1.58 s.
 
-Ratis's default appender sends no heartbeat while a follower syncs, and a leader steps down after a second without responses. The status poll
-therefore counts as a response. **Wrong guess:** counting every poll. Ratis schedules heartbeats from the last response, so an idle leader sent none and
-was voted out every 1.3 s. A poll now counts only while an append to that member is outstanding. With 450 ms added to every fsync, the first leader kept
-its term through 8 commits, and a failover finished 3.0 s after the leader began to close. With 1,200 ms no leader was elected in 60 s, because a vote
-takes longer to persist than a candidate waits. That limit remains.
+Ratis's default appender sends no heartbeat while an append is outstanding, and a leader steps down after a second without responses.
+
+| Attempt | Result |
+|---|---|
+| Count every status poll as a response | Wrong. Ratis schedules heartbeats from the last response, so an idle leader sent none and was voted out every 1.3 s |
+| Count a poll only during an append | A 64 MiB entry on 2 cores started an election in 1 of 3 runs |
+| During an append, send real heartbeats on a second connection | Chosen. No election in 6 such runs |
+
+With 450 ms added to every fsync, the first leader kept its term through 8 commits, and a failover finished 3.5 s after the leader began to close. With
+1,200 ms no leader was elected in 60 s, probably because a vote takes longer to persist than a candidate waits. That limit remains.
 
 ## Order and reads
 

@@ -1,6 +1,7 @@
 package org.lorvik.engine.consensus;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -8,10 +9,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.transport.RpcClient;
+import org.lorvik.engine.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Polls the other members for their pid and role. */
+/** Polls the other members for their pid and role, on connections that carry no log entries. */
 final class MemberMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberMonitor.class);
   private static final long POLL_INTERVAL_MILLIS = 200;
@@ -29,11 +32,13 @@ final class MemberMonitor {
   }
 
   /** Polls until the threads of {@code executor} are interrupted. */
-  void startPolling(Iterable<String> memberIds, Executor executor) {
-    for (String memberId : memberIds) {
+  void startPolling(
+      Map<String, InetSocketAddress> addressesById, Transport transport, Executor executor) {
+    for (String memberId : addressesById.keySet()) {
       statusesById.put(memberId, new MemberStatus(memberId, 0, false, false));
       if (!memberId.equals(localId)) {
-        executor.execute(() -> pollMember(memberId));
+        RpcClient client = new RpcClient(transport, addressesById.get(memberId));
+        executor.execute(() -> pollMember(memberId, client));
       }
     }
   }
@@ -56,11 +61,11 @@ final class MemberMonitor {
     return new MemberStatus(localId, ProcessHandle.current().pid(), isLeader.getAsBoolean(), true);
   }
 
-  private void pollMember(String memberId) {
+  private void pollMember(String memberId, RpcClient client) {
     MemberStatus status = new MemberStatus(memberId, 0, false, false);
     try {
       while (true) {
-        MemberStatus newStatus = fetchStatus(status);
+        MemberStatus newStatus = fetchStatus(status, client);
         statusesById.put(memberId, newStatus);
         Thread.sleep(POLL_INTERVAL_MILLIS);
         if (newStatus.isAlive() != status.isAlive()) {
@@ -74,12 +79,10 @@ final class MemberMonitor {
     }
   }
 
-  private MemberStatus fetchStatus(MemberStatus previous) {
+  private MemberStatus fetchStatus(MemberStatus previous, RpcClient client) {
     try {
-      ByteBuffer reply =
-          rpc.getClient(previous.id())
-              .callMethod(RaftRpc.GET_STATUS, new byte[0], POLL_TIMEOUT_MILLIS);
-      rpc.recordResponse(previous.id());
+      ByteBuffer reply = client.callMethod(RaftRpc.GET_STATUS, new byte[0], POLL_TIMEOUT_MILLIS);
+      rpc.sendConcurrentHeartbeat(previous.id(), client, POLL_TIMEOUT_MILLIS);
       return new MemberStatus(previous.id(), reply.getLong(), reply.get() != 0, true);
     } catch (IOException _) {
       return new MemberStatus(previous.id(), previous.pid(), false, false);

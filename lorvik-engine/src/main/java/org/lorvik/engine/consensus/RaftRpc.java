@@ -36,7 +36,7 @@ import org.lorvik.engine.transport.Transport;
 
 /** Carries Ratis's requests on the authenticated transport, and applies the guards to them. */
 final class RaftRpc implements RaftServerRpc, ServerFactory {
-  /** The method code of {@link MemberMonitor}, which shares the connections. */
+  /** The method code of {@link MemberMonitor}, which shares the port. */
   static final int GET_STATUS = 0;
 
   private static final int REQUEST_VOTE = 1;
@@ -51,7 +51,8 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private final CommitGuard commitGuard;
   private final Map<String, RpcClient> clientsByMember = new HashMap<>();
   private final Map<String, LogAppender> appendersByMember = new ConcurrentHashMap<>();
-  private final Map<String, FollowerInfo> appendingFollowersById = new ConcurrentHashMap<>();
+  private final Map<String, AppendEntriesRequestProto> outstandingAppendsByMember =
+      new ConcurrentHashMap<>();
   private volatile @Nullable RaftServer server;
 
   RaftRpc(
@@ -64,22 +65,31 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
         .forEach((id, address) -> clientsByMember.put(id, new RpcClient(transport, address)));
   }
 
-  RpcClient getClient(String memberId) {
-    return requireNonNull(clientsByMember.get(memberId), memberId);
-  }
-
   void sendHeartbeats() {
     appendersByMember.values().forEach(LogAppender::triggerHeartbeat);
   }
 
   /**
-   * Keeps the leader from stepping down while a reachable follower waits for its disk. At other
-   * times the update would postpone the heartbeats, which Ratis schedules from the last response.
+   * Sends a heartbeat beside an outstanding append, which Ratis's appender does not. Otherwise a
+   * large entry starts an election, and a slow disk makes the leader step down.
    */
-  void recordResponse(String memberId) {
-    FollowerInfo follower = appendingFollowersById.get(memberId);
-    if (follower != null) {
-      follower.updateLastRpcResponseTime();
+  void sendConcurrentHeartbeat(String memberId, RpcClient client, long timeoutMillis)
+      throws IOException {
+    AppendEntriesRequestProto append = outstandingAppendsByMember.get(memberId);
+    if (append != null) {
+      byte[] heartbeat =
+          append.toBuilder()
+              .clearEntries()
+              .clearPreviousLog()
+              .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+              .build()
+              .toByteArray();
+      var reply =
+          AppendEntriesReplyProto.parseFrom(
+              client.callMethod(APPEND_ENTRIES, heartbeat, timeoutMillis));
+      if (reply.getResult() == AppendResult.SUCCESS) {
+        getFollower(memberId).updateLastRpcResponseTime();
+      }
     }
   }
 
@@ -132,16 +142,16 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     String memberId = request.getServerRequest().getReplyId().toStringUtf8();
-    FollowerInfo follower = requireNonNull(appendersByMember.get(memberId)).getFollower();
+    FollowerInfo follower = getFollower(memberId);
     long sendNanos = System.nanoTime();
     AppendEntriesReplyProto reply;
-    appendingFollowersById.put(memberId, follower);
+    outstandingAppendsByMember.put(memberId, request);
     try {
       reply =
           AppendEntriesReplyProto.parseFrom(
               callMember(request.getServerRequest(), APPEND_ENTRIES, request));
     } finally {
-      appendingFollowersById.remove(memberId, follower);
+      outstandingAppendsByMember.remove(memberId, request);
     }
     if (reply.getResult() == AppendResult.SUCCESS) {
       commitGuard.recordAcknowledgement(
@@ -170,9 +180,13 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     throw new IOException("leadership transfer is not supported");
   }
 
+  private FollowerInfo getFollower(String memberId) {
+    return requireNonNull(appendersByMember.get(memberId)).getFollower();
+  }
+
   private ByteBuffer callMember(RaftRpcRequestProto header, int method, Message request)
       throws IOException {
-    return getClient(header.getReplyId().toStringUtf8())
+    return requireNonNull(clientsByMember.get(header.getReplyId().toStringUtf8()))
         .callMethod(method, request.toByteArray(), CALL_TIMEOUT_MILLIS);
   }
 

@@ -88,7 +88,7 @@ public final class ReplicatedLog implements AutoCloseable {
             method == RaftRpc.GET_STATUS
                 ? monitor.encodeLocalStatus()
                 : rpc.handleCall(method, request));
-    monitor.startPolling(options.addressesById().keySet(), rpcThreads);
+    monitor.startPolling(options.addressesById(), transport, rpcThreads);
   }
 
   /** Returns whether the state machine leads. Called on the event thread. */
