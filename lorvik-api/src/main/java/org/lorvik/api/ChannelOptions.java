@@ -35,7 +35,8 @@ public record ChannelOptions(
   /**
    * Applies a pure function of (value, edge weight) on each edge of {@code sendToNeighbors}. Needs
    * a double channel with a combiner. For MIN and MAX, a result equal to the identity sends
-   * nothing.
+   * nothing. It must accept any doubles: the engine also calls it, and ignores the result, where
+   * nothing was sent.
    */
   public ChannelOptions withEdgeFunction(DoubleBinaryOperator newEdgeFunction) {
     return new ChannelOptions(direction, combiner, newEdgeFunction, alwaysDense);

@@ -52,7 +52,9 @@ public final class JavaCommands {
     command.addAll(List.of(WORKER_MAIN_CLASS, optionsFile.toString()));
     ProcessBuilder builder = createDetachedProcess(command);
     if (memoryBytes >= HUGE_PAGE_MIN_MEMORY_BYTES) {
-      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+      builder
+          .environment()
+          .putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1");
     }
     return builder;
   }

@@ -1,16 +1,17 @@
 package org.lorvik.engine.compute;
 
 import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's whole input on one channel.
  *
- * @param inbox the address of the shard's subscribed values, or 0 if the superstep is sparse
- * @param importIndexes the address of each import's index in {@code inbox}
+ * @param imports writes the partition's imported values to an address; null in a sparse superstep
  * @param runs point-to-point messages keyed by dense global index, in delivery order
  */
-public record ChannelInput(long inbox, long importIndexes, List<MessageRun> runs) {
+public record ChannelInput(@Nullable LongConsumer imports, List<MessageRun> runs) {
   boolean isEmpty() {
-    return inbox == 0 && runs.isEmpty();
+    return imports == null && runs.isEmpty();
   }
 }

@@ -1,10 +1,10 @@
 package org.lorvik.engine.compute;
 
 import static org.lorvik.engine.memory.NativeMemory.fillLongs;
-import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.function.LongConsumer;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.ScratchBuffer;
 
@@ -27,7 +27,8 @@ abstract sealed class ChannelReader implements AutoCloseable
     int wordCount = partition.getWordCount();
     receivedBits = receivedScratch.reserveLongs(wordCount);
     fillLongs(receivedBits, wordCount, 0);
-    readInput(partition, input, input.inbox() == 0 ? 0 : collectValues(partition, input));
+    LongConsumer imports = input.imports();
+    readInput(partition, input, imports == null ? 0 : collectValues(partition, imports));
     if (!partition.hasHaltedVertex()) {
       return;
     }
@@ -35,7 +36,7 @@ abstract sealed class ChannelReader implements AutoCloseable
     int vertexCount = partition.getTopology().getVertexCount();
     for (int word = 0; word < wordCount; word++) {
       long bits = getLong(activeBits, word) | getLong(receivedBits, word);
-      if (input.inbox() != 0) {
+      if (imports != null) {
         int end = Math.min(vertexCount, (word + 1) * Long.SIZE);
         for (int vertex = word * Long.SIZE; vertex < end; vertex++) {
           bits |= (hasGatheredMessage(vertex) ? 1L : 0L) << vertex;
@@ -69,18 +70,11 @@ abstract sealed class ChannelReader implements AutoCloseable
   }
 
   /** Copies the own and the imported values to one array that fits in the CPU cache. */
-  private long collectValues(Partition partition, ChannelInput input) {
+  private long collectValues(Partition partition, LongConsumer imports) {
     PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
     int importCount = layout.getImportCount();
     long values = partition.getOutbox(channel.index()).copyOwnValues(gatherScratch, importCount);
-    long imports = values + (1L + partition.getTopology().getVertexCount()) * Long.BYTES;
-    copyImports(input.inbox(), input.importIndexes(), importCount, imports);
+    imports.accept(values + (1L + partition.getTopology().getVertexCount()) * Long.BYTES);
     return values;
-  }
-
-  private static void copyImports(long inbox, long importIndexes, int importCount, long target) {
-    for (int index = 0; index < importCount; index++) {
-      setLong(target, index, getLong(inbox, getInt(importIndexes, index)));
-    }
   }
 }

@@ -12,19 +12,23 @@ import org.lorvik.engine.program.Reducer;
  */
 final class CombinedReader extends ChannelReader {
   private final Reducer reducer;
-  private final long identityBits;
+  // Adding 0.0 turns a sum's absent -0.0 into its identity. Adding -0.0 changes nothing.
+  private final double zero;
   private final ScratchBuffer resultScratch = new ScratchBuffer();
   private long results;
 
   CombinedReader(BoundChannel channel) {
     super(channel);
     this.reducer = channel.getReducer();
-    this.identityBits = reducer.getIdentityBits();
+    this.zero = reducer == Reducer.DOUBLE_SUM ? 0.0 : -0.0;
   }
 
-  long getCombinedBits(int vertex) {
-    long bits = getLong(results, vertex);
-    return bits == absentBits ? identityBits : bits;
+  long getCombinedLong(int vertex) {
+    return getLong(results, vertex);
+  }
+
+  double getCombinedDouble(int vertex) {
+    return NativeMemory.getDouble(results, vertex) + zero;
   }
 
   @Override

@@ -24,18 +24,28 @@ final class SlicedGatherKernel implements GatherKernel {
       ClassSpecializer.getClassData(MethodHandles.lookup(), Variant.class);
   private static final Reducer REDUCER = VARIANT.reducer();
   private static final long ABSENT_BITS = REDUCER.getAbsentBits();
+  private static final long STEP_BYTES =
+      (long) LANE_COUNT * (VARIANT.isWide() ? Integer.BYTES : Character.BYTES);
 
   @Override
   public void reduceRows(
-      SlicedRows rows, DoubleBinaryOperator edgeFunction, long values, long results) {
+      SlicedRows rows, DoubleBinaryOperator function, long values, long results) {
     NativeMemory.fillLongs(results, rows.getRowCount(), ABSENT_BITS);
     long rowIndexes = rows.getRowsAddress();
+    long entries = rows.getEntriesAddress();
+    long weights = rows.getWeightsAddress();
     double[] lanes = new double[LANE_COUNT];
-    long position = 0;
     for (int slice = 0; slice < rows.getSliceCount(); slice++) {
-      long end = position + (long) getInt(rows.getSliceLengthsAddress(), slice) * LANE_COUNT;
-      reduceSlice(rows, position, end, edgeFunction, values, lanes);
-      position = end;
+      for (int lane = 0; lane < LANE_COUNT; lane++) {
+        lanes[lane] = longBitsToDouble(ABSENT_BITS);
+      }
+      // Most slices are short, and a loop that the compiler cannot count has no set-up cost.
+      long end = entries + getInt(rows.getSliceLengthsAddress(), slice) * STEP_BYTES;
+      for (; entries != end; entries += STEP_BYTES, weights += LANE_COUNT * Double.BYTES) {
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+          lanes[lane] = combineValues(lanes[lane], readMessage(entries, weights, lane, function, values));
+        }
+      }
       if (slice < rows.getLongSliceCount()) {
         double total = lanes[0];
         for (int lane = 1; lane < LANE_COUNT; lane++) {
@@ -55,54 +65,25 @@ final class SlicedGatherKernel implements GatherKernel {
     }
   }
 
-  private static void reduceSlice(
-      SlicedRows rows,
-      long start,
-      long end,
-      DoubleBinaryOperator function,
-      long values,
-      double[] lanes) {
-    long entries = rows.getEntriesAddress();
-    long weights = rows.getWeightsAddress();
-    double lane0 = longBitsToDouble(ABSENT_BITS);
-    double lane1 = lane0;
-    double lane2 = lane0;
-    double lane3 = lane0;
-    double lane4 = lane0;
-    double lane5 = lane0;
-    double lane6 = lane0;
-    double lane7 = lane0;
-    for (long entry = start; entry < end; entry += LANE_COUNT) {
-      lane0 = combineValues(lane0, readMessage(entries, weights, entry, function, values));
-      lane1 = combineValues(lane1, readMessage(entries, weights, entry + 1, function, values));
-      lane2 = combineValues(lane2, readMessage(entries, weights, entry + 2, function, values));
-      lane3 = combineValues(lane3, readMessage(entries, weights, entry + 3, function, values));
-      lane4 = combineValues(lane4, readMessage(entries, weights, entry + 4, function, values));
-      lane5 = combineValues(lane5, readMessage(entries, weights, entry + 5, function, values));
-      lane6 = combineValues(lane6, readMessage(entries, weights, entry + 6, function, values));
-      lane7 = combineValues(lane7, readMessage(entries, weights, entry + 7, function, values));
-    }
-    lanes[0] = lane0;
-    lanes[1] = lane1;
-    lanes[2] = lane2;
-    lanes[3] = lane3;
-    lanes[4] = lane4;
-    lanes[5] = lane5;
-    lanes[6] = lane6;
-    lanes[7] = lane7;
-  }
-
   private static double readMessage(
-      long entries, long weights, long entry, DoubleBinaryOperator function, long values) {
+      long entries, long weights, int entry, DoubleBinaryOperator function, long values) {
     int index = VARIANT.isWide() ? getInt(entries, entry) : getUnsignedShort(entries, entry);
     double value = getDouble(values, index);
-    if (!VARIANT.isWeighted() || doubleToRawLongBits(value) == ABSENT_BITS) {
+    if (!VARIANT.isWeighted()) {
       return value;
     }
+    // Absent values are too frequent and too irregular for a branch, so a mask selects the result.
+    long bits = doubleToRawLongBits(value);
     long weightBits = getLong(weights, entry);
-    return weightBits == SlicedRows.NO_WEIGHT_BITS
-        ? value
-        : REDUCER.normalizeEdgeMessage(function.applyAsDouble(value, longBitsToDouble(weightBits)));
+    double message = function.applyAsDouble(value, longBitsToDouble(weightBits));
+    long mask =
+        maskNonZero(bits ^ ABSENT_BITS) & maskNonZero(weightBits ^ SlicedRows.NO_WEIGHT_BITS);
+    return longBitsToDouble(
+        bits ^ ((bits ^ doubleToRawLongBits(REDUCER.normalizeEdgeMessage(message))) & mask));
+  }
+
+  private static long maskNonZero(long bits) {
+    return (bits | -bits) >> 63;
   }
 
   private static double combineValues(double left, double right) {

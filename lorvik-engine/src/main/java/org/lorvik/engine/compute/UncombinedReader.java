@@ -33,7 +33,7 @@ final class UncombinedReader extends ChannelReader implements DoubleMessages, Lo
   UncombinedReader selectVertex(int vertex) {
     messageCount = 0;
     if (values != 0) {
-      appendRow(getInt(rowOffsets, vertex), getInt(rowOffsets, vertex + 1L));
+      appendRow(getInt(rowOffsets, vertex), getInt(rowOffsets, vertex + 1));
     }
     if (hasPointToPointMessage(vertex)) {
       reserveMessages(sortedOffsets[vertex + 1] - sortedOffsets[vertex]);
@@ -77,7 +77,7 @@ final class UncombinedReader extends ChannelReader implements DoubleMessages, Lo
   @Override
   boolean hasGatheredMessage(int vertex) {
     if (values != 0) {
-      int end = getInt(rowOffsets, vertex + 1L);
+      int end = getInt(rowOffsets, vertex + 1);
       for (int entry = getInt(rowOffsets, vertex); entry < end; entry++) {
         if (readEntry(entry) != absentBits) {
           return true;

@@ -1,7 +1,6 @@
 package org.lorvik.engine.compute;
 
 import static java.lang.Double.doubleToRawLongBits;
-import static java.lang.Double.longBitsToDouble;
 
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -128,12 +127,12 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public double getCombinedMessage(DoubleChannel channel) {
-    return longBitsToDouble(getCombinedBits(channel.index()));
+    return getCombinedReader(channel.index()).getCombinedDouble(vertex);
   }
 
   @Override
   public long getCombinedMessage(LongChannel channel) {
-    return getCombinedBits(channel.index());
+    return getCombinedReader(channel.index()).getCombinedLong(vertex);
   }
 
   @Override
@@ -202,9 +201,9 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     NativeMemory.setLong(activeBits, vertex >>> 6, bits & ~(1L << vertex));
   }
 
-  private long getCombinedBits(int channel) {
+  private CombinedReader getCombinedReader(int channel) {
     if (readers[channel] instanceof CombinedReader reader) {
-      return reader.getCombinedBits(vertex);
+      return reader;
     }
     throw rejectRead(channel, "has no combiner, so use getMessages");
   }

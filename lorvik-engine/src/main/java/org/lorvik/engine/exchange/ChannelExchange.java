@@ -106,16 +106,15 @@ final class ChannelExchange implements AutoCloseable {
     streams.forEach(MessageStream::clearMessages);
   }
 
-  /** Distributes this channel's point-to-point parts, which are in source partition order. */
-  void receiveMessages(List<Part> parts) {
+  /** Distributes this channel's share of {@code parts}, which are in source partition order. */
+  void receiveParts(List<Part> parts) {
+    if (denseInbox != null) {
+      denseInbox.receiveParts(selectParts(parts, getExportVector().getPartType()));
+    }
     for (KeySpace keySpace : KeySpace.values()) {
-      Part.Type type = Part.Type.forKeySpace(keySpace);
       sparseInboxes
           .get(keySpace.ordinal())
-          .receiveParts(
-              parts.stream()
-                  .filter(part -> part.type() == type && part.channel() == channel.index())
-                  .toList());
+          .receiveParts(selectParts(parts, Part.Type.forKeySpace(keySpace)));
     }
   }
 
@@ -128,11 +127,9 @@ final class ChannelExchange implements AutoCloseable {
     for (SparseInbox inbox : sparseInboxes) {
       inbox.addRun(partitionIndex, topology, runs);
     }
-    if (denseInbox == null || !channel.isDense(denseChannels)) {
-      return new ChannelInput(0, 0, runs);
-    }
+    DenseInbox inbox = channel.isDense(denseChannels) ? denseInbox : null;
     return new ChannelInput(
-        denseInbox.getValuesAddress(), denseInbox.getImportIndexesAddress(partitionIndex), runs);
+        inbox == null ? null : target -> inbox.copyImports(partitionIndex, target), runs);
   }
 
   void clearInput(int partitionIndex) {
@@ -154,6 +151,12 @@ final class ChannelExchange implements AutoCloseable {
     if (denseInbox != null) {
       denseInbox.close();
     }
+  }
+
+  private List<Part> selectParts(List<Part> parts, Part.Type type) {
+    return parts.stream()
+        .filter(part -> part.type() == type && part.channel() == channel.index())
+        .toList();
   }
 
   private ExportVector getExportVector() {

@@ -6,6 +6,9 @@ import static org.lorvik.engine.memory.NativeMemory.setInt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -15,8 +18,8 @@ import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
- * The export slots that one shard reads on one channel, in slot order, and their current values.
- * Every source shard fills a contiguous range, so a change of placement rebuilds nothing here.
+ * The export slots that one shard reads on one channel, in slot order. Every source shard fills a
+ * contiguous range, so a change of placement rebuilds nothing here.
  */
 final class DenseInbox implements AutoCloseable {
   // A window's bitmap and ranks fit in the L2 cache.
@@ -30,7 +33,7 @@ final class DenseInbox implements AutoCloseable {
   private final int[] firstWindowEntries;
   private final ImportList[] importLists;
   private final ScratchBuffer storage = new ScratchBuffer();
-  private long values;
+  private @Nullable ImportStage stage;
   private long slots;
 
   DenseInbox(ExchangeContext context, BoundChannel channel, int partitionCount) {
@@ -68,28 +71,30 @@ final class DenseInbox implements AutoCloseable {
       firstWindowEntries[window + 1] =
           Math.addExact(firstWindowEntries[window], firstWindowEntries[window + 1]);
     }
-    long entryCount = firstWindowEntries[getWindowCount()];
-    values = storage.reserveExactBytes(entryCount * (Long.BYTES + Integer.BYTES));
-    slots = values + entryCount * Long.BYTES;
+    int entryCount = firstWindowEntries[getWindowCount()];
+    slots = storage.reserveExactBytes((long) entryCount * Integer.BYTES);
     context.executor.runLoop(getWindowCount(), (_, window) -> resolveWindow(window));
+    stage = new ImportStage(importLists, entryCount, context.executor);
+    closeImportLists();
   }
 
-  long getValuesAddress() {
-    return values;
+  /** Writes a partition's imports of the current superstep to {@code target}. */
+  void copyImports(int partitionIndex, long target) {
+    Objects.requireNonNull(stage).copyImports(partitionIndex, target);
   }
 
-  long getImportIndexesAddress(int partitionIndex) {
-    return importLists[partitionIndex].getAddress();
-  }
-
-  /** Returns the parts that tell {@code source} which of its slots to send. */
+  /**
+   * Returns the parts that tell {@code source} which of its slots to send. None spans two blocks.
+   */
   List<Part.Builder> planSubscription(ShardAssignment source) {
     List<Part.Builder> parts = new ArrayList<>();
     int end = findEntry(firstSlots[source.getFirstPartition() + source.getPartitionCount()]);
     int first = findEntry(firstSlots[source.getFirstPartition()]);
-    for (long start = first; start < end; start += Part.MAX_VALUE_COUNT) {
-      int offset = (int) start;
-      int count = Math.min(Part.MAX_VALUE_COUNT, end - offset);
+    for (int start = first; start < end; ) {
+      int offset = start;
+      int count =
+          Math.min(ImportStage.BLOCK_LENGTH - offset % ImportStage.BLOCK_LENGTH, end - offset);
+      start += count;
       long size = (long) count * Integer.BYTES;
       parts.add(
           _ -> {
@@ -106,24 +111,52 @@ final class DenseInbox implements AutoCloseable {
     return parts;
   }
 
-  /** Stores the values of a VALUES or PACKED_VALUES part. */
-  void receivePart(Part part) {
-    long target = values + (long) part.offset() * Long.BYTES;
-    if (part.type() == Part.Type.VALUES) {
-      NativeMemory.copyBytes(part.data(), target, (long) part.count() * Long.BYTES);
-    } else {
-      ColumnCodec.decodeColumn(part.data(), part.count(), channel.spec().getAbsentBits(), target);
-    }
+  /** Stages a superstep's VALUES and PACKED_VALUES parts, which cover the whole inbox. */
+  void receiveParts(List<Part> parts) {
+    List<List<Part>> blocks =
+        List.copyOf(parts.stream().collect(Collectors.groupingBy(DenseInbox::getBlock)).values());
+    context.executor.runLoop(
+        blocks.size(),
+        (threadIndex, index) -> {
+          List<Part> blockParts = blocks.get(index);
+          Objects.requireNonNull(stage)
+              .expandBlock(getBlock(blockParts.getFirst()), joinParts(threadIndex, blockParts));
+        });
   }
 
   @Override
   public void close() {
     storage.close();
-    for (ImportList list : importLists) {
-      if (list != null) {
-        list.close();
+    closeImportLists();
+    if (stage != null) {
+      stage.close();
+    }
+  }
+
+  private static int getBlock(Part part) {
+    return part.offset() / ImportStage.BLOCK_LENGTH;
+  }
+
+  /** Returns the address of a block's values, without a copy if one plain part holds them all. */
+  private long joinParts(int threadIndex, List<Part> parts) {
+    if (parts.size() == 1 && parts.getFirst().type() == Part.Type.VALUES) {
+      return parts.getFirst().data();
+    }
+    long block = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
+    for (Part part : parts) {
+      long target = block + (long) (part.offset() % ImportStage.BLOCK_LENGTH) * Long.BYTES;
+      if (part.type() == Part.Type.VALUES) {
+        NativeMemory.copyBytes(part.data(), target, (long) part.count() * Long.BYTES);
+      } else {
+        ColumnCodec.decodeColumn(part.data(), part.count(), channel.spec().getAbsentBits(), target);
       }
     }
+    return block;
+  }
+
+  private void closeImportLists() {
+    Arrays.stream(importLists).filter(Objects::nonNull).forEach(ImportList::close);
+    Arrays.fill(importLists, null);
   }
 
   private int getWindowCount() {

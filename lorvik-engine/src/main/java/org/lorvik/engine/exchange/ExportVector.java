@@ -103,14 +103,19 @@ final class ExportVector implements AutoCloseable {
     }
   }
 
+  /** Packing pays where many slots are absent. */
+  Part.Type getPartType() {
+    return channel.spec().alwaysDense() ? Part.Type.VALUES : Part.Type.PACKED_VALUES;
+  }
+
   /** Returns the values that one part of a subscription names. */
   NativeBuffer buildPayload(int threadIndex, Part subscription) {
     int count = subscription.count();
-    boolean isPacked = !channel.spec().alwaysDense();
+    boolean isPacked = getPartType() == Part.Type.PACKED_VALUES;
     NativeBuffer payload =
         Part.createPayload(
             context.pool,
-            isPacked ? Part.Type.PACKED_VALUES : Part.Type.VALUES,
+            getPartType(),
             channel.index(),
             subscription.offset(),
             count,

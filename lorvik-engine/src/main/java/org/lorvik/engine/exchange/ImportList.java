@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
 
 /**
  * The export slots that one partition reads. It first holds each slot's offset in its window of the
@@ -27,8 +28,29 @@ final class ImportList implements AutoCloseable {
     }
   }
 
-  long getAddress() {
-    return entries.getAddress();
+  /** Adds the number of resolved indexes in each block of the inbox to {@code counts}. */
+  void countByBlock(int[] counts) {
+    int end = windowStarts[windowStarts.length - 1];
+    int start = 0;
+    for (int block = 0; block < counts.length; block++) {
+      int next =
+          DenseInbox.findSlot(
+              entries.getAddress(), start, end, (block + 1) * ImportStage.BLOCK_LENGTH);
+      counts[block] = next - start;
+      start = next;
+    }
+  }
+
+  /** Writes each resolved index's offset in its block to that block's run in {@code target}. */
+  void writeBlockOffsets(int[] runStarts, int[] runEnds, long target) {
+    long source = entries.getAddress();
+    for (int block = 0; block < runStarts.length; block++) {
+      int firstIndex = block * ImportStage.BLOCK_LENGTH;
+      for (int position = runStarts[block]; position < runEnds[block]; position++) {
+        NativeMemory.setUnsignedShort(target, position, getInt(source, 0) - firstIndex);
+        source += Integer.BYTES;
+      }
+    }
   }
 
   /** Sets the bit of each slot in the window. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
@@ -120,19 +119,8 @@ public final class ShardExchange implements AutoCloseable {
   /** Copies a superstep's whole input, given in source partition order, into the inboxes. */
   public void receivePayloads(List<NativeBuffer> payloads) {
     List<Part> parts = payloads.stream().map(Part::parsePayload).toList();
-    List<Part> denseParts =
-        parts.stream()
-            .filter(
-                part -> part.type() == Part.Type.VALUES || part.type() == Part.Type.PACKED_VALUES)
-            .toList();
-    context.executor.runLoop(
-        denseParts.size(),
-        (_, index) -> {
-          Part part = denseParts.get(index);
-          Objects.requireNonNull(channels.get(part.channel()).getDenseInbox()).receivePart(part);
-        });
     for (ChannelExchange channel : channels) {
-      channel.receiveMessages(parts);
+      channel.receiveParts(parts);
     }
   }
 

@@ -81,8 +81,7 @@ final class SparseInbox {
       partitionIndex = findPartitionIndex(key, partitionIndex);
       int position = positions[partitionIndex]++;
       if (copiesMessages) {
-        lists[partitionIndex].setMessage(
-            position, key, getLong(part.data(), (long) part.count() + index));
+        lists[partitionIndex].setMessage(position, key, getLong(part.data(), part.count() + index));
       }
     }
   }

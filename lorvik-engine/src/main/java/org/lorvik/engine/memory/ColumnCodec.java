@@ -78,8 +78,8 @@ public final class ColumnCodec {
       long mask = 0;
       int storedCount = 0;
       for (int index = 0; index < length; index++) {
-        long base = baseColumn == 0 ? baseValue : getLong(baseColumn, start + (long) index);
-        long difference = getLong(values, start + (long) index) - base;
+        long base = baseColumn == 0 ? baseValue : getLong(baseColumn, start + index);
+        long difference = getLong(values, start + index) - base;
         long nonZero = (difference | -difference) >>> 63;
         differences[storedCount & (BLOCK_LENGTH - 1)] = difference;
         storedCount += (int) nonZero;

@@ -15,50 +15,57 @@ import java.util.zip.CRC32C;
  * <p>Callers use only indexes that the engine computed or that a checksum covers.
  */
 public final class NativeMemory {
-  // A constant segment lets the JIT compiler remove the liveness and size checks.
-  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  // The segment is a constant that starts ORIGIN bytes before address 0. For a masked address and
+  // an int index, the JIT compiler can then prove that the bounds check passes, and removes it.
+  private static final long ORIGIN = 1L << 61;
+  private static final MemorySegment ALL =
+      MemorySegment.ofAddress(-ORIGIN).reinterpret(Long.MAX_VALUE);
   private static final long MAX_BUFFER_BYTES = 1 << 30;
 
   private NativeMemory() {}
 
   public static long getLong(long address, long index) {
-    return ALL.get(JAVA_LONG_UNALIGNED, address + index * Long.BYTES);
+    return ALL.get(JAVA_LONG_UNALIGNED, getOffset(address) + index * Long.BYTES);
   }
 
   public static void setLong(long address, long index, long value) {
-    ALL.set(JAVA_LONG_UNALIGNED, address + index * Long.BYTES, value);
+    ALL.set(JAVA_LONG_UNALIGNED, getOffset(address) + index * Long.BYTES, value);
   }
 
   public static double getDouble(long address, long index) {
-    return ALL.get(JAVA_DOUBLE_UNALIGNED, address + index * Double.BYTES);
+    return ALL.get(JAVA_DOUBLE_UNALIGNED, getOffset(address) + index * Double.BYTES);
   }
 
   public static void setDouble(long address, long index, double value) {
-    ALL.set(JAVA_DOUBLE_UNALIGNED, address + index * Double.BYTES, value);
+    ALL.set(JAVA_DOUBLE_UNALIGNED, getOffset(address) + index * Double.BYTES, value);
   }
 
   public static int getInt(long address, long index) {
-    return ALL.get(JAVA_INT_UNALIGNED, address + index * Integer.BYTES);
+    return ALL.get(JAVA_INT_UNALIGNED, getOffset(address) + index * Integer.BYTES);
   }
 
   public static void setInt(long address, long index, int value) {
-    ALL.set(JAVA_INT_UNALIGNED, address + index * Integer.BYTES, value);
+    ALL.set(JAVA_INT_UNALIGNED, getOffset(address) + index * Integer.BYTES, value);
   }
 
   public static int getUnsignedShort(long address, long index) {
-    return ALL.get(JAVA_CHAR_UNALIGNED, address + index * Character.BYTES);
+    return ALL.get(JAVA_CHAR_UNALIGNED, getOffset(address) + index * Character.BYTES);
+  }
+
+  public static void setUnsignedShort(long address, long index, int value) {
+    ALL.set(JAVA_CHAR_UNALIGNED, getOffset(address) + index * Character.BYTES, (char) value);
   }
 
   public static byte getByte(long address, long index) {
-    return ALL.get(JAVA_BYTE, address + index);
+    return ALL.get(JAVA_BYTE, getOffset(address) + index);
   }
 
   public static void setByte(long address, long index, byte value) {
-    ALL.set(JAVA_BYTE, address + index, value);
+    ALL.set(JAVA_BYTE, getOffset(address) + index, value);
   }
 
   public static void copyBytes(long source, long target, long byteCount) {
-    MemorySegment.copy(ALL, source, ALL, target, byteCount);
+    MemorySegment.copy(ALL, getOffset(source), ALL, getOffset(target), byteCount);
   }
 
   /** Sets {@code count} longs from {@code address} to {@code value}. */
@@ -79,6 +86,10 @@ public final class NativeMemory {
   }
 
   public static MemorySegment getSegment(long address, long byteCount) {
-    return ALL.asSlice(address, byteCount);
+    return ALL.asSlice(getOffset(address), byteCount);
+  }
+
+  private static long getOffset(long address) {
+    return (address & (ORIGIN - 1)) + ORIGIN;
   }
 }
