@@ -107,7 +107,7 @@ record JobTrace(JobStatus status, List<JobEvent> events, Map<String, Long> peakM
   LorvikException createLateCrashException(int killSuperstep) {
     return new LorvikException(
         ("the job ends at superstep %d, before a crash after superstep %d takes effect; lengthen"
-             + " the job, lower --crash-offset or --crash-checkpoint, or use --crashes 0")
+                + " the job, lower --crash-offset or --crash-checkpoint, or use --crashes 0")
             .formatted(status.superstep(), killSuperstep));
   }
 

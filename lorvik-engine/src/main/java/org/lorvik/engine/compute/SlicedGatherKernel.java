@@ -43,7 +43,8 @@ final class SlicedGatherKernel implements GatherKernel {
       long end = entries + getInt(rows.getSliceLengthsAddress(), slice) * STEP_BYTES;
       for (; entries != end; entries += STEP_BYTES, weights += LANE_COUNT * Double.BYTES) {
         for (int lane = 0; lane < LANE_COUNT; lane++) {
-          lanes[lane] = combineValues(lanes[lane], readMessage(entries, weights, lane, function, values));
+          lanes[lane] =
+              combineValues(lanes[lane], readMessage(entries, weights, lane, function, values));
         }
       }
       if (slice < rows.getLongSliceCount()) {

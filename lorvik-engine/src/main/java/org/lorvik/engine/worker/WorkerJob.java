@@ -5,7 +5,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -153,6 +152,12 @@ final class WorkerJob {
   }
 
   private void runCleanup(Runnable cleanup) {
-    runOnShards(Executors.callable(cleanup, true), _ -> {}, WorkerJob::rethrowFailure);
+    runOnShards(
+        () -> {
+          cleanup.run();
+          return true;
+        },
+        _ -> {},
+        WorkerJob::rethrowFailure);
   }
 }
