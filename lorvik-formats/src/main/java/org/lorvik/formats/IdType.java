@@ -1,9 +1,16 @@
 package org.lorvik.formats;
 
+import java.util.Locale;
+
 /** The type of an input's vertex ids, which is decided once for all of its files. */
 public enum IdType {
   /** Signed 64-bit integers, read through an {@link EdgeSink}. */
   INTEGER,
   /** UTF-8 text, read through a {@link StringEdgeSink}. */
-  STRING
+  STRING;
+
+  /** Returns the value of the option {@code id_type}. */
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

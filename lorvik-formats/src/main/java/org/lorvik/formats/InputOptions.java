@@ -84,7 +84,7 @@ record InputOptions(Map<String, String> values) {
   }
 
   InputOptions withIdType(IdType idType) {
-    return withValue("id_type", idType == IdType.STRING ? "string" : "integer");
+    return withValue("id_type", idType.getName());
   }
 
   InputOptions withValue(String name, String value) {

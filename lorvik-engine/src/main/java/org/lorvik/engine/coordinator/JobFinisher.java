@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /** Stops a job's workers, publishes or discards its output, and only then reports its end. */
@@ -96,12 +97,17 @@ final class JobFinisher {
   private void deleteFiles(StateChanged finalState) {
     Storage storage = job.context.storage;
     JobLocations locations = job.getLocations();
+    String input = job.getRun().getInput().getLocation();
     Runnable finish =
         () -> job.proposeCommand(Command.newBuilder().setFinishJob(finalState), () -> {});
     job.context.runWithRetries(
         () -> {
           storage.deleteRecursively(locations.jobDirectory());
           storage.deleteRecursively(locations.stagingDirectory());
+          if (!input.isEmpty()
+              && storage.getStatus(input).map(FileStatus::isDirectory).orElse(false)) {
+            storage.deleteRecursively(locations.getLayoutStagingDirectory(input));
+          }
           return true;
         },
         _ -> finish.run(),

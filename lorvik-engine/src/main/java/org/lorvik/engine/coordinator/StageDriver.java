@@ -111,10 +111,20 @@ final class StageDriver {
     if (plan.hasStage()) {
       proposeStage(job.data.getStage().toBuilder().setStage(plan.getStage()));
     } else if (plan.hasGraph()) {
-      job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), () -> {});
+      job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), this::deleteRuns);
     } else {
       job.decideOutcome(JobState.COMPLETED, "", plan.getOutput());
     }
+  }
+
+  /** No leader repeats a stage once the graph is committed. */
+  private void deleteRuns() {
+    String directory = job.getLocations().getShuffleDirectory();
+    job.context.runCleanup(
+        () -> {
+          job.context.storage.deleteRecursively(directory);
+          return true;
+        });
   }
 
   private void proposeStage(StageProgress.Builder progress) {

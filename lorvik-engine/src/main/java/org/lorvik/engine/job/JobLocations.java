@@ -11,4 +11,20 @@ public record JobLocations(String jobDirectory, String stagingDirectory) {
   public static JobLocations forJob(String clusterDirectory, String jobId, String outputLocation) {
     return new JobLocations(clusterDirectory + "/" + jobId, outputLocation + "/_staging-" + jobId);
   }
+
+  /** Returns the directory of the stages' temporary files. */
+  public String getShuffleDirectory() {
+    return jobDirectory + "/shuffle";
+  }
+
+  /** Returns the directory of a stored graph's layouts, which all jobs share. */
+  public static String getLayoutDirectory(String graphLocation) {
+    return graphLocation + "/layouts";
+  }
+
+  /** Returns where attempts write a stored graph's layouts. It is deleted when the job ends. */
+  public String getLayoutStagingDirectory(String graphLocation) {
+    return getLayoutDirectory(graphLocation)
+        + stagingDirectory.substring(stagingDirectory.lastIndexOf('/'));
+  }
 }

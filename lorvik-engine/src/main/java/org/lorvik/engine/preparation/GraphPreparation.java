@@ -65,8 +65,9 @@ public final class GraphPreparation implements StageRunner {
     }
     for (int stageIndex = 0; next instanceof NextStep.RunStage(var state); stageIndex++) {
       state.setTemporaryDirectory(
-          "%s/shuffle/%s-%s"
-              .formatted(context.locations().jobDirectory(), context.attemptName(), stageIndex));
+          "%s/%s-%s"
+              .formatted(
+                  context.locations().getShuffleDirectory(), context.attemptName(), stageIndex));
       if (!isInline(state)) {
         directories.removeAll(List.of("", state.getRunDirectory()));
         return createPlan(

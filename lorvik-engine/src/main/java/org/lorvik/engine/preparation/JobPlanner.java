@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.lorvik.engine.graph.StoredGraph;
@@ -38,7 +39,7 @@ final class JobPlanner {
           "--partitions must be between 1 and %d, but is %d"
               .formatted(PartitionSampler.MAX_PARTITION_COUNT, partitionCount));
     }
-    checkOutput(context);
+    OutputValidator.validateOutput(context);
     if (spec.hasGenerate()) {
       return GenerateStage.planGeneration(context);
     }
@@ -61,20 +62,6 @@ final class JobPlanner {
             .setGraphIdentity(manifest.getGraphIdentity())
             .addManifests(reference)
             .build());
-  }
-
-  private static void checkOutput(TaskContext context) throws IOException {
-    String location = context.spec().getOutputLocation();
-    if (!context.storage().getStatus(location).map(FileStatus::isDirectory).orElse(true)) {
-      throw new JobFailedException(
-          "output " + location + " is a file, expected an empty directory");
-    }
-    for (FileStatus child : context.storage().listDirectory(location)) {
-      if (!context.locations().stagingDirectory().endsWith("/" + child.getName())) {
-        throw new JobFailedException(
-            "output %s is not empty: it contains %s".formatted(location, child.getName()));
-      }
-    }
   }
 
   private static void checkStoredOptions(InputSpec input, GraphProperties properties) {
@@ -121,11 +108,17 @@ final class JobPlanner {
 
   private static List<InputSplit> planSplits(Storage storage, InputSpec input, long splitBytes)
       throws IOException {
-    Map<String, String> options = input.getOptionsMap();
+    Map<String, String> options = new HashMap<>(input.getOptionsMap());
+    if (input.getUndirected()) {
+      options.put("undirected", "true");
+    }
     List<InputSplit> splits =
         new ArrayList<>(
             GraphInput.planSplits(storage, input.getLocation(), false, options, splitBytes));
     if (!input.getVertexFileLocation().isEmpty()) {
+      if (!splits.isEmpty()) {
+        options.put("id_type", GraphInput.getIdType(splits.getFirst()).getName());
+      }
       splits.addAll(
           GraphInput.planSplits(storage, input.getVertexFileLocation(), true, options, splitBytes));
     }

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
@@ -113,7 +114,9 @@ final class LayoutPlanner {
   private NextStep planStage(PreparationPhase phase, String name, LayoutKey key) {
     ManifestReference destination =
         isStoredInput() && isSharedDirectoryWritable()
-            ? Manifests.createSharedReference(name, getSharedDirectory())
+            ? Manifests.createSharedReference(name, getSharedDirectory()).toBuilder()
+                .setDataDirectory(getStagingDirectory())
+                .build()
             : Manifests.createPrivateReference(name, Manifests.getJobGraphDirectory(context));
     PreparationState.Builder state =
         PreparationState.newBuilder()
@@ -127,11 +130,11 @@ final class LayoutPlanner {
         context,
         state,
         graph.getPartitionCount(),
-        partition -> PreparedGraphs.getCost(graph, partition));
+        partition -> PreparedGraphs.countEdgesAndVertices(graph, partition));
   }
 
   private boolean isSharedDirectoryWritable() {
-    String location = getSharedDirectory() + "/_probe-" + Manifests.getGlobalAttemptName(context);
+    String location = getStagingDirectory() + "/_probe-" + context.attemptName();
     try (StorageOutput output = context.storage().createFile(location, Durability.TEMPORARY)) {
       output.commit();
       context.storage().deleteRecursively(location);
@@ -146,7 +149,11 @@ final class LayoutPlanner {
   }
 
   private String getSharedDirectory() {
-    return getInputLocation() + "/layouts";
+    return JobLocations.getLayoutDirectory(getInputLocation());
+  }
+
+  private String getStagingDirectory() {
+    return context.locations().getLayoutStagingDirectory(getInputLocation());
   }
 
   private String getInputLocation() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
@@ -87,6 +88,12 @@ final class Manifests {
     String attemptDirectory = reference.getDataDirectory() + "/" + context.attemptName();
     if (reference.getLocation().isEmpty()) {
       reference.setLocation(attemptDirectory + "/" + getFileName(manifest.getName()));
+    } else {
+      // Only the files of accepted attempts become shared. Another job may read them from now on.
+      String directory =
+          JobLocations.getLayoutDirectory(context.spec().getRun().getInput().getLocation());
+      context.storage().moveFiles(reference.getDataDirectory(), directory, listFileNames(manifest));
+      reference.setDataDirectory(directory);
     }
     Sections.writeMessageFile(
         context.storage(),
@@ -111,17 +118,20 @@ final class Manifests {
     output
         .addDirectoriesBuilder()
         .setLocation(reference.getDataDirectory())
-        .addAllFileNames(
-            manifest.getColumnsList().stream()
-                .flatMap(column -> column.getFileNamesList().stream())
-                .distinct()
-                .toList());
+        .addAllFileNames(listFileNames(manifest));
     // The manifest moves last, so a directory that has it is complete.
     output
         .addDirectoriesBuilder()
         .setLocation(attemptDirectory)
         .addFileNames(getFileName(manifest.getName()));
     return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
+  }
+
+  private static List<String> listFileNames(GraphManifest.Builder manifest) {
+    return manifest.getColumnsList().stream()
+        .flatMap(column -> column.getFileNamesList().stream())
+        .distinct()
+        .toList();
   }
 
   private static long computeIdentity(GraphManifest.Builder manifest) {

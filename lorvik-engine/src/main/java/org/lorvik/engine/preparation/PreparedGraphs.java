@@ -17,14 +17,18 @@ final class PreparedGraphs {
   private static final long BYTES_PER_EXPORT_SLOT = 16;
   private static final long BYTES_PER_IMPORT = 24;
 
+  /** The estimated work for a vertex, an export slot or an import, in row entries. */
+  private static final long COST_PER_VALUE = 4;
+
   private PreparedGraphs() {}
 
   static PreparedGraph describeGraph(TaskContext context, ByteString descriptor)
       throws IOException {
     StoredGraph graph = StoredGraph.open(context.storage(), descriptor);
     GraphRequirements requirements = context.requirements();
-    List<SectionTable> layouts =
-        requirements.getLayoutsList().stream().map(graph::getLayoutTable).distinct().toList();
+    List<LayoutKey> layoutKeys =
+        requirements.getLayoutsList().stream().map(graph::normalizeKey).distinct().toList();
+    List<SectionTable> layouts = layoutKeys.stream().map(graph::getLayoutTable).toList();
     List<LayoutKey> edgeLists =
         requirements.getEdgeListsList().stream()
             .map(graph::normalizeKey)
@@ -62,13 +66,40 @@ final class PreparedGraphs {
                 + BYTES_PER_EXPORT_SLOT * table.getElementCount(SectionKind.EXPORTS, partition)
                 + BYTES_PER_IMPORT * table.getElementCount(SectionKind.IMPORTS, partition);
       }
-      result.addPartitionCosts(getCost(graph, partition)).addPartitionMemoryBytes(bytes);
+      result
+          .addPartitionCosts(estimateSuperstepCost(graph, layoutKeys, partition))
+          .addPartitionMemoryBytes(bytes);
     }
     return result.build();
   }
 
+  /** Returns a partition's work in a superstep in which every vertex sends on every layout. */
+  private static long estimateSuperstepCost(
+      StoredGraph graph, List<LayoutKey> layoutKeys, int partition) {
+    if (layoutKeys.isEmpty()) {
+      return countEdgesAndVertices(graph, partition);
+    }
+    long valueCount =
+        graph
+            .getAdjacencyTable(EdgeDirection.OUT)
+            .getElementCount(SectionKind.VERTEX_IDS, partition);
+    long entryCount = 0;
+    for (LayoutKey key : layoutKeys) {
+      SectionTable table = graph.getLayoutTable(key);
+      valueCount += table.getElementCount(SectionKind.EXPORTS, partition);
+      valueCount += table.getElementCount(SectionKind.IMPORTS, partition);
+      entryCount += table.getElementCount(SectionKind.ROWS, partition);
+      if (key.getCombined()) {
+        // The manifest does not count the entries of the partials, which fill most of this section.
+        int entryBytes = Short.BYTES + (key.getWeighted() ? Double.BYTES : 0);
+        entryCount += table.getSectionBytes(SectionKind.EXPORTS, partition) / entryBytes;
+      }
+    }
+    return COST_PER_VALUE * valueCount + entryCount;
+  }
+
   /** Returns a partition's out-edges plus vertices. */
-  static long getCost(StoredGraph graph, int partition) {
+  static long countEdgesAndVertices(StoredGraph graph, int partition) {
     SectionTable table = graph.getAdjacencyTable(EdgeDirection.OUT);
     return (long) table.getElementCount(SectionKind.TARGETS, partition)
         + table.getElementCount(SectionKind.VERTEX_IDS, partition);

@@ -66,10 +66,49 @@ class StoredGraphTest {
         assertSameBytes(createHubGraph(random, 0), cluster, random, List.of(OUT_COMBINED));
 
     assertThat(graph.getPartitionCostsCount()).isEqualTo(Math.round(0.16384 * Math.sqrt(280_000)));
-    long meanCost =
+    long meanSize =
         (graph.getEdgeCount() + graph.getVertexCount()) / graph.getPartitionCostsCount();
-    assertThat(graph.getPartitionCostsList())
-        .allMatch(cost -> cost > meanCost * 0.7 && cost < meanCost * 1.3);
+    StoredGraph stored = cluster.openGraph(graph);
+    for (int partition = 0; partition < stored.getPartitionCount(); partition++) {
+      assertThat((double) PreparedGraphs.countEdgesAndVertices(stored, partition))
+          .isStrictlyBetween(meanSize * 0.7, meanSize * 1.3);
+    }
+  }
+
+  @Test
+  void costIncludesTheMessagesThatAHubReceives() throws IOException {
+    Random random = new Random(7);
+    TestCluster cluster = new TestCluster();
+    List<Long> costs =
+        cluster
+            .prepareGraph(
+                createHubGraph(random, 32).writeText(cluster.files, random),
+                TestCluster.requireLayouts(List.of(LayoutKey.getDefaultInstance())))
+            .getPartitionCostsList();
+    assertThat(costs.subList(1, costs.size())).allMatch(cost -> 2 * cost < costs.getFirst());
+  }
+
+  @Property(tries = 10, seed = "8")
+  void duplicateAttemptsLeaveFilesOnlyInTheLayoutStagingDirectory(@ForAll long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    TestCluster cluster = new TestCluster();
+    cluster.taskMemoryBytes = 256;
+    InputSpec input =
+        cluster.importGraph(
+            cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(20)).toBuilder()
+                .setPartitionCount(4)
+                .build());
+    cluster.runner = new RepeatingRunner(random);
+    cluster.prepareGraph(input, TestCluster.requireLayouts(List.of(OUT_COMBINED)));
+
+    String prefix = "mem:/graph/layouts/";
+    List<String> expected = new ArrayList<>(List.of(prefix + "out-combined.manifest"));
+    StoredGraph.readManifest(cluster.files, expected.getFirst())
+        .getColumnsList()
+        .forEach(column -> column.getFileNamesList().forEach(name -> expected.add(prefix + name)));
+    assertThat(cluster.listFiles(prefix + "_staging-")).isNotEmpty();
+    assertThat(cluster.listFiles(prefix + "out-")).hasSameElementsAs(expected);
   }
 
   @Test

@@ -74,6 +74,7 @@ final class JobErrorsTest {
     assertThat(runFailingJob(input, List.of("wcc")))
         .contains(input.toString())
         .containsPattern("not exist|missing|no such");
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test
@@ -84,6 +85,18 @@ final class JobErrorsTest {
         .contains(output.toString(), "not empty");
     assertThat(output.toFile().list()).containsExactly("part-00000");
     assertThat(file).hasContent("earlier result");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"edges.txt/output, Not a directory", "/proc/lorvik/output, no file can be created"})
+  void refusesUnwritableOutputBeforeReadingTheInput(String output, String expectedCause)
+      throws Exception {
+    Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\nmalformed\n");
+    CommandResult result =
+        cluster.runOnCluster("run", "wcc", "--input", input, "--output", directory.resolve(output));
+    assertThat(getErrorMessage(result, 1))
+        .contains("cannot write the output", output, expectedCause);
+    assertThat(directory.toFile().list()).containsExactly("edges.txt");
   }
 
   @Test

@@ -1,0 +1,88 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.StorageOutput;
+
+/** Fails a job before its first stage unless its output location is empty and writable. */
+final class OutputValidator {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final String FILE_ROOT = "file:/";
+
+  private OutputValidator() {}
+
+  /** Throws IOException, which is retried, only if the cluster's own storage fails too. */
+  static void validateOutput(TaskContext context) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        checkEmpty(context);
+        checkWritable(context);
+        return;
+      } catch (IOException exception) {
+        writeProbe(context, context.locations().jobDirectory());
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw new JobFailedException(
+              "cannot write the output %s: %s"
+                  .formatted(context.spec().getOutputLocation(), describeCause(exception)),
+              exception);
+        }
+      }
+    }
+  }
+
+  private static void checkEmpty(TaskContext context) throws IOException {
+    String location = context.spec().getOutputLocation();
+    if (!context.storage().getStatus(location).map(FileStatus::isDirectory).orElse(true)) {
+      throw new JobFailedException(
+          "output " + location + " is a file, expected an empty directory");
+    }
+    for (FileStatus child : context.storage().listDirectory(location)) {
+      if (!context.locations().stagingDirectory().endsWith("/" + child.getName())) {
+        throw new JobFailedException(
+            "output %s is not empty: it contains %s".formatted(location, child.getName()));
+      }
+    }
+  }
+
+  private static void checkWritable(TaskContext context) throws IOException {
+    String directory = context.spec().getOutputLocation();
+    if (!directory.startsWith(FILE_ROOT)) {
+      writeProbe(context, context.locations().stagingDirectory());
+      return;
+    }
+    // An uncommitted file in the nearest existing directory creates no directory and no entry.
+    while (directory.length() > FILE_ROOT.length()
+        && context.storage().getStatus(directory).isEmpty()) {
+      directory = directory.substring(0, Math.max(FILE_ROOT.length(), directory.lastIndexOf('/')));
+    }
+    context.storage().createFile(directory + "/_probe", Durability.TEMPORARY).close();
+  }
+
+  private static void writeProbe(TaskContext context, String directory) throws IOException {
+    String location = directory + "/_probe-" + context.attemptName();
+    try (StorageOutput output = context.storage().createFile(location, Durability.TEMPORARY)) {
+      output.commit();
+    }
+    context.storage().deleteRecursively(location);
+  }
+
+  private static @Nullable String describeCause(Throwable throwable) {
+    return switch (throwable) {
+      case AccessDeniedException _ -> "permission denied";
+      case NoSuchFileException _ -> "no file can be created there";
+      case FileSystemException exception when exception.getReason() != null ->
+          exception.getReason();
+      default ->
+          throwable.getCause() == null
+              ? throwable.getMessage()
+              : describeCause(throwable.getCause());
+    };
+  }
+}
