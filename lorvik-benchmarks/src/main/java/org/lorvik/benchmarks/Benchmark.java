@@ -77,6 +77,11 @@ final class Benchmark {
               .putAll(trace.computeMetrics())
               .putAll(trace.computeCrashMetrics(killSuperstep, failureFree));
       report.addJob(algorithm + ".crash" + crashNumber, metrics);
+      if (isMistimed(metrics)) {
+        System.err.println(
+            "Warning: the crash did not recover from the intended checkpoint, so its stall is not"
+                + " comparable; raise --checkpoint-interval");
+      }
       crashes.add(metrics);
     }
     report.addAlgorithm(
@@ -107,7 +112,7 @@ final class Benchmark {
   }
 
   /** Returns the stall's median and maximum, and the other metrics of the worst crash. */
-  private static Metrics summarizeCrashes(List<Metrics> crashes) {
+  private Metrics summarizeCrashes(List<Metrics> crashes) {
     Metrics summary = new Metrics();
     if (!crashes.isEmpty()) {
       double[] stalls =
@@ -118,6 +123,7 @@ final class Benchmark {
               .orElseThrow();
       summary
           .putValue("crashes", crashes.size())
+          .putValue("mistimed_crashes", crashes.stream().filter(this::isMistimed).count())
           .putNumber("median_stall_ms", Metrics.computeQuantile(stalls, 0.5))
           .putNumber("worst_stall_ms", worst.getNumber("stall_ms"))
           .putNumber("crash_job_s", worst.getNumber("job_s"));
@@ -133,6 +139,11 @@ final class Benchmark {
       }
     }
     return summary;
+  }
+
+  private boolean isMistimed(Metrics crash) {
+    return crash.getNumber("crash_superstep") - crash.getNumber("crash_offset")
+        != options.getKillSuperstep() - options.crashOffset;
   }
 
   private void compareAndDeleteOutput(String expectedHash) throws IOException {

@@ -13,7 +13,14 @@ final class Report {
   /** The summary's metrics if there are several algorithms. */
   private static final Set<String> MAIN_METRICS =
       Set.of(
-          "jit", "job_s", "supersteps_s", "mean_ms", "median_stall_ms", "worst_stall_ms", "check");
+          "jit",
+          "job_s",
+          "supersteps_s",
+          "mean_ms",
+          "median_stall_ms",
+          "worst_stall_ms",
+          "mistimed_crashes",
+          "check");
 
   /** The metrics that belong to no algorithm. */
   final Metrics common = new Metrics();
