@@ -72,6 +72,8 @@ public final class JavaCommands {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                // Off-heap accesses are long in bytecode, and each must be inlined.
+                "-XX:-ClipInlining",
                 "-XX:+UseSerialGC",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",

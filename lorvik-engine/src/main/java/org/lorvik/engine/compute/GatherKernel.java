@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.program.Reducer;
 
 /** Reduces each row of a layout over an array of values, in an order that the layout fixes. */
@@ -28,13 +29,16 @@ interface GatherKernel {
       @Nullable DoubleBinaryOperator edgeFunction,
       long values,
       long results) {
-    COPIES
-        .get(edgeFunction == null ? Void.class : edgeFunction.getClass())
-        .computeIfAbsent(
-            new Variant(reducer, rows.isWide(), edgeFunction != null),
-            variant ->
-                ClassSpecializer.createCopy(GatherKernel.class, SlicedGatherKernel.class, variant))
-        .reduceRows(rows, edgeFunction == null ? Double::sum : edgeFunction, values, results);
+    GatherKernel kernel =
+        COPIES
+            .get(edgeFunction == null ? Void.class : edgeFunction.getClass())
+            .computeIfAbsent(
+                new Variant(reducer, rows.isWide(), edgeFunction != null),
+                variant ->
+                    ClassSpecializer.createCopy(
+                        GatherKernel.class, SlicedGatherKernel.class, variant));
+    DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
+    CompilationBarrier.runSeparately(() -> kernel.reduceRows(rows, function, values, results));
   }
 
   /** Reduces the rows. Only a weighted variant calls {@code edgeFunction}. */

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.SuperstepRecord;
 
@@ -49,7 +50,9 @@ public final class PartitionRunner implements AutoCloseable {
     int computedVertexCount = 0;
     if (hasWork) {
       for (int channel = 0; channel < readers.length; channel++) {
-        readers[channel].openPartition(partition, inputs[channel]);
+        ChannelReader reader = readers[channel];
+        ChannelInput input = inputs[channel];
+        CompilationBarrier.runSeparately(() -> reader.openPartition(partition, input));
       }
       computedVertexCount = partition.countActiveVertices();
     }
@@ -70,8 +73,13 @@ public final class PartitionRunner implements AutoCloseable {
 
   private void computeVertices(Partition partition, VertexCursor cursor) {
     try {
-      loop.computeVertices(
-          instance.program(), cursor, partition.getActiveBitsAddress(), partition.getWordCount());
+      CompilationBarrier.runSeparately(
+          () ->
+              loop.computeVertices(
+                  instance.program(),
+                  cursor,
+                  partition.getActiveBitsAddress(),
+                  partition.getWordCount()));
     } catch (JobFailedException | PartitionTopology.EdgeLoadException exception) {
       throw exception;
     } catch (Throwable throwable) {

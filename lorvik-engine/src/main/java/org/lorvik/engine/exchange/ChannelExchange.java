@@ -10,9 +10,11 @@ import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.compute.MessageRun;
+import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** Both encodings of one channel in one shard, outgoing and incoming. */
@@ -46,15 +48,18 @@ final class ChannelExchange implements AutoCloseable {
       int threadIndex, int partitionIndex, Partition partition, long denseChannels) {
     boolean isDense = channel.isDense(denseChannels);
     if (isDense) {
-      getExportVector()
-          .encodePartition(threadIndex, partitionIndex, partition.getOutbox(channel.index()));
+      Outbox outbox = partition.getOutbox(channel.index());
+      CompilationBarrier.runSeparately(
+          () -> getExportVector().encodePartition(threadIndex, partitionIndex, outbox));
     }
     // An epoch change can repeat the encoding before the messages were consumed.
     localLists[partitionIndex].clearMessages();
     if (!partition.getOutbox(channel.index()).isEmpty()) {
       for (MessageStream stream : streams) {
-        stream.encodePartition(
-            threadIndex, partitionIndex, partition, isDense, localLists[partitionIndex]);
+        CompilationBarrier.runSeparately(
+            () ->
+                stream.encodePartition(
+                    threadIndex, partitionIndex, partition, isDense, localLists[partitionIndex]));
       }
     }
   }

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
@@ -119,8 +120,11 @@ final class DenseInbox implements AutoCloseable {
         blocks.size(),
         (threadIndex, index) -> {
           List<Part> blockParts = blocks.get(index);
-          Objects.requireNonNull(stage)
-              .expandBlock(getBlock(blockParts.getFirst()), joinParts(threadIndex, blockParts));
+          long values = joinParts(threadIndex, blockParts);
+          CompilationBarrier.runSeparately(
+              () ->
+                  Objects.requireNonNull(stage)
+                      .expandBlock(getBlock(blockParts.getFirst()), values));
         });
   }
 

@@ -5,11 +5,14 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
@@ -26,6 +29,7 @@ final class ExportVector implements AutoCloseable {
   private final long values;
   // The values of the log's last base segment. Only channels that stay dense log differences.
   private final long baseValues;
+  private volatile @Nullable LogSegment segmentOfBaseValues;
 
   ExportVector(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
     this.context = context;
@@ -66,6 +70,7 @@ final class ExportVector implements AutoCloseable {
     segment.addChunk(key, chunk);
     if (channel.spec().alwaysDense() && segment.equals(baseSegment)) {
       NativeMemory.copyBytes(source, base, (long) count * Long.BYTES);
+      segmentOfBaseValues = segment;
     }
   }
 
@@ -80,26 +85,31 @@ final class ExportVector implements AutoCloseable {
     long key = getChunkKey(partitionIndex);
     int startSlot = firstSlot + partitionOffsets[partitionIndex];
     int endSlot = firstSlot + partitionOffsets[partitionIndex + 1];
-    long target = values + getByteOffset(partitionIndex);
-    long chunk = 0;
-    long baseChunk = 0;
+    List<Part> ranges = new ArrayList<>();
     for (Part subscription : subscriptions) {
-      if (subscription.channel() != channel.index()) {
-        continue;
+      if (subscription.channel() == channel.index()) {
+        selectSlots(subscription, startSlot, endSlot, ranges);
       }
-      int start = DenseInbox.findSlot(subscription.data(), 0, subscription.count(), startSlot);
-      int end = DenseInbox.findSlot(subscription.data(), start, subscription.count(), endSlot);
-      if (start < end && chunk == 0) {
-        chunk = segment.readChunk(key, context.scratches[threadIndex]);
-        if (hasBase(key, segment, baseSegment)) {
-          baseChunk = baseSegment.readChunk(key, context.secondScratches[threadIndex]);
-        }
-      }
-      for (int index = start; index < end; index++) {
-        int slot = getInt(subscription.data(), index) - startSlot;
-        long base = absentBits + (baseChunk == 0 ? 0 : ColumnCodec.getDifference(baseChunk, slot));
-        setLong(target, slot, base + ColumnCodec.getDifference(chunk, slot));
-      }
+    }
+    if (ranges.isEmpty()) {
+      return;
+    }
+    int count = endSlot - startSlot;
+    long target = values + getByteOffset(partitionIndex);
+    long base;
+    if (!hasBase(key, segment, baseSegment)) {
+      base = 0;
+    } else if (baseSegment.equals(segmentOfBaseValues)) {
+      base = baseValues + getByteOffset(partitionIndex);
+    } else {
+      // A checkpoint that did not commit has started a later base segment.
+      base = context.secondScratches[threadIndex].reserveLongs(count);
+      ColumnCodec.decodeColumn(
+          baseSegment.readChunk(key, context.scratches[threadIndex]), count, absentBits, base);
+    }
+    long chunk = segment.readChunk(key, context.scratches[threadIndex]);
+    for (Part range : ranges) {
+      CompilationBarrier.runSeparately(() -> decodeSlots(range, startSlot, chunk, base, target));
     }
   }
 
@@ -122,7 +132,7 @@ final class ExportVector implements AutoCloseable {
             isPacked ? ColumnCodec.getMaxEncodedSize(count) : (long) count * Long.BYTES);
     long data = payload.getAddress() + Part.HEADER_BYTES;
     long selected = isPacked ? context.scratches[threadIndex].reserveLongs(count) : data;
-    selectValues(subscription.data(), count, selected);
+    CompilationBarrier.runSeparately(() -> selectValues(subscription.data(), count, selected));
     if (isPacked) {
       payload.truncateSize(
           (long) Part.HEADER_BYTES + ColumnCodec.encodeColumn(selected, count, absentBits, data));
@@ -133,6 +143,36 @@ final class ExportVector implements AutoCloseable {
   @Override
   public void close() {
     storage.close();
+  }
+
+  /** Adds the part of {@code subscription} in {@code [startSlot, endSlot)}, if there is one. */
+  private static void selectSlots(
+      Part subscription, int startSlot, int endSlot, List<Part> ranges) {
+    long slots = subscription.data();
+    int count = subscription.count();
+    if (getInt(slots, 0) - endSlot >= 0 || getInt(slots, count - 1) - startSlot < 0) {
+      return;
+    }
+    int start = DenseInbox.findSlot(slots, 0, count, startSlot);
+    int end = DenseInbox.findSlot(slots, start, count, endSlot);
+    if (start < end) {
+      ranges.add(
+          new Part(
+              Part.Type.SLOTS,
+              subscription.channel(),
+              subscription.offset() + start,
+              end - start,
+              slots + (long) start * Integer.BYTES));
+    }
+  }
+
+  /** Adds each slot's logged difference to its value in {@code base}, or to the absent bits. */
+  private void decodeSlots(Part range, int startSlot, long chunk, long base, long target) {
+    for (int index = 0; index < range.count(); index++) {
+      int slot = getInt(range.data(), index) - startSlot;
+      long baseValue = base == 0 ? absentBits : getLong(base, slot);
+      setLong(target, slot, baseValue + ColumnCodec.getDifference(chunk, slot));
+    }
   }
 
   private void selectValues(long slots, int count, long target) {

@@ -1,0 +1,76 @@
+package org.lorvik.engine.exchange;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+/**
+ * Carries a shard's received values to its partitions with sequential memory accesses only.
+ *
+ * <p>The inbox is cut into blocks that fit in the L2 cache. Each block is expanded to one run of
+ * values per partition, and a partition then concatenates its runs. Reading each import straight
+ * from the inbox would cost a cache miss instead.
+ */
+final class ImportStage implements AutoCloseable {
+  static final int BLOCK_LENGTH = Part.MAX_VALUE_COUNT;
+
+  // Where partition p's run of block b starts. The last row has the end of each block's runs.
+  private final int[][] runStarts;
+  private final NativeBuffer storage;
+  private final long values;
+  private final long blockOffsets;
+
+  /** Lays out the runs of {@code lists}, which hold inbox indexes below {@code entryCount}. */
+  ImportStage(ImportList[] lists, int entryCount, ParallelExecutor executor) {
+    int blockCount = Math.ceilDiv(entryCount, BLOCK_LENGTH);
+    runStarts = new int[lists.length + 1][blockCount];
+    executor.runLoop(lists.length, (_, index) -> lists[index].countByBlock(runStarts[index]));
+    int total = 0;
+    for (int block = 0; block < blockCount; block++) {
+      for (int[] starts : runStarts) {
+        int length = starts[block];
+        starts[block] = total;
+        total = Math.addExact(total, length);
+      }
+    }
+    storage = NativeBuffer.allocate((long) total * (Long.BYTES + Character.BYTES));
+    values = storage.getAddress();
+    blockOffsets = values + (long) total * Long.BYTES;
+    executor.runLoop(
+        lists.length,
+        (_, index) ->
+            lists[index].writeBlockOffsets(runStarts[index], runStarts[index + 1], blockOffsets));
+  }
+
+  /** Copies the values of one block, at {@code source}, to the runs that read them. */
+  void expandBlock(int block, long source) {
+    int start = runStarts[0][block];
+    int count = runStarts[runStarts.length - 1][block] - start;
+    long offsets = blockOffsets + (long) start * Character.BYTES;
+    long target = values + (long) start * Long.BYTES;
+    for (int index = 0; index < count; index++) {
+      setLong(target, index, getLong(source, getUnsignedShort(offsets, index)));
+    }
+  }
+
+  /** Writes a partition's imports, in slot order, to {@code target}. */
+  void copyImports(int partitionIndex, long target) {
+    int[] starts = runStarts[partitionIndex];
+    int[] ends = runStarts[partitionIndex + 1];
+    long position = target;
+    for (int block = 0; block < starts.length; block++) {
+      long size = (long) (ends[block] - starts[block]) * Long.BYTES;
+      NativeMemory.copyBytes(values + (long) starts[block] * Long.BYTES, position, size);
+      position += size;
+    }
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+  }
+}
