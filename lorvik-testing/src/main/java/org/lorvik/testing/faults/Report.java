@@ -1,0 +1,74 @@
+package org.lorvik.testing.faults;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.lorvik.client.JobEvent;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.Json;
+import org.lorvik.testing.history.History;
+import org.lorvik.testing.history.PromiseChecker;
+import org.lorvik.testing.history.Violation;
+
+/** Checks histories, prints one line for each, and sums up what they contain. Thread-safe. */
+final class Report {
+  private final Map<String, Integer> totals = new TreeMap<>();
+  private int violationCount;
+
+  /** Returns whether the history keeps every claim. */
+  synchronized boolean checkHistory(Path file, History history) {
+    List<Violation> violations = PromiseChecker.findViolations(history);
+    List<JobStatus> statuses = history.getValues(History.Kind.STATUS, JobStatus.class);
+    List<History.Fault> faults = listFaultsBeforeEnd(history);
+    System.out.printf(
+        "%s: %s; faults %s%n",
+        file.getFileName(),
+        violations.isEmpty() ? "ok" : "VIOLATED",
+        faults.stream().map(fault -> fault.type() + " " + fault.target()).toList());
+    violations.forEach(violation -> System.out.println("  " + violation));
+    violationCount += violations.size();
+    addTotal("jobs", 1);
+    addTotal("jobs of " + statuses.getLast().program(), 1);
+    addTotal("jobs with two or more faults", faults.size() >= 2 ? 1 : 0);
+    addTotal("jobs with violations", violations.isEmpty() ? 0 : 1);
+    addTotal("statuses", statuses.size());
+    faults.forEach(fault -> addTotal("faults " + fault.type(), 1));
+    String state = "";
+    for (JobEvent event : history.getEvents()) {
+      switch (event.getType()) {
+        case "state_changed" -> state = event.getString("state");
+        case "worker_lost" -> addTotal("workers lost while " + state, 1);
+        default -> addTotal("events " + event.getType(), 1);
+      }
+    }
+    return violations.isEmpty();
+  }
+
+  /** Prints the totals, and returns the command's exit code. */
+  synchronized int printTotals() {
+    totals.forEach((name, count) -> System.out.printf("%8d %s%n", count, name));
+    System.out.printf("%8d violations%n", violationCount);
+    return violationCount == 0 && !totals.isEmpty() ? 0 : 1;
+  }
+
+  /** Returns the faults that were applied before the client saw the job end. */
+  static List<History.Fault> listFaultsBeforeEnd(History history) {
+    long endMillis =
+        history.getEntries(History.Kind.EVENT).stream()
+            .filter(entry -> entry.data().getAsJsonObject().has("state"))
+            .filter(entry -> JobState.valueOf(entry.data().getAsJsonObject().get("state").getAsString()).isTerminal())
+            .mapToLong(History.Entry::timeMs)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    return history.getEntries(History.Kind.FAULT).stream()
+        .filter(entry -> entry.timeMs() < endMillis)
+        .map(entry -> Json.GSON.fromJson(entry.data(), History.Fault.class))
+        .toList();
+  }
+
+  private void addTotal(String name, int count) {
+    totals.merge(name, count, Integer::sum);
+  }
+}

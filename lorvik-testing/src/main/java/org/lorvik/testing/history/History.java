@@ -1,0 +1,90 @@
+package org.lorvik.testing.history;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.lorvik.client.JobEvent;
+import org.lorvik.client.Json;
+
+/** The observations of one job in the order of their arrival. Thread-safe; stored as JSON lines. */
+public final class History {
+  /** What an entry's data is. */
+  public enum Kind {
+    /** An {@link Expectation}. */
+    EXPECTATION,
+    /** A {@link Submission}. */
+    SUBMISSION,
+    /** A {@link JobStatus} that differs from the previous one. */
+    STATUS,
+    /** An event, received while following the job. */
+    EVENT,
+    /** An {@link EventPage} with all events, read again after the job's end. */
+    EVENT_LOG,
+    /** The ids of the listed jobs that have this job's output location. */
+    JOB_LIST,
+    /** An {@link OutputSnapshot}, taken after the job's end was reported. */
+    OUTPUT,
+    /** A {@link Fault}. */
+    FAULT,
+    /** The message of a request that failed. */
+    ERROR
+  }
+
+  /** {@code timeMs} is the client's Unix time. */
+  public record Entry(long timeMs, Kind kind, JsonElement data) {}
+
+  /** A request, and the job id that it returned. */
+  public record Submission(JsonElement request, String jobId) {}
+
+  /** {@code target} is a process id, a location or {@link #ANY_TARGET}. */
+  public record Fault(String type, String target) {
+    public static final String ANY_TARGET = "*";
+
+    /** The one fault after which healthy partitions may restart. */
+    public static final String DAMAGE_CHECKPOINT = "DAMAGE_CHECKPOINT";
+  }
+
+  private final List<Entry> entries = new ArrayList<>();
+
+  public static History readFile(Path file) throws IOException {
+    History history = new History();
+    for (String line : Files.readAllLines(file)) {
+      try {
+        history.entries.add(Objects.requireNonNull(Json.GSON.fromJson(line, Entry.class)));
+      } catch (RuntimeException exception) {
+        throw new IOException(
+            file + ":" + (history.entries.size() + 1) + " is not a history entry", exception);
+      }
+    }
+    return history;
+  }
+
+  public synchronized void writeFile(Path file) throws IOException {
+    Files.write(file, entries.stream().map(Json.GSON::toJson).toList());
+  }
+
+  public synchronized void addEntry(Kind kind, Object data) {
+    entries.add(new Entry(System.currentTimeMillis(), kind, Json.GSON.toJsonTree(data)));
+  }
+
+  public synchronized List<Entry> getEntries(Kind kind) {
+    return entries.stream().filter(entry -> entry.kind() == kind).toList();
+  }
+
+  public <T> List<T> getValues(Kind kind, Class<T> type) {
+    return getEntries(kind).stream().map(entry -> Json.GSON.fromJson(entry.data(), type)).toList();
+  }
+
+  public List<JobEvent> getEvents() {
+    return getValues(Kind.EVENT, JsonObject.class).stream().map(JobEvent::new).toList();
+  }
+
+  public List<JobEvent> getEvents(String type) {
+    return getEvents().stream().filter(event -> event.getType().equals(type)).toList();
+  }
+}
