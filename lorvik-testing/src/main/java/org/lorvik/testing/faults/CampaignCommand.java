@@ -92,7 +92,8 @@ final class CampaignCommand implements Callable<Integer> {
     try (JobRecorder job = workload.startJob(cluster.getClient(), algorithm, request)) {
       try {
         new RandomFaults(cluster, job, random)
-            .applyFaults(workload.getExpectation(cluster.getClient(), algorithm).getLastSuperstep());
+            .applyFaults(
+                workload.getExpectation(cluster.getClient(), algorithm).getLastSuperstep());
         job.finishRecording();
       } finally {
         job.getHistory().writeFile(file);

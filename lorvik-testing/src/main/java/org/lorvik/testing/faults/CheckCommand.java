@@ -30,7 +30,8 @@ final class CheckCommand implements Callable<Integer> {
       for (Path file : files) {
         History history = History.readFile(file);
         if (readsOutputs) {
-          String output = history.getValues(History.Kind.STATUS, JobStatus.class).getLast().output();
+          String output =
+              history.getValues(History.Kind.STATUS, JobStatus.class).getLast().output();
           history.addEntry(History.Kind.OUTPUT, OutputSnapshot.readDirectory(storage, output));
         }
         report.checkHistory(file, history);

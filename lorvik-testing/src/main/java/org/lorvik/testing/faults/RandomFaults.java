@@ -36,7 +36,8 @@ final class RandomFaults {
   /** Worker faults are drawn three times as often as the others. */
   private static final List<FaultType> WEIGHTED_TYPES =
       Arrays.stream(FaultType.values())
-          .flatMap(type -> Collections.nCopies(type.name().endsWith("WORKER") ? 3 : 1, type).stream())
+          .flatMap(
+              type -> Collections.nCopies(type.name().endsWith("WORKER") ? 3 : 1, type).stream())
           .toList();
 
   /** Only one member ever loses its disk, because the fault model requires a majority of disks. */
@@ -57,7 +58,11 @@ final class RandomFaults {
     int remainingCount = random.nextInt(2, 6);
     // -1 stands for the import and the loading, and lastSuperstep for the output.
     int[] supersteps =
-        random.ints(remainingCount, -4, lastSuperstep + 3).map(value -> Math.clamp(value, -1, lastSuperstep)).sorted().toArray();
+        random
+            .ints(remainingCount, -4, lastSuperstep + 3)
+            .map(value -> Math.clamp(value, -1, lastSuperstep))
+            .sorted()
+            .toArray();
     for (int burst = 0; remainingCount > 0; burst++) {
       int superstep = supersteps[burst];
       waitForStatus(status -> status.superstep() >= superstep);

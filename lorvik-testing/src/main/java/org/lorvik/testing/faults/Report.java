@@ -58,7 +58,10 @@ final class Report {
     long endMillis =
         history.getEntries(History.Kind.EVENT).stream()
             .filter(entry -> entry.data().getAsJsonObject().has("state"))
-            .filter(entry -> JobState.valueOf(entry.data().getAsJsonObject().get("state").getAsString()).isTerminal())
+            .filter(
+                entry ->
+                    JobState.valueOf(entry.data().getAsJsonObject().get("state").getAsString())
+                        .isTerminal())
             .mapToLong(History.Entry::timeMs)
             .findFirst()
             .orElse(Long.MAX_VALUE);

@@ -136,7 +136,8 @@ public final class Workload {
       StringBuilder lines = new StringBuilder();
       for (int target = layerStart; target < layerStart + layerSize; target++) {
         for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
-          long source = layerStart == 0 ? SOURCE_ID : ids[layerStart - 1 - random.nextInt(layerSize)];
+          long source =
+              layerStart == 0 ? SOURCE_ID : ids[layerStart - 1 - random.nextInt(layerSize)];
           lines.append(source + " " + ids[target] + " " + random.nextDouble() + "\n");
         }
       }

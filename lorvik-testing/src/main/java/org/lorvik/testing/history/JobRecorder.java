@@ -90,7 +90,8 @@ public final class JobRecorder implements AutoCloseable {
             .toList());
     history.addEntry(History.Kind.STATUS, sendWithRetries(() -> client.getJobStatus(jobId)));
     history.addEntry(
-        History.Kind.EVENT_LOG, sendWithRetries(() -> client.getEventPage(jobId, 0, Duration.ZERO)));
+        History.Kind.EVENT_LOG,
+        sendWithRetries(() -> client.getEventPage(jobId, 0, Duration.ZERO)));
     recordOutput();
     return history;
   }

@@ -164,7 +164,10 @@ public final class PromiseChecker {
       checkEqual(claim, "the presence of _SUCCESS", isCompleted, output.hasSuccessMarker());
       if (isCompleted) {
         checkEqual(
-            claim, "the output files", expected.fileHashes().keySet(), output.fileHashes().keySet());
+            claim,
+            "the output files",
+            expected.fileHashes().keySet(),
+            output.fileHashes().keySet());
       }
     }
     for (JobStatus status : statuses) {
@@ -190,7 +193,9 @@ public final class PromiseChecker {
       for (JobStatus.Partition partition : status.partitions()) {
         int completed = partition.completedSuperstep();
         int highest = highestSupersteps.merge(partition.id(), completed, Math::max);
-        if (completed < highest && !lossCounts.containsKey(partition.id()) && !hasDamagedCheckpoint) {
+        if (completed < highest
+            && !lossCounts.containsKey(partition.id())
+            && !hasDamagedCheckpoint) {
           addViolation(
               claim,
               "healthy partition %d went from superstep %d to %d"
