@@ -1,6 +1,8 @@
 package org.lorvik.engine.coordinator;
 
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.JobDataOrBuilder;
@@ -17,6 +19,8 @@ final class ActiveJob {
   final ReplicatedJob replicated;
   final JobDataOrBuilder data;
   final ComputeCounts computeCounts;
+  final WorkerSpeeds speeds = new WorkerSpeeds();
+  private @Nullable PartitionSizes partitionSizes;
   private StateChanged proposedState;
   private boolean isOutcomeProposed;
 
@@ -31,6 +35,17 @@ final class ActiveJob {
 
   RunSpec getRun() {
     return data.getSpec().getRun();
+  }
+
+  /** Returns the sizes of the prepared graph's partitions. */
+  PartitionSizes getPartitionSizes() {
+    if (partitionSizes == null) {
+      partitionSizes =
+          new PartitionSizes(
+              data.getGraph().getPartitionCostsList(),
+              data.getGraph().getPartitionMemoryBytesList());
+    }
+    return partitionSizes;
   }
 
   JobLocations getLocations() {

@@ -64,8 +64,10 @@ final class CheckpointScheduler {
     if (interval == 0 || superstep < 0) {
       return true;
     }
-    planMove();
     boolean isDue = superstep / interval > Math.max(0, lastStartedSuperstep) / interval;
+    if (plannedVersion != job.membership.getVersion() || (isDue && pending == null)) {
+      planMove();
+    }
     if (pending == null
         && superstep > lastStartedSuperstep
         && (isDue || isMoveUrgent || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
@@ -101,13 +103,11 @@ final class CheckpointScheduler {
   }
 
   private void planMove() {
-    if (plannedVersion != job.membership.getVersion()) {
-      plannedVersion = job.membership.getVersion();
-      plannedMove = new ShardPlanner(job).planMoves().orElse(List.of());
-      isMoveUrgent =
-          !plannedMove.isEmpty()
-              && owners.getIncarnations().stream().anyMatch(job.context.state::isDraining);
-    }
+    plannedVersion = job.membership.getVersion();
+    plannedMove = new ShardPlanner(job).planMoves().orElse(List.of());
+    isMoveUrgent =
+        !plannedMove.isEmpty()
+            && owners.getIncarnations().stream().anyMatch(job.context.state::isDraining);
   }
 
   private void startCheckpoint(int superstep) {

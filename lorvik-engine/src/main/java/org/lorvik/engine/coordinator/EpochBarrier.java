@@ -90,6 +90,10 @@ final class EpochBarrier {
       checkpoints.markFailing();
     } else if (message.hasSuperstepDone()) {
       addProgress(message.getSuperstepDone());
+      if (isNormalSuperstep(message.getSuperstepDone().getReports(0).getSuperstep())) {
+        job.speeds.addBusyTime(
+            incarnation, owners.getCost(incarnation), message.getSuperstepDone().getBusyMs());
+      }
     } else if (message.hasCheckpointWritten()) {
       storageErrors.remove(incarnation);
       checkpoints.addFiles(message.getCheckpointWritten().getFilesList());
@@ -125,6 +129,11 @@ final class EpochBarrier {
     }
   }
 
+  /** Excludes redo, and the first supersteps after a load, which are not representative. */
+  private boolean isNormalSuperstep(int superstep) {
+    return superstep > recoveryTarget + 2;
+  }
+
   private void addProgress(Progress report) {
     report.getReportsList().forEach(progress::addReport);
     report.getReportsList().forEach(job.computeCounts::addReport);
@@ -139,6 +148,9 @@ final class EpochBarrier {
     syncedNanos = job.context.scheduler.getMonotonicNanos();
     records.adoptRecords(handedRecords);
     records.markLoaded();
+    if (records.getCount() == 0) {
+      job.speeds.setLoadMillis((syncedNanos - startNanos) / 1e6);
+    }
     recoveryTarget = Math.max(progress.getMaxSuperstep(), records.getCount() - 1);
   }
 
@@ -150,6 +162,10 @@ final class EpochBarrier {
         records.verifyDigest(progress.getMinSuperstep(), tally.digest);
       } else {
         records.createRecord(progress.getLastReports(), tally.digest);
+        if (isNormalSuperstep(progress.getMinSuperstep())) {
+          job.speeds.addSuperstepTime(
+              records.getRecord(progress.getMinSuperstep()).getMetrics().getDurationMs());
+        }
       }
     }
     nextSuperstep = Math.max(nextSuperstep, progress.getMinSuperstep() + 1);

@@ -142,6 +142,7 @@ final class EpochDriver {
         StartEpoch.newBuilder()
             .addAllShards(plan.shards())
             .setIsRecovery(isRecovery)
+            .setPredictedMs(plan.predictedMillis())
             .setDiscardsCheckpoint(!damagedCheckpoint.isEmpty()));
     damagedCheckpoint = "";
   }

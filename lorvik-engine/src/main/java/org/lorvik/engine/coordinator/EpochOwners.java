@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ final class EpochOwners {
   private final ActiveJob job;
   private final long epoch;
   private final Map<Long, Long> connectionIds = new LinkedHashMap<>();
+  private final Map<Long, Double> costs = new HashMap<>();
   private long checkedVersion = -1;
 
   EpochOwners(ActiveJob job) {
@@ -21,11 +23,21 @@ final class EpochOwners {
     for (ShardAssignment shard : job.data.getShardsList()) {
       connectionIds.put(
           shard.getIncarnation(), job.membership.getConnectionId(shard.getIncarnation()));
+      int first = shard.getFirstPartition();
+      costs.merge(
+          shard.getIncarnation(),
+          (double) job.getPartitionSizes().getCost(first, first + shard.getPartitionCount()),
+          Double::sum);
     }
   }
 
   long getEpoch() {
     return epoch;
+  }
+
+  /** Returns the cost of an owner's partitions. */
+  double getCost(long incarnation) {
+    return costs.getOrDefault(incarnation, 0.0);
   }
 
   Set<Long> getIncarnations() {

@@ -8,10 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.lorvik.engine.placement.MovePlanner;
+import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.placement.Placement;
-import org.lorvik.engine.placement.Planner;
+import org.lorvik.engine.placement.RecoveryModel;
+import org.lorvik.engine.placement.RecoveryPlanner;
 import org.lorvik.engine.placement.WorkerCapacity;
-import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -19,27 +23,32 @@ import org.lorvik.engine.proto.WorkerInfo;
 /** Translates between the job's shards and workers and the planner's runs and indexes. */
 final class ShardPlanner {
   /** The shards of a new epoch, or the reason why there are none. */
-  record Plan(List<ShardAssignment> shards, String obstacle) {}
+  record Plan(List<ShardAssignment> shards, double predictedMillis, String obstacle) {}
+
+  // How long a placement is assumed to last if no idle worker is about to change it.
+  private static final int HORIZON_SUPERSTEP_COUNT = 100;
+  private static final double TRANSFER_MILLIS = 0.02;
+  private static final double MOVE_OVERHEAD_MILLIS = 200;
 
   private final ActiveJob job;
-  private final Planner planner;
+  private final PartitionSizes sizes;
   private final List<WorkerInfo> workers;
   private final List<WorkerCapacity> capacities = new ArrayList<>();
   private final Map<Long, Integer> workerIndexes = new HashMap<>();
 
   /** Takes a snapshot of the membership. */
   ShardPlanner(ActiveJob job) {
-    PreparedGraph graph = job.data.getGraph();
     this.job = job;
-    this.planner = new Planner(graph.getPartitionCostsList(), graph.getPartitionMemoryBytesList());
+    this.sizes = job.getPartitionSizes();
     this.workers = job.membership.getLiveWorkers();
     Set<WorkerInfo> usableWorkers = new HashSet<>(job.membership.getUsableWorkers());
+    double[] speeds = job.speeds.estimateSpeeds(workers);
     for (WorkerInfo worker : workers) {
-      workerIndexes.put(worker.getIncarnation(), capacities.size());
+      int index = capacities.size();
+      workerIndexes.put(worker.getIncarnation(), index);
       capacities.add(
           new WorkerCapacity(
-              usableWorkers.contains(worker) ? worker.getThreadCount() : 0,
-              worker.getMemoryBytes()));
+              speeds[index], worker.getMemoryBytes(), usableWorkers.contains(worker)));
     }
   }
 
@@ -58,38 +67,70 @@ final class ShardPlanner {
     if (job.data.getShardsCount() == 0) {
       unplaced.add(new Placement(0, job.data.getGraph().getPartitionCostsCount(), -1));
     }
-    boolean usesOneWorker =
-        job.getRun().getRecoveryStrategy() == RecoveryStrategy.ONE_REPLACEMENT && !kept.isEmpty();
+    RecoveryPlanner planner = new RecoveryPlanner(sizes, capacities, kept, unplaced);
+    RecoveryModel model = createModel(kept);
     Optional<List<Placement>> placed =
-        usesOneWorker
-            ? planner.placeOnOneWorker(unplaced, kept, capacities)
-            : planner.scatterRuns(unplaced, kept, capacities);
+        switch (kept.isEmpty()
+            ? RecoveryStrategy.EVEN_SCATTER
+            : job.getRun().getRecoveryStrategy()) {
+          case EVEN_SCATTER -> planner.scatterEvenly();
+          case ONE_REPLACEMENT -> planner.placeOnOneWorker();
+          // Every worker redoes its partitions anyway, so only the balance afterwards matters.
+          case GLOBAL_ROLLBACK ->
+              planner.minimizeLostTime(new RecoveryModel(0, 1, 0, TRANSFER_MILLIS));
+          default -> planner.minimizeLostTime(model);
+        };
     if (placed.isEmpty()) {
-      return new Plan(List.of(), describeObstacle(unplaced, kept));
+      return new Plan(List.of(), 0, describeObstacle(unplaced, kept));
+    }
+    double predictedMillis = planner.predictStallMillis(model, placed.get());
+    if (restoresAll) {
+      predictedMillis =
+          Math.max(predictedMillis, model.redoSuperstepCount() * job.speeds.getSuperstepMillis());
     }
     kept.addAll(placed.get());
-    return new Plan(assignShards(kept, !restoresAll), "");
+    return new Plan(assignShards(kept, !restoresAll), predictedMillis, "");
   }
 
   /** Returns better balanced shards, if there are any. Every owner must be alive. */
   Optional<List<ShardAssignment>> planMoves() {
-    return planner
-        .planMoves(job.data.getShardsList().stream().map(this::convertShard).toList(), capacities)
+    // A move waits for a checkpoint and a load. Its gain must repay that twice.
+    double moveMillis =
+        MOVE_OVERHEAD_MILLIS + (job.speeds.getLoadFactor() + 2) * job.speeds.getSuperstepMillis();
+    return new MovePlanner(
+            sizes, capacities, job.data.getShardsList().stream().map(this::convertShard).toList())
+        .planMoves(2 * moveMillis / HORIZON_SUPERSTEP_COUNT)
         .map(runs -> assignShards(runs, true));
   }
 
+  private RecoveryModel createModel(List<Placement> kept) {
+    Set<Integer> owners = kept.stream().map(Placement::worker).collect(Collectors.toSet());
+    boolean hasIdleWorker =
+        IntStream.range(0, capacities.size())
+            .anyMatch(worker -> capacities.get(worker).acceptsWork() && !owners.contains(worker));
+    int redoCount =
+        job.replicated.getCommittedSuperstep() - job.replicated.getCheckpointSuperstep();
+    // At the next checkpoint, a move gives an idle worker its full share.
+    int laterCount =
+        hasIdleWorker
+            ? Math.clamp(
+                job.getRun().getCheckpointInterval() - redoCount, 1, HORIZON_SUPERSTEP_COUNT)
+            : HORIZON_SUPERSTEP_COUNT;
+    return new RecoveryModel(redoCount, laterCount, job.speeds.getLoadFactor(), TRANSFER_MILLIS);
+  }
+
   private String describeObstacle(List<Placement> unplaced, List<Placement> kept) {
-    if (capacities.stream().allMatch(capacity -> capacity.speed() == 0)) {
+    if (capacities.stream().noneMatch(WorkerCapacity::acceptsWork)) {
       return "every live worker is draining";
     }
     long availableBytes =
         capacities.stream()
-                .filter(capacity -> capacity.speed() > 0)
+                .filter(WorkerCapacity::acceptsWork)
                 .mapToLong(WorkerCapacity::memoryBytes)
                 .sum()
-            - planner.getMemoryBytes(
-                kept.stream().filter(run -> capacities.get(run.worker()).speed() > 0).toList());
-    long requiredBytes = planner.getMemoryBytes(unplaced);
+            - sizes.getMemoryBytes(
+                kept.stream().filter(run -> capacities.get(run.worker()).acceptsWork()).toList());
+    long requiredBytes = sizes.getMemoryBytes(unplaced);
     return "not enough memory: the partitions require %d bytes, and the workers have %d bytes available%s"
         .formatted(
             requiredBytes,

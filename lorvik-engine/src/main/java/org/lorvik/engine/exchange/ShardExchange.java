@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
@@ -17,9 +18,10 @@ import org.lorvik.engine.proto.ShardAssignment;
 /** The messages that one shard sends and receives, on all channels. */
 public final class ShardExchange implements AutoCloseable {
   private final ExchangeContext context;
-  private final ShardAssignment shard;
+
   private final List<ChannelExchange> channels = new ArrayList<>();
   private final List<DenseInbox> denseInboxes = new ArrayList<>();
+  private ShardAssignment shard;
 
   /** Creates an exchange that needs {@link #addPartition} and {@link #buildInboxes} next. */
   public ShardExchange(ExchangeContext context, ShardAssignment shard) {
@@ -49,6 +51,12 @@ public final class ShardExchange implements AutoCloseable {
           imports.computeIfAbsent(
               inbox.getLayoutKey(), key -> topology.getLayout(key).takeImports()));
     }
+  }
+
+  /** Takes the identity of another shard with the same range, and drops undelivered input. */
+  public void setShard(ShardAssignment newShard) {
+    shard = newShard;
+    IntStream.range(0, shard.getPartitionCount()).forEach(this::clearInputs);
   }
 
   public void buildInboxes() {

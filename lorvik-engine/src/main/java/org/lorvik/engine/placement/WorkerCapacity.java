@@ -3,6 +3,7 @@ package org.lorvik.engine.placement;
 /**
  * What a worker can take.
  *
- * @param speed relative to the other workers; 0 for a worker that must get no more partitions
+ * @param speed the partition cost that it processes per millisecond of a superstep
+ * @param acceptsWork false for a worker that must get no more partitions
  */
-public record WorkerCapacity(double speed, long memoryBytes) {}
+public record WorkerCapacity(double speed, long memoryBytes, boolean acceptsWork) {}

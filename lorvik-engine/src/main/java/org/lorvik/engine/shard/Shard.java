@@ -25,12 +25,13 @@ import org.lorvik.engine.proto.SuperstepRecord;
 /** A contiguous run of partitions that were loaded together and that advance together. */
 final class Shard implements AutoCloseable {
   private final JobContext context;
-  private final ShardAssignment assignment;
+
   private final LogSink logSink;
   private final PartitionTopology[] topologies;
   private final Partition[] partitions;
   private final ShardExchange exchange;
-  private final MessageLog log;
+  private ShardAssignment assignment;
+  private MessageLog log;
   // The supersteps after the checkpoint. All but the last have only their digest.
   private final NavigableMap<Integer, ShardReport> reports = new TreeMap<>();
   private int completedSuperstep;
@@ -49,17 +50,29 @@ final class Shard implements AutoCloseable {
     this.topologies = new PartitionTopology[assignment.getPartitionCount()];
     this.partitions = new Partition[topologies.length];
     this.log = new MessageLog(assignment.getId());
-    this.completedSuperstep = checkpoint == null ? -1 : checkpoint.getSuperstep();
     this.exchange = new ShardExchange(context.exchange, assignment);
-    CheckpointReader reader =
-        checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
     try {
-      context.runLoop(partitions.length, (_, index) -> loadPartition(index, reader));
+      restoreState(checkpoint);
       exchange.buildInboxes();
     } catch (RuntimeException exception) {
       close();
       throw exception;
     }
+  }
+
+  boolean hasSameRange(ShardAssignment other) {
+    return assignment.getFirstPartition() == other.getFirstPartition()
+        && assignment.getPartitionCount() == other.getPartitionCount();
+  }
+
+  /** Becomes a new shard with the same range, without loading the topology again. */
+  void rollBack(ShardAssignment newAssignment, @Nullable CheckpointManifest checkpoint) {
+    log.removeSegmentsBelow(Integer.MAX_VALUE, logSink::releaseSegment);
+    log = new MessageLog(newAssignment.getId());
+    assignment = newAssignment;
+    exchange.setShard(newAssignment);
+    reports.clear();
+    restoreState(checkpoint);
   }
 
   Partition[] getPartitions() {
@@ -152,14 +165,27 @@ final class Shard implements AutoCloseable {
     }
   }
 
+  private void restoreState(@Nullable CheckpointManifest checkpoint) {
+    completedSuperstep = checkpoint == null ? -1 : checkpoint.getSuperstep();
+    CheckpointReader reader =
+        checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
+    context.runLoop(partitions.length, (_, index) -> loadPartition(index, reader));
+  }
+
   private void loadPartition(int index, @Nullable CheckpointReader reader) throws IOException {
-    int id = assignment.getFirstPartition() + index;
-    long firstVertexIndex = context.exchange.getFirstKeys(KeySpace.INDEX)[id];
-    topologies[index] =
-        new PartitionTopology(context.graph, id, firstVertexIndex, context.channels);
-    exchange.addPartition(index, topologies[index]);
+    if (topologies[index] == null) {
+      int id = assignment.getFirstPartition() + index;
+      long firstVertexIndex = context.exchange.getFirstKeys(KeySpace.INDEX)[id];
+      topologies[index] =
+          new PartitionTopology(context.graph, id, firstVertexIndex, context.channels);
+      exchange.addPartition(index, topologies[index]);
+    }
+    Partition previous = partitions[index];
     partitions[index] =
         new Partition(topologies[index], context.schema, context.channels, context.pool);
+    if (previous != null) {
+      previous.close();
+    }
     if (reader != null) {
       reader.restorePartition(partitions[index]);
     }

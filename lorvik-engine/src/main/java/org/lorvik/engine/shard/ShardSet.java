@@ -65,14 +65,20 @@ public final class ShardSet implements AutoCloseable {
     if (context == null) {
       context = new JobContext(configuration, storage, pool, executor, isCancelled);
     }
-    for (int id : List.copyOf(shards.keySet())) {
-      if (ownShards.stream().noneMatch(assignment -> assignment.getId() == id)) {
-        getShard(id).close();
-        shards.remove(id);
-      }
-    }
     CheckpointManifest checkpoint =
         configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
+    for (int id : List.copyOf(shards.keySet())) {
+      Shard shard = getShard(id);
+      ShardAssignment successor =
+          ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
+      if (successor == null) {
+        shards.remove(id);
+        shard.close();
+      } else if (successor.getId() != id) {
+        shards.remove(id);
+        rollBackShard(shard, successor, checkpoint);
+      }
+    }
     if (checkpoint != null) {
       releaseLog(checkpoint.getSuperstep());
     }
@@ -134,6 +140,17 @@ public final class ShardSet implements AutoCloseable {
     shards.clear();
     if (context != null) {
       context.close();
+    }
+  }
+
+  private void rollBackShard(
+      Shard shard, ShardAssignment successor, @Nullable CheckpointManifest checkpoint) {
+    try {
+      shard.rollBack(successor, checkpoint);
+      shards.put(successor.getId(), shard);
+    } catch (RuntimeException exception) {
+      shard.close();
+      throw exception;
     }
   }
 

@@ -173,6 +173,7 @@ public final class Worker implements WorkerEvents {
                 WorkerMetrics.newBuilder()
                     .setNativeMemoryBytes(NativeAllocator.getAllocatedBytes())
                     .setLogBytes(job == null ? 0 : job.getLogBytes())
+                    .setComputeMs(job == null ? 0 : job.lastBusyMillis)
                     .setRejectedFrameCount(gate.getRejectedFrameCount()))
             .build());
     if (job == null) {

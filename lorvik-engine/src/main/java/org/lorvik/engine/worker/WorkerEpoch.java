@@ -39,6 +39,7 @@ final class WorkerEpoch {
   private final EpochReceiver receiver;
   private final Queue<CoordinatorMessage> commands = new ArrayDeque<>();
   private @Nullable SuperstepRun run;
+  private long busyNanos;
   private boolean isBusy;
   private boolean isClosed;
 
@@ -120,6 +121,7 @@ final class WorkerEpoch {
       CoordinatorMessage command = commands.remove();
       if (command.hasRunSuperstep()) {
         run = new SuperstepRun(job, peers, command.getRunSuperstep());
+        busyNanos = 0;
         advanceSuperstep(run);
       } else if (command.hasTakeCheckpoint()) {
         takeCheckpoint(command.getTakeCheckpoint());
@@ -155,7 +157,10 @@ final class WorkerEpoch {
             advanceCommands();
           });
     } else {
-      sendMessage(WorkerMessage.newBuilder().setSuperstepDone(createProgress(reports)));
+      job.lastBusyMillis = busyNanos / 1e6;
+      sendMessage(
+          WorkerMessage.newBuilder()
+              .setSuperstepDone(createProgress(reports).setBusyMs(job.lastBusyMillis)));
     }
   }
 
@@ -211,9 +216,11 @@ final class WorkerEpoch {
   }
 
   private <T> void runAttempt(Callable<T> work, Consumer<T> onSuccess, int attemptCount) {
+    long startNanos = job.channel.scheduler.getMonotonicNanos();
     job.runOnShards(
         work,
         result -> {
+          busyNanos += job.channel.scheduler.getMonotonicNanos() - startNanos;
           isBusy = false;
           onSuccess.accept(result);
           advanceCommands();

@@ -22,6 +22,7 @@ final class WorkerJob {
   final SubscriptionTable subscriptions = new SubscriptionTable();
   // Used only on the compute lane.
   final ShardSet shards;
+  double lastBusyMillis;
   private final FrameGate gate;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();

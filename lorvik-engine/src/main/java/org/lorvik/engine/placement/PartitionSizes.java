@@ -1,0 +1,45 @@
+package org.lorvik.engine.placement;
+
+import java.util.List;
+
+/** The cost per superstep and the memory of any run of partitions, in constant time. */
+public final class PartitionSizes {
+  private final long[] costSums;
+  private final long[] memorySums;
+
+  /** Takes one cost and one memory size per partition. */
+  public PartitionSizes(List<Long> costs, List<Long> memoryBytes) {
+    this.costSums = sumPrefixes(costs);
+    this.memorySums = sumPrefixes(memoryBytes);
+  }
+
+  public long getCost(int firstPartition, int endPartition) {
+    return costSums[endPartition] - costSums[firstPartition];
+  }
+
+  long getCost(Placement run) {
+    return getCost(run.firstPartition(), run.getEndPartition());
+  }
+
+  long getCost(List<Placement> runs) {
+    return runs.stream().mapToLong(this::getCost).sum();
+  }
+
+  long getMemoryBytes(int firstPartition, int endPartition) {
+    return memorySums[endPartition] - memorySums[firstPartition];
+  }
+
+  public long getMemoryBytes(List<Placement> runs) {
+    return runs.stream()
+        .mapToLong(run -> getMemoryBytes(run.firstPartition(), run.getEndPartition()))
+        .sum();
+  }
+
+  private static long[] sumPrefixes(List<Long> values) {
+    long[] sums = new long[values.size() + 1];
+    for (int index = 0; index < values.size(); index++) {
+      sums[index + 1] = sums[index] + values.get(index);
+    }
+    return sums;
+  }
+}

@@ -1,0 +1,112 @@
+package org.lorvik.engine.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Places partitions that have no owner. Each method returns nothing if they do not fit. */
+public final class RecoveryPlanner {
+  // The model's inputs are estimates, and a redo on too few workers costs far more than one on
+  // too many.
+  private static final int MIN_ADOPTER_COUNT = 8;
+  private static final double ADOPTER_COUNT_GROWTH = 1.2;
+  private static final double[] LEVELING_WEIGHTS = {0, 0.5, 0.8, 1};
+
+  private final PartitionSizes sizes;
+  private final List<WorkerCapacity> workers;
+  private final WorkerLoads keptLoads;
+  private final RunDistributor distributor;
+  // The workers that accept work, the least busy first.
+  private final int[] candidates;
+
+  /** Creates a planner for {@code unplaced}, whose worker indexes are ignored. */
+  public RecoveryPlanner(
+      PartitionSizes sizes,
+      List<WorkerCapacity> workers,
+      List<Placement> kept,
+      List<Placement> unplaced) {
+    this.sizes = sizes;
+    this.workers = workers;
+    this.keptLoads = new WorkerLoads(sizes, kept, workers.size());
+    this.distributor = new RunDistributor(sizes, workers, keptLoads, unplaced);
+    this.candidates =
+        IntStream.range(0, workers.size())
+            .filter(worker -> workers.get(worker).acceptsWork())
+            .boxed()
+            .sorted(Comparator.comparingDouble(this::getKeptMillis))
+            .mapToInt(Integer::intValue)
+            .toArray();
+  }
+
+  /** Spreads the partitions over every worker in proportion to its speed. */
+  public Optional<List<Placement>> scatterEvenly() {
+    return distributor.distributeRuns(computeShares(candidates.length, 0));
+  }
+
+  /** Gives the partitions to the least busy worker, as far as its memory allows. */
+  public Optional<List<Placement>> placeOnOneWorker() {
+    return distributor.distributeRuns(computeShares(Math.min(1, candidates.length), 0));
+  }
+
+  /** Tries several numbers of adopters and ways to share, and returns the cheapest in the model. */
+  public Optional<List<Placement>> minimizeLostTime(RecoveryModel model) {
+    int maxCount = Math.min(candidates.length, distributor.getPartitionCount());
+    List<List<Placement>> plans = new ArrayList<>();
+    scatterEvenly().ifPresent(plans::add);
+    for (int count = maxCount;
+        count >= Math.max(1, Math.min(maxCount, MIN_ADOPTER_COUNT));
+        count = (int) (count / ADOPTER_COUNT_GROWTH)) {
+      for (double levelingWeight : LEVELING_WEIGHTS) {
+        distributor.distributeRuns(computeShares(count, levelingWeight)).ifPresent(plans::add);
+      }
+    }
+    double[] totals = plans.stream().mapToDouble(plan -> predictTotalMillis(model, plan)).toArray();
+    return IntStream.range(0, totals.length)
+        .boxed()
+        .min(Comparator.comparingDouble(index -> totals[index]))
+        .map(plans::get);
+  }
+
+  public double predictStallMillis(RecoveryModel model, List<Placement> plan) {
+    return model.predictStallMillis(
+        keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers);
+  }
+
+  double predictTotalMillis(RecoveryModel model, List<Placement> plan) {
+    return model.predictTotalMillis(
+        keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers);
+  }
+
+  /**
+   * Returns shares for the {@code count} least busy workers. A {@code levelingWeight} of 0 gives
+   * the shortest redo, and 1 the most even supersteps afterwards.
+   */
+  private double[] computeShares(int count, double levelingWeight) {
+    double totalCost = Math.max(1, distributor.getTotalCost());
+    double totalSpeed = 0;
+    double leveledCost = totalCost;
+    double levelMillis = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < count; index++) {
+      int worker = candidates[index];
+      totalSpeed += workers.get(worker).speed();
+      leveledCost += keptLoads.costs[worker];
+      levelMillis = Math.min(levelMillis, leveledCost / totalSpeed);
+    }
+    double[] shares = new double[workers.size()];
+    for (int index = 0; index < count; index++) {
+      int worker = candidates[index];
+      double evenMillis = totalCost / totalSpeed;
+      double levelingMillis = Math.max(0, levelMillis - getKeptMillis(worker));
+      shares[worker] =
+          workers.get(worker).speed()
+              * (evenMillis + levelingWeight * (levelingMillis - evenMillis));
+    }
+    return shares;
+  }
+
+  private double getKeptMillis(int worker) {
+    return keptLoads.costs[worker] / workers.get(worker).speed();
+  }
+}

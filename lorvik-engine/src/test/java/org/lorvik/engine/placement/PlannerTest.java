@@ -1,0 +1,203 @@
+package org.lorvik.engine.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+  private static final RecoveryModel MODEL = new RecoveryModel(12, 100, 3, 0.02);
+
+  @Property(tries = 300, seed = "1")
+  void placesEachLostPartitionOnceWithinMemory(@ForAll long seed) {
+    Random random = new Random(seed);
+    int workerCount = 1 + random.nextInt(20);
+    int lostCount = 1 + random.nextInt(60);
+    PartitionSizes sizes = createSizes(random, workerCount * 10 + lostCount);
+    List<WorkerCapacity> workers = new ArrayList<>();
+    for (int worker = 0; worker < workerCount; worker++) {
+      workers.add(
+          new WorkerCapacity(
+              1 + random.nextDouble(), 10 + random.nextInt(12), random.nextInt(5) > 0));
+    }
+    List<Placement> kept = placeEvenly(workerCount, 10);
+    RecoveryPlanner planner =
+        new RecoveryPlanner(
+            sizes, workers, kept, List.of(new Placement(workerCount * 10, lostCount, -1)));
+    long freeBytes =
+        workers.stream()
+            .filter(WorkerCapacity::acceptsWork)
+            .mapToLong(worker -> worker.memoryBytes() - 10)
+            .sum();
+
+    for (var plan :
+        List.of(
+            planner.minimizeLostTime(MODEL), planner.scatterEvenly(), planner.placeOnOneWorker())) {
+      assertThat(plan.isPresent()).isEqualTo(lostCount <= freeBytes);
+      if (plan.isPresent()) {
+        assertThat(plan.get()).allMatch(run -> workers.get(run.worker()).acceptsWork());
+        checkPlacement(
+            Stream.concat(kept.stream(), plan.get().stream()).toList(),
+            sizes,
+            workers,
+            workerCount * 10 + lostCount);
+      }
+    }
+  }
+
+  @Property(tries = 200, seed = "2")
+  void staysCloseToExhaustiveSearch(@ForAll long seed) {
+    Random random = new Random(seed);
+    int workerCount = 2 + random.nextInt(3);
+    int lostCount = 7;
+    PartitionSizes sizes = createSizes(random, (workerCount + 1) * lostCount);
+    List<WorkerCapacity> workers =
+        Stream.generate(() -> new WorkerCapacity(10 + random.nextDouble(10), 100, true))
+            .limit(workerCount)
+            .toList();
+    int firstLost = workerCount * lostCount;
+    RecoveryPlanner planner =
+        new RecoveryPlanner(
+            sizes,
+            workers,
+            placeEvenly(workerCount, lostCount),
+            List.of(new Placement(firstLost, lostCount, -1)));
+    double optimum = Double.POSITIVE_INFINITY;
+    for (int code = 0; code < Math.powExact(workerCount, lostCount); code++) {
+      List<Placement> plan = new ArrayList<>();
+      for (int index = 0, rest = code; index < lostCount; index++, rest /= workerCount) {
+        int length =
+            !plan.isEmpty() && plan.getLast().worker() == rest % workerCount
+                ? plan.removeLast().partitionCount()
+                : 0;
+        plan.add(new Placement(firstLost + index - length, length + 1, rest % workerCount));
+      }
+      optimum = Math.min(optimum, planner.predictTotalMillis(MODEL, plan));
+    }
+
+    double planned =
+        planner.predictTotalMillis(MODEL, planner.minimizeLostTime(MODEL).orElseThrow());
+
+    assertThat(planned / optimum).isBetween(1 - 1e-9, 1.12);
+  }
+
+  @Test
+  void usesFewerAdoptersWhereTransfersDominate() {
+    PartitionSizes sizes = createSizes(new Random(3), 301 * 100);
+    List<Placement> kept = placeEvenly(300, 100);
+    List<Placement> lost = List.of(new Placement(30_000, 100, -1));
+
+    assertThat(
+            new RecoveryPlanner(sizes, createWorkers(300, 10), kept, lost)
+                .minimizeLostTime(MODEL)
+                .orElseThrow())
+        .hasSizeGreaterThan(60);
+    assertThat(
+            new RecoveryPlanner(sizes, createWorkers(300, 100_000), kept, lost)
+                .minimizeLostTime(MODEL)
+                .orElseThrow())
+        .hasSizeLessThan(12);
+  }
+
+  @Test
+  void movesOnlyAdoptedRunsToReplacement() {
+    PartitionSizes sizes = createSizes(new Random(4), 31 * 100);
+    List<Placement> kept = placeEvenly(30, 100);
+    List<Placement> current = new ArrayList<>(kept);
+    current.addAll(
+        new RecoveryPlanner(
+                sizes, createWorkers(30, 10), kept, List.of(new Placement(3000, 100, -1)))
+            .scatterEvenly()
+            .orElseThrow());
+
+    List<Placement> moved =
+        new MovePlanner(sizes, createWorkers(31, 10), current).planMoves(1e9).orElseThrow();
+
+    checkPlacement(moved, sizes, createWorkers(31, 10), 3100);
+    assertThat(moved).containsAll(kept);
+    assertThat(
+            moved.stream()
+                .filter(run -> run.worker() == 30)
+                .mapToInt(Placement::partitionCount)
+                .sum())
+        .isGreaterThan(60);
+  }
+
+  @Test
+  void relievesSlowWorkerOnlyIfGainRepaysMove() {
+    PartitionSizes sizes = createSizes(new Random(5), 400);
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(4, 10));
+    workers.set(2, new WorkerCapacity(5, 1000, true));
+    MovePlanner planner = new MovePlanner(sizes, workers, placeEvenly(4, 100));
+
+    List<Placement> moved = planner.planMoves(1).orElseThrow();
+
+    assertThat(
+            moved.stream()
+                .filter(run -> run.worker() == 2)
+                .mapToInt(Placement::partitionCount)
+                .sum())
+        .isBetween(52, 62);
+    assertThat(planner.planMoves(1e9)).isEmpty();
+  }
+
+  @Property(tries = 300, seed = "6")
+  void movesConvergeAndEmptyDrainingWorkers(@ForAll long seed) {
+    Random random = new Random(seed);
+    int ownerCount = 1 + random.nextInt(8);
+    int runLength = 1 + random.nextInt(20);
+    PartitionSizes sizes = createSizes(random, ownerCount * runLength);
+    List<WorkerCapacity> workers = new ArrayList<>();
+    for (int worker = ownerCount + random.nextInt(3); worker > 0; worker--) {
+      workers.add(
+          new WorkerCapacity(1 + random.nextDouble(3), 1000, worker == 1 || random.nextInt(4) > 0));
+    }
+    List<Placement> current = placeEvenly(ownerCount, runLength);
+    for (int round = 0; round < 10; round++) {
+      current = new MovePlanner(sizes, workers, current).planMoves(0).orElse(current);
+      checkPlacement(current, sizes, workers, ownerCount * runLength);
+      assertThat(current).allMatch(run -> workers.get(run.worker()).acceptsWork());
+    }
+    assertThat(new MovePlanner(sizes, workers, current).planMoves(0)).isEmpty();
+  }
+
+  /** Each partition takes one byte of memory. */
+  private static PartitionSizes createSizes(Random random, int count) {
+    return new PartitionSizes(
+        random.longs(count, 900, 1100).boxed().toList(), Collections.nCopies(count, 1L));
+  }
+
+  private static List<WorkerCapacity> createWorkers(int count, double speed) {
+    return Collections.nCopies(count, new WorkerCapacity(speed, 1000, true));
+  }
+
+  private static List<Placement> placeEvenly(int workerCount, int runLength) {
+    return IntStream.range(0, workerCount)
+        .mapToObj(worker -> new Placement(worker * runLength, runLength, worker))
+        .toList();
+  }
+
+  private static void checkPlacement(
+      List<Placement> runs,
+      PartitionSizes sizes,
+      List<WorkerCapacity> workers,
+      int partitionCount) {
+    assertThat(
+            runs.stream()
+                .flatMapToInt(run -> IntStream.range(run.firstPartition(), run.getEndPartition()))
+                .sorted()
+                .toArray())
+        .isEqualTo(IntStream.range(0, partitionCount).toArray());
+    long[] usedBytes = new WorkerLoads(sizes, runs, workers.size()).memoryBytes;
+    for (int worker = 0; worker < usedBytes.length; worker++) {
+      assertThat(usedBytes[worker]).isLessThanOrEqualTo(workers.get(worker).memoryBytes());
+    }
+  }
+}
