@@ -1,5 +1,6 @@
 package org.lorvik.algorithms;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -7,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.lorvik.api.BytesChannel;
+import org.lorvik.api.BytesMessages;
+import org.lorvik.api.BytesProperty;
 import org.lorvik.api.Channel;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
@@ -143,6 +147,16 @@ final class InMemoryJob implements Schema, Vertex, Master {
   }
 
   @Override
+  public BytesChannel addBytesChannel(String name, ChannelOptions channelOptions) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
+  }
+
+  @Override
+  public BytesProperty addBytesProperty(String name) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
+  }
+
+  @Override
   public DoubleAggregator addDoubleAggregator(String name, Combiner combiner) {
     return new DoubleAggregator(aggregatorCount++);
   }
@@ -253,6 +267,11 @@ final class InMemoryJob implements Schema, Vertex, Master {
   }
 
   @Override
+  public BytesMessages getMessages(BytesChannel channel) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
+  }
+
+  @Override
   public DoubleMessages getMessages(DoubleChannel channel) {
     throw new UnsupportedOperationException("no built-in program calls this method");
   }
@@ -275,6 +294,11 @@ final class InMemoryJob implements Schema, Vertex, Master {
   @Override
   public int getSuperstep() {
     return superstep;
+  }
+
+  @Override
+  public ByteBuffer getValue(BytesProperty property) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
   }
 
   @Override
@@ -312,6 +336,11 @@ final class InMemoryJob implements Schema, Vertex, Master {
   }
 
   @Override
+  public void sendAlongEdge(BytesChannel channel, int edgeIndex, ByteBuffer value) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
+  }
+
+  @Override
   public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
     throw new UnsupportedOperationException("no built-in program calls this method");
   }
@@ -322,12 +351,22 @@ final class InMemoryJob implements Schema, Vertex, Master {
   }
 
   @Override
+  public void sendMessage(BytesChannel channel, long targetId, ByteBuffer value) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
+  }
+
+  @Override
   public void sendMessage(DoubleChannel channel, long targetId, double value) {
     throw new UnsupportedOperationException("no built-in program calls this method");
   }
 
   @Override
   public void sendMessage(LongChannel channel, long targetId, long value) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
+  }
+
+  @Override
+  public void sendToNeighbors(BytesChannel channel, ByteBuffer value) {
     throw new UnsupportedOperationException("no built-in program calls this method");
   }
 
@@ -354,6 +393,11 @@ final class InMemoryJob implements Schema, Vertex, Master {
   @Override
   public void setSummary(String name, String value) {
     summary.put(name, value);
+  }
+
+  @Override
+  public void setValue(BytesProperty property, ByteBuffer value) {
+    throw new UnsupportedOperationException("no built-in program calls this method");
   }
 
   @Override

@@ -1,7 +1,7 @@
 package org.lorvik.api;
 
 /** A handle of a message channel. */
-public sealed interface Channel permits DoubleChannel, LongChannel {
+public sealed interface Channel permits BytesChannel, DoubleChannel, LongChannel {
   /** Returns the declaration order among the program's channels. */
   int index();
 }

@@ -2,6 +2,9 @@ package org.lorvik.api;
 
 /** Collects a program's declarations. Valid only during the program's constructor. */
 public interface Schema {
+  /** The most bytes in one message or in one value of a bytes property: 16 MiB. */
+  int MAX_BYTES_LENGTH = 1 << 24;
+
   /** Adds a value per vertex, initially 0. The first property is the job's output. */
   DoubleProperty addDoubleProperty(String name);
 
@@ -11,6 +14,12 @@ public interface Schema {
   DoubleChannel addDoubleChannel(String name, ChannelOptions options);
 
   LongChannel addLongChannel(String name, ChannelOptions options);
+
+  /** Adds a channel of variable-length messages. It cannot have a combiner or an edge function. */
+  BytesChannel addBytesChannel(String name, ChannelOptions options);
+
+  /** Adds a variable-length value per vertex, initially empty. It cannot be the first property. */
+  BytesProperty addBytesProperty(String name);
 
   /** Adds a reduction over one superstep, which the master and the next superstep can read. */
   DoubleAggregator addDoubleAggregator(String name, Combiner combiner);

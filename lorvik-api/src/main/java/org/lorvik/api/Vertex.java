@@ -1,5 +1,6 @@
 package org.lorvik.api;
 
+import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 
 /** The current vertex. The engine reuses this object, so it is valid only during one call. */
@@ -15,9 +16,20 @@ public interface Vertex extends SuperstepContext {
 
   long getValue(LongProperty property);
 
+  /**
+   * Returns a big-endian copy of the value, from position 0 to the limit. The next call for the
+   * same property reuses the buffer.
+   */
+  ByteBuffer getValue(BytesProperty property);
+
   void setValue(DoubleProperty property, double value);
 
   void setValue(LongProperty property, long value);
+
+  /**
+   * Copies the remaining bytes of {@code value}. No method of a vertex changes a buffer's position.
+   */
+  void setValue(BytesProperty property, ByteBuffer value);
 
   /** Returns whether the previous superstep sent this vertex a message on the channel. */
   boolean hasMessage(Channel channel);
@@ -34,11 +46,17 @@ public interface Vertex extends SuperstepContext {
   /** Returns the messages of a channel without a combiner, in a fixed order. */
   LongMessages getMessages(LongChannel channel);
 
+  /** Returns the messages in a fixed order. */
+  BytesMessages getMessages(BytesChannel channel);
+
   /** Sends the value along each edge in the channel's direction. */
   void sendToNeighbors(DoubleChannel channel, double value);
 
   /** Sends the value along each edge in the channel's direction. */
   void sendToNeighbors(LongChannel channel, long value);
+
+  /** Sends a copy of the remaining bytes along each edge in the channel's direction. */
+  void sendToNeighbors(BytesChannel channel, ByteBuffer value);
 
   /** Sends the value to the target of one out-edge, without the edge function. */
   void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value);
@@ -46,11 +64,19 @@ public interface Vertex extends SuperstepContext {
   /** Sends the value to the target of one out-edge. */
   void sendAlongEdge(LongChannel channel, int edgeIndex, long value);
 
+  /** Sends a copy of the remaining bytes to the target of one out-edge. */
+  void sendAlongEdge(BytesChannel channel, int edgeIndex, ByteBuffer value);
+
   /** Sends the value to any vertex. The job fails if the graph has no such vertex. */
   void sendMessage(DoubleChannel channel, long targetId, double value);
 
   /** Sends the value to any vertex. The job fails if the graph has no such vertex. */
   void sendMessage(LongChannel channel, long targetId, long value);
+
+  /**
+   * Sends a copy of the remaining bytes to any vertex. The job fails if there is no such vertex.
+   */
+  void sendMessage(BytesChannel channel, long targetId, ByteBuffer value);
 
   void addToAggregate(DoubleAggregator aggregator, double value);
 

@@ -110,7 +110,7 @@ public final class MessageList {
   private void growCapacity(long minCapacity) {
     if (minCapacity > MAX_COUNT) {
       throw new JobFailedException(
-          "a partition has more than %d point-to-point messages on one channel in one superstep; use more partitions"
+          "a partition has more than %d point-to-point messages, or 8-byte words of bytes messages, on one channel in one superstep; use more partitions"
               .formatted(MAX_COUNT));
     }
     int newCapacity = (int) Long.highestOneBit(Math.max(minCapacity, 16) * 2 - 1);

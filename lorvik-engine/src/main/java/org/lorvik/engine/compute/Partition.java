@@ -3,6 +3,7 @@ package org.lorvik.engine.compute;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ColumnCodec;
@@ -19,6 +20,7 @@ public final class Partition implements AutoCloseable {
   private final NativeBuffer columns;
   private final long activeBits;
   private final Outbox[] outboxes;
+  private final List<BytesColumn> bytesColumns = new ArrayList<>();
   private PartitionResult result = new PartitionResult(new long[0], 0, 0);
   private int activeVertexCount;
   private int computeCount;
@@ -33,8 +35,11 @@ public final class Partition implements AutoCloseable {
     this.channels = channels;
     this.vertexCount = topology.getVertexCount();
     this.propertyCount = schema.getPropertyCount();
+    int bytesPropertyCount = schema.getBytesPropertyNames().size();
     long columnCount =
-        propertyCount + channels.stream().filter(channel -> channel.layoutKey() != null).count();
+        propertyCount
+            + 2L * bytesPropertyCount
+            + channels.stream().filter(channel -> channel.layoutKey() != null).count();
     this.columns = NativeBuffer.allocate((columnCount * vertexCount + getWordCount()) * Long.BYTES);
     this.activeBits = getColumnAddress((int) columnCount);
     this.outboxes = new Outbox[channels.size()];
@@ -42,6 +47,9 @@ public final class Partition implements AutoCloseable {
       NativeMemory.fillLongs(getColumnAddress(property), vertexCount, 0);
     }
     int column = propertyCount;
+    for (; bytesColumns.size() < bytesPropertyCount; column += 2) {
+      bytesColumns.add(new BytesColumn(getColumnAddress(column), vertexCount));
+    }
     for (BoundChannel channel : channels) {
       long values = channel.layoutKey() == null ? 0 : getColumnAddress(column++);
       outboxes[channel.index()] = new Outbox(channel, topology, values, pool);
@@ -80,8 +88,8 @@ public final class Partition implements AutoCloseable {
   }
 
   /**
-   * Packs the state for a checkpoint: each property, the active bits, and for each channel the
-   * frontier size, the vertices' values and both message lists.
+   * Packs the state for a checkpoint: each numeric property, the active bits, each bytes property,
+   * and for each channel the frontier size, the vertices' values and both message lists.
    */
   public NativeBuffer encodeState(BufferPool pool) {
     long columnSize = ColumnCodec.getMaxEncodedSize(vertexCount);
@@ -92,12 +100,16 @@ public final class Partition implements AutoCloseable {
         maxSize += outbox.getMessages(keySpace).getMaxEncodedSize();
       }
     }
+    maxSize += bytesColumns.stream().mapToLong(BytesColumn::getMaxEncodedSize).sum();
     NativeBuffer buffer = pool.acquireBuffer(maxSize);
     long target = buffer.getAddress();
     for (int property = 0; property < propertyCount; property++) {
       target += ColumnCodec.encodeColumn(getColumnAddress(property), vertexCount, 0, target);
     }
     target += ColumnCodec.encodeColumn(activeBits, getWordCount(), 0, target);
+    for (BytesColumn column : bytesColumns) {
+      target += column.encodeValues(target);
+    }
     for (BoundChannel channel : channels) {
       Outbox outbox = outboxes[channel.index()];
       setLong(target, 0, outbox.getFrontierSize());
@@ -122,6 +134,9 @@ public final class Partition implements AutoCloseable {
       source += ColumnCodec.decodeColumn(source, vertexCount, 0, getColumnAddress(property));
     }
     source += ColumnCodec.decodeColumn(source, getWordCount(), 0, activeBits);
+    for (BytesColumn column : bytesColumns) {
+      source += column.decodeValues(source);
+    }
     for (BoundChannel channel : channels) {
       Outbox outbox = outboxes[channel.index()];
       outbox.setFrontierSize(getLong(source, 0));
@@ -145,7 +160,12 @@ public final class Partition implements AutoCloseable {
         outbox.getMessages(keySpace).clearMessages();
       }
     }
+    bytesColumns.forEach(BytesColumn::close);
     columns.close();
+  }
+
+  BytesColumn getBytesColumn(int property) {
+    return bytesColumns.get(property);
   }
 
   long getActiveBitsAddress() {

@@ -15,6 +15,7 @@ public final class PartitionRunner implements AutoCloseable {
   private final long jobSeed;
   private final VertexLoop loop;
   private final ChannelReader[] readers;
+  private final BytesAccess bytesAccess;
 
   /** Creates a runner that owns {@code instance}. */
   public PartitionRunner(
@@ -34,6 +35,7 @@ public final class PartitionRunner implements AutoCloseable {
                         ? new UncombinedReader(channel)
                         : new CombinedReader(channel))
             .toArray(ChannelReader[]::new);
+    this.bytesAccess = new BytesAccess(graph, instance.schema(), readers);
   }
 
   /**
@@ -57,7 +59,8 @@ public final class PartitionRunner implements AutoCloseable {
       computedVertexCount = partition.countActiveVertices();
     }
     VertexCursor cursor =
-        new VertexCursor(graph, instance.schema(), jobSeed, previous, partition, readers);
+        new VertexCursor(
+            graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess);
     if (computedVertexCount > 0) {
       computeVertices(partition, cursor);
     }

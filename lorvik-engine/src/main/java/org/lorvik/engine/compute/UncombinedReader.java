@@ -44,6 +44,11 @@ final class UncombinedReader extends ChannelReader implements DoubleMessages, Lo
     return this;
   }
 
+  /** Returns the address of a vertex's point-to-point values, which end at the next vertex's. */
+  long getSortedAddress(int vertex) {
+    return sortedValues + (long) sortedOffsets[vertex] * Long.BYTES;
+  }
+
   @Override
   public int getCount() {
     return messageCount;

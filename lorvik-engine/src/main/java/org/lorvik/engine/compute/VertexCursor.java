@@ -2,9 +2,13 @@ package org.lorvik.engine.compute;
 
 import static java.lang.Double.doubleToRawLongBits;
 
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.api.BytesChannel;
+import org.lorvik.api.BytesMessages;
+import org.lorvik.api.BytesProperty;
 import org.lorvik.api.Channel;
 import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
@@ -35,8 +39,11 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private final ChannelWriter[] writers;
   private final Reducer[] reducers;
   private final long[] contributions;
+  private final Partition partition;
+  private final BytesAccess bytesAccess;
   private final long jobSeed;
   private final SplitMix random = new SplitMix();
+  private long bytesDigest;
   private int seededVertex = -1;
   private int vertex;
 
@@ -47,7 +54,8 @@ final class VertexCursor extends SuperstepValues implements Vertex {
       long jobSeed,
       @Nullable SuperstepRecord previous,
       Partition partition,
-      ChannelReader[] readers) {
+      ChannelReader[] readers,
+      BytesAccess bytesAccess) {
     super(schema, graph.getVertexCount(), graph.getEdgeCount());
     loadRecord(previous);
     this.topology = partition.getTopology();
@@ -65,6 +73,8 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     }
     this.reducers = schema.getAggregators().toArray(new Reducer[0]);
     this.contributions = schema.createAggregates();
+    this.partition = partition;
+    this.bytesAccess = bytesAccess;
     this.jobSeed = jobSeed;
   }
 
@@ -74,7 +84,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   /** Completes the outboxes and returns the superstep's result. */
   PartitionResult finishPartition(int computedVertexCount) {
-    long digest = topology.getPartition();
+    long digest = topology.getPartition() + bytesDigest;
     for (ChannelWriter writer : writers) {
       digest = SplitMix.addToHash(digest, writer.finishOutbox());
     }
@@ -111,6 +121,11 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   }
 
   @Override
+  public ByteBuffer getValue(BytesProperty property) {
+    return bytesAccess.getValue(partition, property.index(), vertex);
+  }
+
+  @Override
   public void setValue(DoubleProperty property, double value) {
     NativeMemory.setDouble(properties[property.index()], vertex, value);
   }
@@ -118,6 +133,12 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   @Override
   public void setValue(LongProperty property, long value) {
     NativeMemory.setLong(properties[property.index()], vertex, value);
+  }
+
+  @Override
+  public void setValue(BytesProperty property, ByteBuffer value) {
+    long hash = bytesAccess.setValue(partition, property.index(), vertex, value);
+    bytesDigest = SplitMix.addToHash(SplitMix.addToHash(bytesDigest, vertex), hash);
   }
 
   @Override
@@ -146,6 +167,11 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   }
 
   @Override
+  public BytesMessages getMessages(BytesChannel channel) {
+    return bytesAccess.getEndpoint(channel).selectVertex(vertex);
+  }
+
+  @Override
   public void sendToNeighbors(DoubleChannel channel, double value) {
     writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), doubleToRawLongBits(value));
   }
@@ -153,6 +179,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   @Override
   public void sendToNeighbors(LongChannel channel, long value) {
     writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), value);
+  }
+
+  @Override
+  public void sendToNeighbors(BytesChannel channel, ByteBuffer value) {
+    bytesAccess
+        .getEndpoint(channel)
+        .sendToNeighbors(writers[channel.index()], topology, vertex, value);
   }
 
   @Override
@@ -167,6 +200,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   }
 
   @Override
+  public void sendAlongEdge(BytesChannel channel, int edgeIndex, ByteBuffer value) {
+    bytesAccess
+        .getEndpoint(channel)
+        .sendMessage(writers[channel.index()], KeySpace.INDEX, getEdgeTarget(edgeIndex), value);
+  }
+
+  @Override
   public void sendMessage(DoubleChannel channel, long targetId, double value) {
     writers[channel.index()].sendMessage(KeySpace.ID, targetId, doubleToRawLongBits(value));
   }
@@ -174,6 +214,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   @Override
   public void sendMessage(LongChannel channel, long targetId, long value) {
     writers[channel.index()].sendMessage(KeySpace.ID, targetId, value);
+  }
+
+  @Override
+  public void sendMessage(BytesChannel channel, long targetId, ByteBuffer value) {
+    bytesAccess
+        .getEndpoint(channel)
+        .sendMessage(writers[channel.index()], KeySpace.ID, targetId, value);
   }
 
   @Override

@@ -3,7 +3,11 @@ package org.lorvik.engine.program;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.lorvik.api.BytesChannel;
+import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
 import org.lorvik.api.DoubleAggregator;
@@ -25,6 +29,8 @@ public final class ProgramSchema implements Schema {
   private static final int MAX_CHANNEL_COUNT = Long.SIZE;
 
   private final List<ChannelSpec> channels = new ArrayList<>();
+  private final List<String> bytesPropertyNames = new ArrayList<>();
+  private final Map<Integer, LayoutKey> bytesEdgeLists = new TreeMap<>();
   private final List<Reducer> aggregators = new ArrayList<>();
   private final GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
   private int propertyCount;
@@ -50,6 +56,34 @@ public final class ProgramSchema implements Schema {
   @Override
   public LongChannel addLongChannel(String name, ChannelOptions options) {
     return new LongChannel(addChannel(name, options, false));
+  }
+
+  @Override
+  public BytesChannel addBytesChannel(String name, ChannelOptions options) {
+    if (options.combiner() != null || options.edgeFunction() != null) {
+      throw new IllegalArgumentException(
+          "channel '" + name + "' carries bytes, so it cannot have a combiner or an edge function");
+    }
+    // Its messages are always point-to-point, so it needs edge lists but no layout.
+    int index = addChannel(name, ChannelOptions.toVertices(), false);
+    if (options.direction() != null) {
+      EdgeDirection direction = EdgeDirection.valueOf(options.direction().name());
+      bytesEdgeLists.put(index, LayoutKey.newBuilder().setDirection(direction).build());
+    }
+    return new BytesChannel(index);
+  }
+
+  @Override
+  public BytesProperty addBytesProperty(String name) {
+    if (propertyCount == 0) {
+      throw new IllegalArgumentException(
+          "bytes property '"
+              + name
+              + "' cannot be the first property, which is the job's output; add a double or long"
+              + " property before it");
+    }
+    bytesPropertyNames.add(name);
+    return new BytesProperty(bytesPropertyNames.size() - 1);
   }
 
   @Override
@@ -88,6 +122,15 @@ public final class ProgramSchema implements Schema {
     return channels;
   }
 
+  public List<String> getBytesPropertyNames() {
+    return bytesPropertyNames;
+  }
+
+  /** Returns the direction of each bytes channel that has one, by channel index. */
+  public Map<Integer, LayoutKey> getBytesEdgeLists() {
+    return bytesEdgeLists;
+  }
+
   public List<Reducer> getAggregators() {
     return aggregators;
   }
@@ -112,8 +155,8 @@ public final class ProgramSchema implements Schema {
   /** Returns what the stages must prepare and check before superstep 0. */
   public GraphRequirements getRequirements() {
     Set<LayoutKey> layouts = new LinkedHashSet<>();
-    Set<LayoutKey> edgeLists = new LinkedHashSet<>();
-    int columnCount = propertyCount;
+    Set<LayoutKey> edgeLists = new LinkedHashSet<>(bytesEdgeLists.values());
+    int columnCount = propertyCount + 2 * bytesPropertyNames.size();
     for (ChannelSpec channel : channels) {
       LayoutKey key = channel.layoutKey();
       if (key != null) {

@@ -1,0 +1,4 @@
+package org.lorvik.api;
+
+/** A handle from {@link Schema#addBytesProperty}. */
+public record BytesProperty(int index) {}

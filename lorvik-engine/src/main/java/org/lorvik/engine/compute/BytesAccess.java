@@ -1,0 +1,51 @@
+package org.lorvik.engine.compute;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.api.BytesChannel;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.LayoutKey;
+
+/** One thread's buffers for a program's bytes properties and bytes channels. */
+final class BytesAccess {
+  private final List<String> propertyNames;
+  private final WordCodec[] codecs;
+  private final @Nullable BytesEndpoint[] endpoints;
+
+  BytesAccess(StoredGraph graph, ProgramSchema schema, ChannelReader[] readers) {
+    this.propertyNames = schema.getBytesPropertyNames();
+    this.codecs =
+        Stream.generate(WordCodec::new).limit(propertyNames.size()).toArray(WordCodec[]::new);
+    this.endpoints = new BytesEndpoint[readers.length];
+    for (int channel = 0; channel < readers.length; channel++) {
+      if (readers[channel] instanceof UncombinedReader reader) {
+        LayoutKey key = schema.getBytesEdgeLists().get(channel);
+        List<EdgeDirection> directions =
+            key == null
+                ? List.of()
+                : StoredGraph.splitDirection(graph.normalizeKey(key).getDirection());
+        endpoints[channel] = new BytesEndpoint(reader, directions);
+      }
+    }
+  }
+
+  BytesEndpoint getEndpoint(BytesChannel channel) {
+    return Objects.requireNonNull(endpoints[channel.index()]);
+  }
+
+  ByteBuffer getValue(Partition partition, int property, int vertex) {
+    BytesColumn column = partition.getBytesColumn(property);
+    return codecs[property].copyWords(column.getAddress(vertex), column.getLength(vertex));
+  }
+
+  /** Stores the remaining bytes of {@code value}, and returns their hash. */
+  long setValue(Partition partition, int property, int vertex, ByteBuffer value) {
+    WordCodec.checkLength(value, "property", propertyNames.get(property));
+    return partition.getBytesColumn(property).setValue(vertex, value);
+  }
+}

@@ -1,0 +1,130 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.compute.WordCodec.getWordCount;
+import static org.lorvik.engine.memory.NativeMemory.copyBytes;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.nio.ByteBuffer;
+import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+/**
+ * One partition's values of one bytes property: an offset and a length per vertex, and an arena of
+ * words. A value that grows moves to the arena's end, and a full arena is compacted into a new one.
+ */
+final class BytesColumn implements AutoCloseable {
+  private final int vertexCount;
+  private final long offsets;
+  private final long lengths;
+  private NativeBuffer arena = NativeBuffer.allocate(0);
+  private long usedWordCount;
+  private long liveWordCount;
+
+  /** Creates empty values. {@code columns} has two longs per vertex, which the caller owns. */
+  BytesColumn(long columns, int vertexCount) {
+    this.vertexCount = vertexCount;
+    this.offsets = columns;
+    this.lengths = columns + (long) vertexCount * Long.BYTES;
+    NativeMemory.fillLongs(offsets, vertexCount, 0);
+    NativeMemory.fillLongs(lengths, vertexCount, 0);
+  }
+
+  int getLength(int vertex) {
+    return (int) getLong(lengths, vertex);
+  }
+
+  /** Returns the address of a value's words, valid until the next change of any value. */
+  long getAddress(int vertex) {
+    return arena.getAddress() + getLong(offsets, vertex) * Long.BYTES;
+  }
+
+  /** Stores the remaining bytes of {@code value}, and returns their hash. */
+  long setValue(int vertex, ByteBuffer value) {
+    int wordCount = getWordCount(value.remaining());
+    int oldWordCount = getWordCount(getLength(vertex));
+    liveWordCount += wordCount - oldWordCount;
+    if (wordCount > oldWordCount) {
+      setLong(lengths, vertex, 0);
+      if ((usedWordCount + wordCount) * Long.BYTES > arena.getSize()) {
+        compactArena();
+      }
+      setLong(offsets, vertex, usedWordCount);
+      usedWordCount += wordCount;
+    }
+    setLong(lengths, vertex, value.remaining());
+    long words = getAddress(vertex);
+    long hash = value.remaining();
+    for (int index = 0; index < wordCount; index++) {
+      long word = WordCodec.readWord(value, index);
+      setLong(words, index, word);
+      hash = SplitMix.addToHash(hash, word);
+    }
+    if (arena.getSize() > 2 * chooseArenaSize()) {
+      compactArena();
+    }
+    return hash;
+  }
+
+  long getMaxEncodedSize() {
+    return ColumnCodec.getMaxEncodedSize(vertexCount) + liveWordCount * Long.BYTES;
+  }
+
+  /** Writes the packed lengths and then the words in vertex order. Returns the number of bytes. */
+  long encodeValues(long target) {
+    int lengthsSize = ColumnCodec.encodeColumn(lengths, vertexCount, 0, target);
+    return lengthsSize + copyValues(target + lengthsSize);
+  }
+
+  /** Reverses {@link #encodeValues}, and returns the number of bytes. */
+  long decodeValues(long source) {
+    int lengthsSize = ColumnCodec.decodeColumn(source, vertexCount, 0, lengths);
+    assignOffsets();
+    liveWordCount = usedWordCount;
+    long size = liveWordCount * Long.BYTES;
+    replaceArena(NativeBuffer.allocate(size));
+    copyBytes(source + lengthsSize, arena.getAddress(), size);
+    return lengthsSize + size;
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  /** Leaves free space in proportion to the cost of a compaction, which amortizes it. */
+  private long chooseArenaSize() {
+    return (liveWordCount + liveWordCount / 2 + vertexCount / 4) * Long.BYTES;
+  }
+
+  private void compactArena() {
+    NativeBuffer newArena = NativeBuffer.allocate(chooseArenaSize());
+    copyValues(newArena.getAddress());
+    assignOffsets();
+    replaceArena(newArena);
+  }
+
+  private long copyValues(long target) {
+    long size = 0;
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      long valueSize = (long) getWordCount(getLength(vertex)) * Long.BYTES;
+      copyBytes(getAddress(vertex), target + size, valueSize);
+      size += valueSize;
+    }
+    return size;
+  }
+
+  private void assignOffsets() {
+    usedWordCount = 0;
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      setLong(offsets, vertex, usedWordCount);
+      usedWordCount += getWordCount(getLength(vertex));
+    }
+  }
+
+  private void replaceArena(NativeBuffer newArena) {
+    arena.close();
+    arena = newArena;
+  }
+}
