@@ -1,0 +1,109 @@
+package org.lorvik.testing.simulator;
+
+import static org.lorvik.testing.simulator.Violation.checkThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.WorkerInfo;
+
+/** The processes, network, log and storage of one simulation, and its observed membership. */
+final class Cluster {
+  private static final int FIRST_WORKER_HOST = 5;
+
+  final EventQueue queue;
+  final Scenario scenario;
+  final Links links;
+  final FaultyStorage storage;
+  final SimulatedLog log;
+  final FaultInjector faults;
+  final List<CoordinatorNode> coordinators = new ArrayList<>();
+  final List<WorkerNode> workers = new ArrayList<>();
+  final List<ObservedJob> jobs = new ArrayList<>();
+  final Map<String, Integer> eventCounts = new TreeMap<>();
+
+  /** The incarnations that the committed commands have added and not removed. */
+  final Set<Long> members = new HashSet<>();
+
+  private long connectionCount;
+
+  Cluster(EventQueue queue, Scenario scenario) {
+    this.queue = queue;
+    this.scenario = scenario;
+    this.links = new Links(queue, scenario.maxLatency());
+    this.storage = new FaultyStorage(queue);
+    this.log = new SimulatedLog(this);
+    this.faults = new FaultInjector(this);
+    IntStream.range(0, scenario.coordinatorCount())
+        .forEach(host -> coordinators.add(new CoordinatorNode(this, host)));
+    IntStream.range(0, scenario.workerCount()).forEach(_ -> addWorker());
+  }
+
+  void addWorker() {
+    if (FIRST_WORKER_HOST + workers.size() < Links.HOST_COUNT) {
+      workers.add(new WorkerNode(this, FIRST_WORKER_HOST + workers.size()));
+    }
+  }
+
+  /** Returns the latest process at the worker's address. */
+  WorkerNode getWorker(WorkerInfo worker) {
+    return workers.get(worker.getPort() - FIRST_WORKER_HOST);
+  }
+
+  /** Returns the worker whose background work is running. */
+  WorkerNode getComputingWorker() {
+    return workers.stream().filter(worker -> worker.process.isWorking()).findAny().orElseThrow();
+  }
+
+  long createConnectionId() {
+    return connectionCount++;
+  }
+
+  void countEvent(String name) {
+    eventCounts.merge(name, 1, Integer::sum);
+  }
+
+  int getEventCount(String name) {
+    return eventCounts.getOrDefault(name, 0);
+  }
+
+  void observeCommand(Command command) {
+    if (command.hasAddWorker()) {
+      members.add(command.getAddWorker().getIncarnation());
+    } else if (command.hasRemoveWorker()) {
+      members.remove(command.getRemoveWorker().getIncarnation());
+    }
+    jobs.forEach(job -> job.observeCommand(command));
+    faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);
+  }
+
+  /** Checks that the first job that has not ended shows why it cannot proceed. */
+  void checkPause(String expectedReason) {
+    CoordinatorNode leader = Objects.requireNonNull(log.findLeader());
+    for (JobStatus status : leader.coordinator.listJobs()) {
+      if (!ObservedJob.isTerminal(status.getState())) {
+        countEvent("checked pause");
+        checkThat(
+            status.getState() == JobState.PAUSED
+                && !status.getReason().isEmpty()
+                && status.getReason().contains(expectedReason),
+            Invariant.COMPLETE_OUTPUT,
+            () ->
+                "a job that cannot proceed is "
+                    + status.getState()
+                    + " '"
+                    + status.getReason()
+                    + "'");
+        return;
+      }
+    }
+  }
+}

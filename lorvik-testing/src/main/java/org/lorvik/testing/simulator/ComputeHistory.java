@@ -1,0 +1,183 @@
+package org.lorvik.testing.simulator;
+
+import static org.lorvik.testing.simulator.Violation.checkThat;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.StartEpoch;
+
+/** Checks one job's calls of computeVertex against the committed commands and the reference run. */
+final class ComputeHistory {
+  private static final String INJECTED_FAILURE = "injected failure";
+
+  /** {@code rollbackEpoch} is the last permitted rollback of every partition before the call. */
+  private record Execution(JobResult.Call call, long rollbackEpoch) {}
+
+  private final Cluster cluster;
+  private final Scenario.JobPlan plan;
+  private final @Nullable JobResult expected;
+  private final Map<JobResult.Call, Long> values = new HashMap<>();
+  private final Map<Execution, Long> incarnations = new HashMap<>();
+  private final TreeSet<Long> rollbackEpochs = new TreeSet<>(List.of(0L));
+  private final BitSet recoveringPartitions = new BitSet();
+  private List<ShardAssignment> shards = List.of();
+  private @Nullable Violation violation;
+  private int committedSuperstep = -1;
+  private long callCount;
+  private boolean isRecovering;
+  private boolean hasOutcome;
+  private boolean hasRepeatedCall;
+  private boolean hasRedoneCommittedCall;
+
+  ComputeHistory(Cluster cluster, Scenario.JobPlan plan, @Nullable JobResult expected) {
+    this.cluster = cluster;
+    this.plan = plan;
+    this.expected = expected;
+  }
+
+  Map<JobResult.Call, Long> getValues() {
+    return values;
+  }
+
+  /** Returns whether the partition has lost its state since the last completed recovery. */
+  boolean isRecovering(int partition) {
+    return recoveringPartitions.get(partition);
+  }
+
+  /** Ends a committed recovery once a status shows its result. */
+  void forgetRecoveredPartitions(JobStatus status) {
+    if (!isRecovering
+        && status.getPartitionsList().stream()
+            .allMatch(each -> each.getCompletedSuperstep() == committedSuperstep)) {
+      recoveringPartitions.clear();
+    }
+  }
+
+  boolean mustFail() {
+    return plan.defect() == Scenario.Defect.THROWS
+        || (plan.defect() == Scenario.Defect.NONDETERMINISTIC && hasRedoneCommittedCall);
+  }
+
+  boolean explainsFailure(String reason) {
+    return switch (plan.defect()) {
+      case NONE -> false;
+      case THROWS -> reason.contains(INJECTED_FAILURE) && reason.contains("for vertex ");
+      case NONDETERMINISTIC -> hasRepeatedCall && reason.contains("not deterministic");
+    };
+  }
+
+  /** Throws what a call found. Inside the call, the engine would catch it. */
+  void throwViolation() {
+    if (violation != null) {
+      throw violation;
+    }
+  }
+
+  void observeCommand(Command command) {
+    if (hasOutcome) {
+      return;
+    }
+    hasOutcome = command.hasDecideOutcome();
+    if (command.hasAppendRecord()) {
+      committedSuperstep = Math.max(committedSuperstep, command.getAppendRecord().getSuperstep());
+      checkThat(
+          cluster.members.size() >= plan.minWorkers(),
+          Invariant.COMPLETE_OUTPUT,
+          () ->
+              "superstep "
+                  + committedSuperstep
+                  + " committed with "
+                  + cluster.members.size()
+                  + " workers");
+    } else if (command.hasCompleteRecovery()) {
+      isRecovering = false;
+    } else if (command.hasStartEpoch()) {
+      observeEpoch(command.getStartEpoch());
+    } else if (command.hasRemoveWorker()) {
+      shards.stream().filter(this::isLost).forEach(this::markRecovering);
+    }
+  }
+
+  /**
+   * Records a finished call, and returns a number that differs between calls of a defective
+   * program.
+   */
+  long recordCall(long vertexId, int superstep, long valueBits) {
+    JobResult.Call call = new JobResult.Call(vertexId, superstep);
+    hasRepeatedCall |= values.put(call, valueBits) != null;
+    Long expectedBits = expected == null ? Long.valueOf(valueBits) : expected.values().get(call);
+    if (!Objects.equals(expectedBits, valueBits)) {
+      violation =
+          new Violation(
+              Invariant.EXACT_VALUES,
+              call + " gave the bits " + valueBits + ", expected " + expectedBits);
+    }
+    WorkerNode worker = cluster.getComputingWorker();
+    if (cluster.members.contains(worker.incarnation)) {
+      long rollbackEpoch = Objects.requireNonNull(rollbackEpochs.floor(worker.process.workEpoch));
+      Long earlier = incarnations.put(new Execution(call, rollbackEpoch), worker.incarnation);
+      if (earlier != null && cluster.members.contains(earlier)) {
+        violation =
+            new Violation(
+                Invariant.CONFINED_RECOVERY,
+                worker.getId() + " repeated " + call + ", which a live worker had run");
+      }
+      hasRedoneCommittedCall |=
+          !hasOutcome && superstep <= committedSuperstep && rollbackEpoch == rollbackEpochs.last();
+    }
+    if (plan.defect() == Scenario.Defect.THROWS && call.equals(findFailingCall())) {
+      throw new IllegalStateException(INJECTED_FAILURE);
+    }
+    return plan.defect() == Scenario.Defect.NONDETERMINISTIC ? ++callCount : 0;
+  }
+
+  private JobResult.Call findFailingCall() {
+    return Collections.max(
+        Objects.requireNonNull(expected).values().keySet(),
+        Comparator.comparingInt(JobResult.Call::superstep)
+            .thenComparingLong(JobResult.Call::vertexId));
+  }
+
+  private void observeEpoch(StartEpoch start) {
+    boolean mayRollBack =
+        plan.checkpointInterval() == 0
+            || (start.getDiscardsCheckpoint()
+                && cluster.getEventCount(Fault.DAMAGE_CHECKPOINT.name()) > 0)
+            || (plan.strategy() == RecoveryStrategy.GLOBAL_ROLLBACK
+                && shards.stream().anyMatch(this::isLost));
+    if (mayRollBack) {
+      rollbackEpochs.add(cluster.log.getLastEpoch());
+      shards.forEach(this::markRecovering);
+    }
+    if (!shards.isEmpty()) {
+      cluster.countEvent(
+          start.getDiscardsCheckpoint()
+              ? "discarded checkpoint"
+              : start.getIsRecovery()
+                  ? "recovery"
+                  : shards.equals(start.getShardsList()) ? "redelivery" : "move");
+    }
+    shards = start.getShardsList();
+  }
+
+  private boolean isLost(ShardAssignment shard) {
+    return !cluster.members.contains(shard.getIncarnation());
+  }
+
+  private void markRecovering(ShardAssignment shard) {
+    isRecovering = true;
+    recoveringPartitions.set(
+        shard.getFirstPartition(), shard.getFirstPartition() + shard.getPartitionCount());
+  }
+}

@@ -1,0 +1,99 @@
+package org.lorvik.testing.simulator;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.lorvik.engine.coordinator.Coordinator;
+import org.lorvik.engine.coordinator.CoordinatorConfig;
+import org.lorvik.engine.coordinator.CoordinatorNetwork;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+
+/** One coordinator process: the production state machine and its simulated connections. */
+final class CoordinatorNode implements CoordinatorNetwork {
+  static final CoordinatorConfig CONFIG = new CoordinatorConfig("mem:/cluster", 4000);
+
+  final int host;
+  final SimulatedProcess process;
+  final Coordinator coordinator;
+  private final Cluster cluster;
+  private final Map<Long, ControlConnection> connections = new LinkedHashMap<>();
+
+  /** The term in which this process believes that it leads, or 0. */
+  long term;
+
+  int appliedCount;
+
+  CoordinatorNode(Cluster cluster, int host) {
+    this.cluster = cluster;
+    this.host = host;
+    this.process = new SimulatedProcess(cluster.queue, cluster.scenario.maxWorkDuration());
+    this.coordinator = new Coordinator(CONFIG, process, this, cluster.storage);
+  }
+
+  void acceptConnection(ControlConnection connection) {
+    connections.put(connection.id, connection);
+  }
+
+  void receiveMessage(long connectionId, WorkerMessage message) {
+    if (connections.containsKey(connectionId)) {
+      if (!message.hasHeartbeat()) {
+        cluster.queue.printTrace(
+            () -> "c" + host + " <- connection " + connectionId + " " + message);
+      }
+      coordinator.onWorkerMessage(connectionId, message);
+    }
+  }
+
+  void handleClosedConnection(long connectionId) {
+    if (connections.remove(connectionId) != null) {
+      cluster.queue.printTrace(() -> "c" + host + " lost connection " + connectionId);
+      coordinator.onConnectionClosed(connectionId);
+    }
+  }
+
+  void endLeadership() {
+    term = 0;
+    coordinator.onLeadershipLost();
+    connections.values().forEach(ControlConnection::closeConnection);
+  }
+
+  void killProcess() {
+    process.killProcess();
+    connections.values().forEach(ControlConnection::resetConnection);
+  }
+
+  @Override
+  public void proposeCommand(Command command, Runnable onApplied) {
+    cluster.log.proposeCommand(this, command, onApplied);
+  }
+
+  @Override
+  public void sendToWorker(long connectionId, CoordinatorMessage message) {
+    ControlConnection connection = connections.get(connectionId);
+    if (connection != null) {
+      connection.sendToWorker(message);
+    }
+  }
+
+  @Override
+  public void closeConnection(long connectionId) {
+    ControlConnection connection = connections.get(connectionId);
+    if (connection != null) {
+      connection.closeConnection();
+    }
+  }
+
+  @Override
+  public void probeWorker(WorkerInfo worker, Runnable onRefused) {
+    cluster.queue.scheduleEvent(
+        cluster.links.drawLatency(),
+        () -> {
+          WorkerNode target = cluster.getWorker(worker);
+          if (!target.process.isAlive() && cluster.links.canConnect(host, target.host)) {
+            process.scheduleAction(cluster.links.drawLatency(), onRefused);
+          }
+        });
+  }
+}

@@ -1,0 +1,174 @@
+package org.lorvik.testing.simulator;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.lorvik.engine.protocol.Scheduler;
+
+/** Injects faults just after protocol steps, so that they fall in every phase of a job. */
+final class FaultInjector {
+  private static final long MAX_FAULT_DURATION = 15 * EventQueue.SECOND;
+  private static final long HOLD_DURATION = 60 * EventQueue.SECOND;
+
+  private final Cluster cluster;
+  private final EventQueue queue;
+  private int remainingCount;
+  private int pendingFrameLossCount;
+  private long endTime;
+  private long restartBlockEndTime;
+  private boolean isHolding;
+
+  FaultInjector(Cluster cluster) {
+    this.cluster = cluster;
+    this.queue = cluster.queue;
+    this.remainingCount = cluster.scenario.maxFaultCount();
+  }
+
+  /** Returns the time by which every fault so far has ended. */
+  long getEndTime() {
+    return endTime;
+  }
+
+  void stopFaults() {
+    remainingCount = 0;
+  }
+
+  void drawFault(int weight) {
+    if (remainingCount > 0 && queue.drawBoolean(weight * cluster.scenario.faultProbability())) {
+      remainingCount--;
+      Fault fault = queue.drawElement(cluster.scenario.faultWeights());
+      queue.scheduleEvent(
+          queue.drawDuration(10, 30 * EventQueue.MILLISECOND), () -> injectFault(fault));
+    }
+  }
+
+  boolean drawFrameAnomaly() {
+    return remainingCount > 0 && queue.drawBoolean(cluster.scenario.frameAnomalyProbability());
+  }
+
+  boolean drawFrameLoss() {
+    boolean isLost = pendingFrameLossCount > 0 && queue.drawBoolean(0.2);
+    pendingFrameLossCount -= isLost ? 1 : 0;
+    return isLost;
+  }
+
+  private void injectFault(Fault fault) {
+    if (isHolding) {
+      return;
+    }
+    WorkerNode worker = queue.drawElement(cluster.workers);
+    CoordinatorNode leader = cluster.log.findLeader();
+    CoordinatorNode member =
+        leader != null && queue.drawBoolean(0.8) ? leader : queue.drawElement(cluster.coordinators);
+    long duration =
+        queue.drawDuration(
+            queue.drawBoolean(0.5) ? 10 * EventQueue.MILLISECOND : 3 * EventQueue.SECOND,
+            MAX_FAULT_DURATION);
+    int directions = 1 + queue.random.nextInt(3);
+    endTime = Math.max(endTime, queue.getTime() + duration);
+    cluster.countEvent(fault.name());
+    queue.printTrace(
+        () ->
+            "FAULT %s %s c%d for %d us, directions %d"
+                .formatted(fault, worker.getId(), member.host, duration, directions));
+    switch (fault) {
+      case KILL_WORKER -> restartWorker(worker, duration);
+      case POWER_OFF_WORKER -> {
+        cluster.links.isolateHost(worker.host, duration, true, true);
+        restartWorker(worker, duration);
+      }
+      case PAUSE_WORKER -> worker.process.pauseProcess(duration);
+      case ISOLATE_WORKER ->
+          cluster.links.isolateHost(worker.host, duration, directions != 1, directions != 2);
+      case BLOCK_PEER_LINK -> {
+        int peer = queue.drawElement(cluster.workers).host;
+        cluster.links.blockLink(worker.host, peer, duration);
+        cluster.links.blockLink(peer, worker.host, directions == 3 ? duration : 0);
+      }
+      case RESET_CONTROL_CONNECTION -> worker.resetConnection();
+      case RESET_PEER_CONNECTION -> pendingFrameLossCount += directions;
+      case ADD_WORKER -> cluster.addWorker();
+      case DRAIN_WORKER -> {
+        if (leader != null) {
+          var _ = leader.coordinator.drainWorker(worker.getId());
+        }
+        queue.scheduleEvent(duration, () -> restartWorker(worker, duration));
+        endTime = Math.max(endTime, queue.getTime() + 2 * duration);
+      }
+      case SLOW_LANE ->
+          (directions == 1 ? member.process : worker.process)
+              .slowLane(queue.drawElement(List.of(Scheduler.Lane.values())), duration);
+      case FILL_LOG_DISK -> {
+        for (WorkerNode each : directions == 1 ? List.of(worker) : cluster.workers) {
+          each.disk.fullDiskFaultCount++;
+          queue.scheduleEvent(duration, () -> each.disk.fullDiskFaultCount--);
+        }
+      }
+      case DAMAGE_LOG ->
+          IntStream.range(0, 3 * directions).forEach(_ -> worker.disk.damageFile(queue));
+      case KILL_COORDINATOR -> restartCoordinator(member, duration);
+      case PAUSE_COORDINATOR -> member.process.pauseProcess(duration);
+      case ISOLATE_COORDINATOR ->
+          cluster.links.isolateHost(member.host, duration, directions != 1, directions != 2);
+      case CHANGE_LEADER -> cluster.log.electLeader();
+      case STORAGE_OUTAGE -> cluster.storage.startOutage(duration, directions == 1 ? 0.1 : 1);
+      case DAMAGE_CHECKPOINT ->
+          cluster.storage.files.listAllFiles().stream()
+              .filter(location -> location.contains("/checkpoint-") && queue.drawBoolean(0.5))
+              .forEach(cluster.storage::damageFile);
+      case POWER_OFF_CLUSTER -> {
+        cluster.coordinators.forEach(
+            each -> restartCoordinator(each, queue.random.nextLong(duration)));
+        cluster.workers.forEach(each -> restartWorker(each, queue.random.nextLong(duration)));
+        cluster.storage.damageTemporaryFiles();
+      }
+      case CANCEL_JOB -> queue.drawElement(cluster.jobs).requestCancellation();
+      case HOLD_BELOW_MIN_WORKERS -> {
+        int minWorkers =
+            cluster.scenario.jobs().stream()
+                .mapToInt(Scenario.JobPlan::minWorkers)
+                .min()
+                .orElseThrow();
+        restartBlockEndTime = queue.getTime() + HOLD_DURATION;
+        cluster.workers.stream().skip(minWorkers - 1L).forEach(each -> restartWorker(each, 0));
+        holdObstacle("workers are alive");
+      }
+      case HOLD_STORAGE_OUTAGE -> {
+        cluster.storage.startOutage(HOLD_DURATION, 1);
+        holdObstacle("");
+      }
+    }
+  }
+
+  private void holdObstacle(String expectedReason) {
+    isHolding = true;
+    stopFaults();
+    endTime = queue.getTime() + HOLD_DURATION;
+    queue.scheduleEvent(HOLD_DURATION - 1, () -> cluster.checkPause(expectedReason));
+  }
+
+  private void restartWorker(WorkerNode worker, long delay) {
+    if (worker.process.isAlive()) {
+      cluster.countEvent("worker exit");
+      worker.killProcess();
+      queue.scheduleEvent(delay, () -> startWorker(worker));
+    }
+  }
+
+  private void startWorker(WorkerNode predecessor) {
+    if (queue.getTime() < restartBlockEndTime) {
+      queue.scheduleEvent(restartBlockEndTime - queue.getTime(), () -> startWorker(predecessor));
+    } else {
+      cluster.workers.set(
+          cluster.workers.indexOf(predecessor), new WorkerNode(cluster, predecessor.host));
+    }
+  }
+
+  private void restartCoordinator(CoordinatorNode member, long delay) {
+    if (member.process.isAlive()) {
+      member.killProcess();
+      queue.scheduleEvent(
+          delay,
+          () -> cluster.coordinators.set(member.host, new CoordinatorNode(cluster, member.host)));
+    }
+  }
+}

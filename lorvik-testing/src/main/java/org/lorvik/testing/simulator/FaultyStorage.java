@@ -1,0 +1,158 @@
+package org.lorvik.testing.simulator;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageOutput;
+
+/** Storage with outages, operations that fail after taking effect, damage and power loss. */
+final class FaultyStorage implements Storage {
+  final InMemoryStorage files = new InMemoryStorage();
+  private final EventQueue queue;
+  private final Set<String> temporaryLocations = new TreeSet<>();
+  private long outageEndTime;
+  private double failureProbability;
+  private boolean isAccessible = true;
+  private long version;
+
+  FaultyStorage(EventQueue queue) {
+    this.queue = queue;
+  }
+
+  /** Returns a truncated copy, or one with a flipped bit. */
+  static byte[] damageBytes(byte[] content, RandomGenerator random) {
+    int index = random.nextInt(Math.max(1, content.length));
+    byte[] damaged = Arrays.copyOf(content, random.nextBoolean() ? index : content.length);
+    if (index < damaged.length) {
+      damaged[index] ^= (byte) (1 << random.nextInt(8));
+    }
+    return damaged;
+  }
+
+  /** Returns a number that changes whenever a file does. */
+  long getVersion() {
+    return version;
+  }
+
+  void startOutage(long duration, double newFailureProbability) {
+    outageEndTime = queue.getTime() + duration;
+    failureProbability = newFailureProbability;
+  }
+
+  void runWithoutAccess(Runnable action) {
+    isAccessible = false;
+    action.run();
+    isAccessible = true;
+  }
+
+  /** Deletes, truncates or corrupts an existing file. */
+  void damageFile(String location) {
+    version++;
+    try {
+      if (queue.drawBoolean(0.3)) {
+        files.deleteRecursively(location);
+      } else {
+        files.replaceContent(location, damageBytes(files.readFile(location), queue.random));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  void damageTemporaryFiles() {
+    files.listAllFiles().stream().filter(temporaryLocations::contains).forEach(this::damageFile);
+  }
+
+  boolean isDurable(String location) {
+    return !temporaryLocations.contains(location);
+  }
+
+  @Override
+  public Optional<FileStatus> getStatus(String location) throws IOException {
+    checkAvailability(location);
+    return files.getStatus(location);
+  }
+
+  @Override
+  public List<FileStatus> listDirectory(String location) throws IOException {
+    checkAvailability(location);
+    return files.listDirectory(location);
+  }
+
+  @Override
+  public InputStream openStream(String location, long offset) throws IOException {
+    checkAvailability(location);
+    return files.openStream(location, offset);
+  }
+
+  @Override
+  public void readFully(String location, long offset, MemorySegment destination)
+      throws IOException {
+    checkAvailability(location);
+    files.readFully(location, offset, destination);
+  }
+
+  @Override
+  public StorageOutput createFile(String location, Durability durability) {
+    StorageOutput output = files.createFile(location, durability);
+    return new StorageOutput() {
+      @Override
+      public void write(MemorySegment source) throws IOException {
+        output.write(source);
+      }
+
+      @Override
+      public void commit() throws IOException {
+        checkAvailability(location);
+        output.commit();
+        recordChange(location, durability == Durability.DURABLE);
+        checkAvailability(location);
+      }
+    };
+  }
+
+  @Override
+  public void moveFiles(String sourceDirectory, String targetDirectory, List<String> names)
+      throws IOException {
+    for (String name : names) {
+      checkAvailability(sourceDirectory);
+      files.moveFiles(sourceDirectory, targetDirectory, List.of(name));
+      recordChange(targetDirectory + "/" + name, isDurable(sourceDirectory + "/" + name));
+    }
+  }
+
+  @Override
+  public void deleteRecursively(String location) throws IOException {
+    checkAvailability(location);
+    files.deleteRecursively(location);
+    version++;
+    checkAvailability(location);
+  }
+
+  private void recordChange(String location, boolean isDurable) {
+    version++;
+    if (isDurable) {
+      temporaryLocations.remove(location);
+    } else {
+      temporaryLocations.add(location);
+    }
+  }
+
+  private void checkAvailability(String location) throws IOException {
+    if (!isAccessible
+        || (queue.getTime() < outageEndTime && queue.drawBoolean(failureProbability))) {
+      throw new IOException("simulated outage at " + location);
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package org.lorvik.testing.simulator;
+
+/** What a simulation checks. The first five are the engine's promises, in their order. */
+enum Invariant {
+  EXACT_VALUES,
+  CONFINED_RECOVERY,
+  FENCING,
+  COMPLETE_OUTPUT,
+  MONOTONIC_PROGRESS,
+  TERMINATION,
+  EXPECTED_OUTCOME,
+  IDENTICAL_REPLICAS,
+  NO_LEAK
+}

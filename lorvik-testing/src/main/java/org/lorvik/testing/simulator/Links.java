@@ -1,0 +1,42 @@
+package org.lorvik.testing.simulator;
+
+/** The directed links between hosts. A blocked link delays its packets, as TCP retransmits them. */
+final class Links {
+  static final int HOST_COUNT = 16;
+
+  private final EventQueue queue;
+  private final long maxLatency;
+  private final long[][] blockEndTimes = new long[HOST_COUNT][HOST_COUNT];
+
+  Links(EventQueue queue, long maxLatency) {
+    this.queue = queue;
+    this.maxLatency = maxLatency;
+  }
+
+  long drawLatency() {
+    return queue.drawDuration(20, maxLatency);
+  }
+
+  /** Returns the time until the link carries packets again. */
+  long getBlockedDuration(int source, int target) {
+    return Math.max(0, blockEndTimes[source][target] - queue.getTime());
+  }
+
+  boolean canConnect(int source, int target) {
+    return getBlockedDuration(source, target) + getBlockedDuration(target, source) == 0;
+  }
+
+  void blockLink(int source, int target, long duration) {
+    if (source != target) {
+      blockEndTimes[source][target] =
+          Math.max(blockEndTimes[source][target], queue.getTime() + duration);
+    }
+  }
+
+  void isolateHost(int host, long duration, boolean blocksOutbound, boolean blocksInbound) {
+    for (int other = 0; other < HOST_COUNT; other++) {
+      blockLink(host, other, blocksOutbound ? duration : 0);
+      blockLink(other, host, blocksInbound ? duration : 0);
+    }
+  }
+}

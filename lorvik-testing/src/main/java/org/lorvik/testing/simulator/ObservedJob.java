@@ -1,0 +1,223 @@
+package org.lorvik.testing.simulator;
+
+import static org.lorvik.testing.simulator.Violation.checkThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobData;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.PartitionStatus;
+import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.storage.FileStatus;
+
+/** One job's client, and the checks of what that client and the storage show. */
+final class ObservedJob {
+  // The engine fails a job after this many exits without progress, in case the job causes them.
+  private static final int MAX_EXIT_COUNT = 5;
+
+  final Scenario.JobPlan plan;
+  final ComputeHistory history;
+  private final Cluster cluster;
+  private final JobSpec spec;
+  private final @Nullable JobResult expected;
+  private String id = "";
+  private JobStatus status = JobStatus.newBuilder().setSuperstep(-1).build();
+  private boolean isCancellationRequested;
+  private boolean hasSuccessFile;
+  private long checkedStorageVersion;
+
+  /** {@code expected} is null in the reference run itself. */
+  ObservedJob(Cluster cluster, int index, @Nullable JobResult expected) {
+    this.cluster = cluster;
+    this.plan = cluster.scenario.jobs().get(index);
+    this.expected = expected;
+    this.history = new ComputeHistory(cluster, plan, expected);
+    ProgramSpec.Builder program =
+        ProgramSpec.newBuilder()
+            .setClassName(ObservedProgram.class.getName())
+            .putAllParameters(plan.workload().getParameters())
+            .putParameters("job_index", Integer.toString(index));
+    this.spec =
+        JobSpec.newBuilder()
+            .setSubmissionKey("key-" + index)
+            .setOutputLocation("mem:/output-" + index)
+            .setRun(
+                RunSpec.newBuilder()
+                    .setInput(
+                        plan.workload()
+                            .writeInput(cluster.storage.files, "mem:/input/" + index + ".txt"))
+                    .setProgram(program)
+                    .setCheckpointInterval(plan.checkpointInterval())
+                    .setMinWorkers(plan.minWorkers())
+                    .setMinSuperstepMs(plan.minSuperstepMillis())
+                    .setRecoveryStrategy(plan.strategy()))
+            .build();
+    cluster.queue.scheduleEvent(
+        cluster.queue.drawDuration(1000, EventQueue.SECOND), this::submitJob);
+  }
+
+  static boolean isTerminal(JobState state) {
+    return state == JobState.COMPLETED || state == JobState.FAILED || state == JobState.CANCELLED;
+  }
+
+  boolean hasEnded() {
+    return isTerminal(status.getState());
+  }
+
+  String describeStatus() {
+    return "%s '%s' at superstep %d"
+        .formatted(status.getState(), status.getReason(), status.getSuperstep());
+  }
+
+  JobResult getResult() {
+    return new JobResult(readOutput(), status.getSummaryMap(), history.getValues());
+  }
+
+  void requestCancellation() {
+    CoordinatorNode leader = cluster.log.findLeader();
+    if (leader != null && !id.isEmpty()) {
+      isCancellationRequested = true;
+      var _ = leader.coordinator.cancelJob(id);
+    }
+  }
+
+  void observeCommand(Command command) {
+    if (command.getJobId().equals(id) || command.hasRemoveWorker()) {
+      history.observeCommand(command);
+    }
+  }
+
+  /** Checks what has changed in the last event. */
+  void checkInvariants(@Nullable CoordinatorNode changedLeader) {
+    history.throwViolation();
+    if (checkedStorageVersion != cluster.storage.getVersion()) {
+      checkedStorageVersion = cluster.storage.getVersion();
+      checkOutput();
+    }
+    if (changedLeader != null && !id.isEmpty()) {
+      JobStatus previous = status;
+      status = changedLeader.coordinator.getJobStatus(id).orElse(status);
+      checkProgress(previous);
+      if (status.getState() != previous.getState()) {
+        checkThat(
+            !isTerminal(previous.getState()),
+            Invariant.COMPLETE_OUTPUT,
+            () -> "a " + previous.getState() + " job became " + describeStatus());
+        checkOutput();
+        checkOutcome();
+      }
+    }
+  }
+
+  /** Submits until the job is known, so a slow commit or a leader change repeats the submission. */
+  private void submitJob() {
+    CoordinatorNode leader = cluster.log.findLeader();
+    if (id.isEmpty()) {
+      cluster.queue.scheduleEvent(100 * EventQueue.MILLISECOND, this::submitJob);
+      if (leader != null) {
+        var _ = leader.coordinator.submitJob(spec);
+      }
+    }
+  }
+
+  /** Learns the id that the state machine gave to the job, and checks that it ran once. */
+  void observeSubmission(List<JobData> jobs) {
+    List<JobData> matches = jobs.stream().filter(each -> each.getSpec().equals(spec)).toList();
+    checkThat(
+        matches.size() <= 1, Invariant.EXPECTED_OUTCOME, () -> "a retried submission ran twice");
+    matches.forEach(match -> id = match.getId());
+  }
+
+  private void checkProgress(JobStatus previous) {
+    checkThat(
+        status.getSuperstep() >= previous.getSuperstep(),
+        Invariant.MONOTONIC_PROGRESS,
+        () -> "superstep " + previous.getSuperstep() + " was followed by " + describeStatus());
+    for (PartitionStatus before : previous.getPartitionsList()) {
+      int superstep = status.getPartitions(before.getId()).getCompletedSuperstep();
+      checkThat(
+          superstep >= before.getCompletedSuperstep() || history.isRecovering(before.getId()),
+          Invariant.MONOTONIC_PROGRESS,
+          () ->
+              "healthy partition %d went from superstep %d to %d"
+                  .formatted(before.getId(), before.getCompletedSuperstep(), superstep));
+    }
+    history.forgetRecoveredPartitions(status);
+  }
+
+  private void checkOutput() {
+    boolean hadSuccessFile = hasSuccessFile;
+    hasSuccessFile =
+        cluster.storage.files.getStatus(spec.getOutputLocation() + "/_SUCCESS").isPresent();
+    checkThat(
+        hasEnded()
+            ? hasSuccessFile == (status.getState() == JobState.COMPLETED)
+            : hasSuccessFile || !hadSuccessFile,
+        Invariant.COMPLETE_OUTPUT,
+        () ->
+            "the job is "
+                + describeStatus()
+                + ", and _SUCCESS "
+                + (hasSuccessFile ? "exists" : "is missing"));
+    if (hasSuccessFile && expected != null) {
+      Map<String, String> output = readOutput();
+      checkThat(
+          output.keySet().equals(expected.output().keySet()),
+          Invariant.COMPLETE_OUTPUT,
+          () ->
+              "the durable output files are "
+                  + output.keySet()
+                  + ", expected "
+                  + expected.output().keySet());
+      checkThat(
+          output.equals(expected.output()),
+          Invariant.EXACT_VALUES,
+          () -> "the output differs from the reference");
+    }
+  }
+
+  private void checkOutcome() {
+    String reason = status.getReason();
+    boolean isExpected =
+        switch (status.getState()) {
+          case COMPLETED ->
+              !history.mustFail()
+                  && (expected == null || status.getSummaryMap().equals(expected.summary()));
+          case CANCELLED -> isCancellationRequested;
+          case FAILED ->
+              history.explainsFailure(reason)
+                  || (reason.contains("in a row exited")
+                      && cluster.getEventCount("worker exit") >= MAX_EXIT_COUNT);
+          case PAUSED -> !reason.isEmpty();
+          default -> true;
+        };
+    checkThat(isExpected, Invariant.EXPECTED_OUTCOME, () -> "the job is " + describeStatus());
+    cluster.countEvent(
+        status.getState() + (reason.contains("in a row exited") ? " after repeated exits" : ""));
+  }
+
+  private Map<String, String> readOutput() {
+    Map<String, String> output = new TreeMap<>();
+    try {
+      for (FileStatus file : cluster.storage.files.listDirectory(spec.getOutputLocation())) {
+        if (!file.getName().startsWith("_") && cluster.storage.isDurable(file.location())) {
+          output.put(
+              file.getName(),
+              new String(cluster.storage.files.readFile(file.location()), StandardCharsets.UTF_8));
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return output;
+  }
+}

@@ -1,0 +1,91 @@
+package org.lorvik.testing.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.lorvik.engine.proto.RecoveryStrategy;
+
+/**
+ * The settings that a seed selects. Durations are in microseconds.
+ *
+ * @param faultWeights the relative frequency of each fault, in repeated entries
+ * @param faultProbability the chance of a fault per protocol message or commit
+ * @param frameAnomalyProbability the chance that a frame is duplicated, and that it is delayed
+ */
+record Scenario(
+    int coordinatorCount,
+    int workerCount,
+    long workerMemoryBytes,
+    long logBudgetBytes,
+    long maxLatency,
+    long maxWorkDuration,
+    long maxCommitLatency,
+    List<Fault> faultWeights,
+    int maxFaultCount,
+    double faultProbability,
+    double frameAnomalyProbability,
+    List<JobPlan> jobs) {
+
+  /** How the program departs from its workload. */
+  enum Defect {
+    NONE,
+    THROWS,
+    NONDETERMINISTIC
+  }
+
+  /** One job to submit. */
+  record JobPlan(
+      Workload workload,
+      Defect defect,
+      int checkpointInterval,
+      int minWorkers,
+      int minSuperstepMillis,
+      RecoveryStrategy strategy) {}
+
+  /** Returns a run on one worker without faults. */
+  static Scenario createReference(Workload workload) {
+    JobPlan job = new JobPlan(workload, Defect.NONE, 0, 1, 0, RecoveryStrategy.PLANNED);
+    return new Scenario(1, 1, 64 << 20, 1 << 30, 100, 100, 1000, List.of(), 0, 0, 0, List.of(job));
+  }
+
+  static Scenario drawScenario(EventQueue queue) {
+    int workerCount = 1 + queue.random.nextInt(6);
+    List<Fault> faultWeights = new ArrayList<>(List.of(Fault.KILL_WORKER));
+    double share = queue.drawElement(List.of(0.15, 0.4, 1.0));
+    for (Fault fault : Fault.values()) {
+      if (queue.drawBoolean(share)) {
+        faultWeights.addAll(Collections.nCopies(1 + queue.random.nextInt(fault.maxWeight), fault));
+      }
+    }
+    return new Scenario(
+        queue.drawElement(List.of(1, 3, 3, 5)),
+        workerCount,
+        64 << 20,
+        queue.drawElement(List.of(200L, 5000L, 30_000L, 1L << 30, 1L << 30)),
+        queue.drawDuration(100, 30 * EventQueue.MILLISECOND),
+        queue.drawDuration(100, 50 * EventQueue.MILLISECOND),
+        queue.drawDuration(1000, 200 * EventQueue.MILLISECOND),
+        faultWeights,
+        1 + queue.random.nextInt(12),
+        queue.drawElement(List.of(0.01, 0.02, 0.05, 0.15)) / workerCount,
+        queue.drawElement(List.of(0.0, 0.002, 0.02)),
+        Stream.generate(() -> drawJob(queue, workerCount))
+            .limit(queue.drawBoolean(0.15) ? 2 : 1)
+            .toList());
+  }
+
+  private static JobPlan drawJob(EventQueue queue, int workerCount) {
+    return new JobPlan(
+        new Workload(
+            queue.drawElement(List.of(Workload.Program.values())),
+            queue.random.nextInt(Workload.GRAPH_COUNT)),
+        queue.drawBoolean(0.9)
+            ? Defect.NONE
+            : queue.drawElement(List.of(Defect.THROWS, Defect.NONDETERMINISTIC)),
+        queue.drawElement(List.of(0, 1, 2, 3, 3, 5, 5, 100)),
+        queue.drawBoolean(0.7) ? 1 : 1 + queue.random.nextInt(workerCount),
+        queue.drawElement(List.of(0, 0, 0, 20, 300)),
+        RecoveryStrategy.forNumber(queue.random.nextInt(4)));
+  }
+}

@@ -1,0 +1,80 @@
+package org.lorvik.testing.simulator;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.lorvik.engine.log.LogDisk;
+
+/** Log files on the heap, which can be full or damaged. */
+final class SimulatedLogDisk implements LogDisk {
+  private final List<HeapFile> files = new ArrayList<>();
+  private int createdFileCount;
+
+  /** While this is positive, only a file's header can be written. */
+  int fullDiskFaultCount;
+
+  /** Returns the number of files that are not deleted. */
+  int getFileCount() {
+    return files.size();
+  }
+
+  void damageFile(EventQueue queue) {
+    if (!files.isEmpty()) {
+      HeapFile file = queue.drawElement(files);
+      file.content = FaultyStorage.damageBytes(file.content, queue.random);
+    }
+  }
+
+  @Override
+  public LogFile acquireFile() {
+    files.add(new HeapFile("segment-" + createdFileCount++));
+    return files.getLast();
+  }
+
+  @Override
+  public void deleteUnusedFiles() {
+    files.removeIf(file -> file.isReleased);
+  }
+
+  private final class HeapFile implements LogFile {
+    private final String name;
+    private byte[] content = new byte[0];
+    private boolean isReleased;
+
+    HeapFile(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public void writeBytes(long offset, MemorySegment source) throws IOException {
+      if (fullDiskFaultCount > 0 && offset > 0) {
+        throw new IOException("cannot write log file " + name + ": no space left on device");
+      }
+      content = Arrays.copyOf(content, (int) Math.max(content.length, offset + source.byteSize()));
+      MemorySegment.ofArray(content).asSlice(offset).copyFrom(source);
+    }
+
+    @Override
+    public void readBytes(long offset, MemorySegment destination) throws IOException {
+      if (isReleased) {
+        throw new IllegalStateException("log file " + name + " was read after its release");
+      }
+      if (offset + destination.byteSize() > content.length) {
+        throw new IOException("cannot read log file " + name + ": the file is truncated");
+      }
+      destination.copyFrom(MemorySegment.ofArray(content).asSlice(offset, destination.byteSize()));
+    }
+
+    @Override
+    public void releaseFile() {
+      isReleased = true;
+    }
+  }
+}

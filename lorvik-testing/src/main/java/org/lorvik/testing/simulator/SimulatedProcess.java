@@ -1,0 +1,156 @@
+package org.lorvik.testing.simulator;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.lorvik.engine.protocol.Scheduler;
+
+/** The threads of one process. Background work and its callback are separate events. */
+final class SimulatedProcess implements Scheduler {
+  private final EventQueue queue;
+  private final long maxWorkDuration;
+  private final long clockOffset;
+  private final Queue<Runnable> suspendedActions = new ArrayDeque<>();
+  private final Map<Long, Runnable> pendingActions = new LinkedHashMap<>();
+  private final long[] laneEndTimes = new long[Lane.values().length];
+  private final long[] slowLaneEndTimes = new long[Lane.values().length];
+  private long pendingActionId;
+  private long actionCount;
+  private boolean isWorking;
+  private long pauseEndTime;
+  private boolean isAlive = true;
+
+  /** The epoch that the process was last configured with. */
+  long epoch;
+
+  /** The value of {@code epoch} when the running background work was submitted. */
+  long workEpoch;
+
+  SimulatedProcess(EventQueue queue, long maxWorkDuration) {
+    this.queue = queue;
+    this.maxWorkDuration = maxWorkDuration;
+    this.clockOffset = queue.random.nextLong(1000 * EventQueue.SECOND);
+  }
+
+  boolean isAlive() {
+    return isAlive;
+  }
+
+  boolean isWorking() {
+    return isWorking;
+  }
+
+  /** Returns a number that changes whenever the process has run. */
+  long getActionCount() {
+    return actionCount;
+  }
+
+  boolean isRunning() {
+    return isAlive && queue.getTime() >= pauseEndTime;
+  }
+
+  /** Runs {@code action} now, or in order after a pause, or never in a process that has ended. */
+  void runAction(Runnable action) {
+    if (isRunning() && suspendedActions.isEmpty()) {
+      actionCount++;
+      action.run();
+    } else if (isAlive) {
+      suspendedActions.add(action);
+    }
+  }
+
+  void scheduleAction(long delay, Runnable action) {
+    queue.scheduleEvent(delay, () -> runAction(action));
+  }
+
+  void pauseProcess(long duration) {
+    pauseEndTime = Math.max(pauseEndTime, queue.getTime() + duration);
+    queue.scheduleEvent(duration, this::runSuspendedAction);
+  }
+
+  void slowLane(Lane lane, long duration) {
+    slowLaneEndTimes[lane.ordinal()] = queue.getTime() + duration;
+  }
+
+  void killProcess() {
+    isAlive = false;
+    suspendedActions.clear();
+  }
+
+  /**
+   * Runs what a killed process had pending, so that it frees the memory it shares with this JVM.
+   */
+  void drainActions() {
+    while (!pendingActions.isEmpty()) {
+      Objects.requireNonNull(pendingActions.remove(pendingActions.keySet().iterator().next()))
+          .run();
+    }
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return (clockOffset + queue.getTime()) * 1000;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return getMonotonicMillis();
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return queue.random.nextLong();
+  }
+
+  @Override
+  public void scheduleCallback(long delayMillis, Runnable callback) {
+    if (isAlive) {
+      addPendingAction(delayMillis * EventQueue.MILLISECOND, callback);
+    }
+  }
+
+  @Override
+  public <T> void submitWork(
+      Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    long now = queue.getTime();
+    long startTime = (lane == Lane.CONCURRENT ? now : Math.max(now, laneEndTimes[lane.ordinal()]));
+    long maxDuration =
+        now < slowLaneEndTimes[lane.ordinal()] ? 3 * EventQueue.SECOND : maxWorkDuration;
+    long endTime = startTime + queue.drawDuration(maxDuration / 30, maxDuration);
+    laneEndTimes[lane.ordinal()] = endTime;
+    long submissionEpoch = epoch;
+    Runnable[] callback = new Runnable[1];
+    addPendingAction(
+        queue.random.nextLong(startTime, endTime) - now,
+        () -> {
+          workEpoch = submissionEpoch;
+          isWorking = true;
+          try {
+            T result = work.call();
+            callback[0] = () -> onSuccess.accept(result);
+          } catch (Exception exception) {
+            callback[0] = () -> onFailure.accept(exception);
+          }
+          isWorking = false;
+        });
+    addPendingAction(endTime - now, () -> callback[0].run());
+  }
+
+  private void addPendingAction(long delay, Runnable action) {
+    long id = pendingActionId++;
+    pendingActions.put(id, action);
+    scheduleAction(delay, () -> Objects.requireNonNull(pendingActions.remove(id)).run());
+  }
+
+  private void runSuspendedAction() {
+    if (isRunning() && !suspendedActions.isEmpty()) {
+      actionCount++;
+      suspendedActions.remove().run();
+      queue.scheduleEvent(0, this::runSuspendedAction);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.lorvik.testing.simulator;
+
+import static org.lorvik.testing.simulator.Violation.checkThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeAllocator;
+
+/** Runs one scenario until its jobs have ended, and checks the invariants after every event. */
+final class Simulation {
+  private static final long TERMINATION_TIMEOUT = 180 * EventQueue.SECOND;
+  private static final long CLEANUP_TIMEOUT = 60 * EventQueue.SECOND;
+  private static final Map<Workload, JobResult> REFERENCE_RESULTS = new HashMap<>();
+
+  private final Cluster cluster;
+  private final EventQueue queue;
+  private @Nullable CoordinatorNode checkedLeader;
+  private long checkedActionCount;
+
+  private Simulation(EventQueue queue, Scenario scenario) {
+    this.queue = queue;
+    this.cluster = new Cluster(queue, scenario);
+  }
+
+  /** Runs a seed, and returns its final state. Only one simulation may run in a JVM at a time. */
+  static Cluster runSeed(long seed, boolean printsTrace) {
+    EventQueue queue = new EventQueue(seed, printsTrace);
+    Scenario scenario = Scenario.drawScenario(queue);
+    queue.printTrace(scenario::toString);
+    return new Simulation(queue, scenario).runJobs(true);
+  }
+
+  static JobResult getReferenceResult(Workload workload) {
+    return REFERENCE_RESULTS.computeIfAbsent(
+        workload,
+        _ ->
+            new Simulation(new EventQueue(0, false), Scenario.createReference(workload))
+                .runJobs(false)
+                .jobs
+                .getFirst()
+                .getResult());
+  }
+
+  private Cluster runJobs(boolean hasReference) {
+    for (Scenario.JobPlan plan : cluster.scenario.jobs()) {
+      cluster.jobs.add(
+          new ObservedJob(
+              cluster,
+              cluster.jobs.size(),
+              hasReference ? getReferenceResult(plan.workload()) : null));
+    }
+    ScopedValue.where(ObservedProgram.CLUSTER, cluster).run(this::runEvents);
+    return cluster;
+  }
+
+  private void runEvents() {
+    long initialBytes = NativeAllocator.getAllocatedBytes();
+    while (!cluster.jobs.stream().allMatch(ObservedJob::hasEnded)) {
+      runEvent();
+      checkThat(
+          queue.getTime() < cluster.faults.getEndTime() + TERMINATION_TIMEOUT,
+          Invariant.TERMINATION,
+          () -> "the jobs are " + cluster.jobs.stream().map(ObservedJob::describeStatus).toList());
+    }
+    cluster.faults.stopFaults();
+    long endTime = queue.getTime();
+    // Stale processes must have woken up before the absence of leaks means anything.
+    String leak;
+    do {
+      long checkTime =
+          Math.max(queue.getTime(), cluster.faults.getEndTime()) + 4 * EventQueue.SECOND;
+      while (queue.getTime() < checkTime) {
+        runEvent();
+      }
+      leak = findLeak(initialBytes);
+    } while (!leak.isEmpty()
+        && queue.getTime() < Math.max(endTime, cluster.faults.getEndTime()) + CLEANUP_TIMEOUT);
+    if (!leak.isEmpty()) {
+      throw new Violation(Invariant.NO_LEAK, leak);
+    }
+  }
+
+  private void runEvent() {
+    queue.runNextEvent();
+    CoordinatorNode leader = cluster.log.findLeader();
+    boolean hasChanged =
+        leader != null
+            && (!leader.equals(checkedLeader)
+                || leader.process.getActionCount() != checkedActionCount);
+    if (leader != null) {
+      checkedLeader = leader;
+      checkedActionCount = leader.process.getActionCount();
+    }
+    for (ObservedJob job : cluster.jobs) {
+      job.checkInvariants(hasChanged ? leader : null);
+    }
+  }
+
+  private String findLeak(long initialBytes) {
+    for (WorkerNode worker : cluster.workers) {
+      if (worker.disk.getFileCount() > 0) {
+        return worker.getId() + " has " + worker.disk.getFileCount() + " log files";
+      }
+      worker.pool.freeUnusedBuffers();
+    }
+    long leakedBytes = NativeAllocator.getAllocatedBytes() - initialBytes;
+    if (leakedBytes != 0) {
+      return leakedBytes + " bytes of native memory are not freed";
+    }
+    return cluster.storage.files.listAllFiles().stream()
+        .filter(
+            location ->
+                !location.matches(
+                    "mem:/(input/.*|cluster/[^/]+/nonce|output-\\d/(part-\\d+|_SUCCESS))"))
+        .map(location -> "file " + location + " is not deleted")
+        .findFirst()
+        .orElse("");
+  }
+}

@@ -1,0 +1,223 @@
+package org.lorvik.testing.simulator;
+
+import static org.lorvik.testing.simulator.Violation.checkThat;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.preparation.GraphPreparation;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.worker.Worker;
+import org.lorvik.engine.worker.WorkerConfig;
+import org.lorvik.engine.worker.WorkerNetwork;
+import org.lorvik.engine.worker.WorkerResources;
+
+/** One worker process: the production state machine and its simulated connections and disk. */
+final class WorkerNode implements WorkerNetwork {
+  private static final long PEER_TIMEOUT = 3 * EventQueue.SECOND;
+
+  final int host;
+  final SimulatedProcess process;
+  final SimulatedLogDisk disk = new SimulatedLogDisk();
+  final BufferPool pool = new BufferPool();
+  private final Cluster cluster;
+  private final Worker worker;
+  private @Nullable ControlConnection connection;
+  private int memberIndex;
+  private int attemptCount;
+  private long term;
+
+  /** The incarnation that it last registered with. */
+  long incarnation;
+
+  WorkerNode(Cluster cluster, int host) {
+    this.cluster = cluster;
+    this.host = host;
+    this.process = new SimulatedProcess(cluster.queue, cluster.scenario.maxWorkDuration());
+    WorkerInfo info =
+        WorkerInfo.newBuilder()
+            .setId(getId())
+            .setHost("simulated")
+            .setPort(host)
+            .setThreadCount(1 + cluster.queue.random.nextInt(2))
+            .setMemoryBytes(cluster.scenario.workerMemoryBytes())
+            .build();
+    this.worker =
+        new Worker(
+            new WorkerConfig(info, cluster.scenario.logBudgetBytes()),
+            process,
+            this,
+            new WorkerResources(
+                cluster.storage, disk, new GraphPreparation(), pool, ParallelExecutor.create(1)));
+    worker.start();
+    scheduleConnection();
+  }
+
+  String getId() {
+    return "w" + host;
+  }
+
+  void receiveMessage(long connectionId, CoordinatorMessage message) {
+    if (connection == null || connection.id != connectionId) {
+      return;
+    }
+    attemptCount = 0;
+    term = Math.max(term, message.getTerm());
+    if (message.hasConfigure() && message.getTerm() == term) {
+      process.epoch = Math.max(process.epoch, message.getEpoch());
+    }
+    if (!message.hasHeartbeat()) {
+      cluster.queue.printTrace(() -> getId() + " <- connection " + connectionId + " " + message);
+      boolean isRare =
+          message.hasConfigure()
+              || message.hasTakeCheckpoint()
+              || message.hasReleaseLog()
+              || message.hasWriteOutput();
+      cluster.faults.drawFault(isRare ? 4 : 1);
+    }
+    worker.onCoordinatorMessage(message);
+  }
+
+  void handleClosedConnection(long connectionId) {
+    if (connection != null && connection.id == connectionId) {
+      connection = null;
+      scheduleConnection();
+    }
+  }
+
+  void resetConnection() {
+    if (connection != null) {
+      connection.resetConnection();
+    }
+  }
+
+  /** Ends the process. Its state machine then frees its memory, without storage or network. */
+  void killProcess() {
+    if (!process.isAlive()) {
+      return;
+    }
+    process.killProcess();
+    resetConnection();
+    connection = null;
+    cluster.storage.runWithoutAccess(
+        () -> {
+          worker.onCoordinatorMessage(
+              CoordinatorMessage.newBuilder()
+                  .setTerm(Long.MAX_VALUE)
+                  .setJobNumber(Long.MAX_VALUE)
+                  .setEndJob(true)
+                  .build());
+          process.drainActions();
+        });
+    pool.freeUnusedBuffers();
+  }
+
+  @Override
+  public void sendToCoordinator(WorkerMessage message) {
+    if (message.hasRegister()) {
+      incarnation = message.getRegister().getInfo().getIncarnation();
+    }
+    if (connection != null) {
+      connection.sendToCoordinator(message);
+    }
+  }
+
+  @Override
+  public void reconnectToCoordinator() {
+    if (connection != null) {
+      connection.closeConnection();
+      handleClosedConnection(connection.id);
+    }
+  }
+
+  @Override
+  public void sendFrame(WorkerInfo peer, Frame frame) {
+    byte[] content = frame.payload().getSegment().toArray(ValueLayout.JAVA_BYTE);
+    frame.payload().close();
+    if (!process.isAlive()) {
+      return;
+    }
+    EventQueue queue = cluster.queue;
+    WorkerNode target = cluster.getWorker(peer);
+    long blockedDuration = cluster.links.getBlockedDuration(host, target.host);
+    Runnable reportLoss = () -> worker.onPeerUnreachable(peer.getIncarnation());
+    if (blockedDuration > PEER_TIMEOUT) {
+      process.scheduleAction(PEER_TIMEOUT, reportLoss);
+      return;
+    }
+    boolean isRemote = target.host != host;
+    boolean isReset = isRemote && cluster.faults.drawFrameLoss();
+    if (isReset || !target.process.isAlive()) {
+      process.scheduleAction(blockedDuration + cluster.links.drawLatency(), reportLoss);
+    }
+    // A frame on a connection that was reset may still have arrived.
+    int copyCount = isReset ? queue.random.nextInt(2) : cluster.faults.drawFrameAnomaly() ? 2 : 1;
+    for (int copy = 0; copy < copyCount; copy++) {
+      long delay =
+          cluster.faults.drawFrameAnomaly()
+              ? queue.drawDuration(EventQueue.MILLISECOND, PEER_TIMEOUT)
+              : cluster.links.drawLatency();
+      target.process.scheduleAction(
+          blockedDuration + delay, () -> target.receiveFrame(frame, content));
+    }
+  }
+
+  private void receiveFrame(Frame frame, byte[] content) {
+    NativeBuffer payload = pool.acquireBuffer(content.length);
+    payload.getSegment().copyFrom(MemorySegment.ofArray(content));
+    worker.onFrame(
+        new Frame(
+            frame.kind(),
+            frame.jobNumber(),
+            frame.epoch(),
+            frame.senderIncarnation(),
+            frame.superstep(),
+            frame.sourceShard(),
+            frame.targetShard(),
+            frame.partIndex(),
+            frame.partCount(),
+            payload));
+    if (frame.epoch() < process.epoch) {
+      cluster.countEvent("stale frame");
+      checkThat(
+          isClosed(payload),
+          Invariant.FENCING,
+          () -> getId() + " in epoch " + process.epoch + " kept a frame of epoch " + frame.epoch());
+    }
+  }
+
+  private static boolean isClosed(NativeBuffer payload) {
+    try {
+      payload.close();
+      return false;
+    } catch (IllegalStateException _) {
+      return true;
+    }
+  }
+
+  private void scheduleConnection() {
+    long backoff = Math.min(500, 1L << Math.min(9, attemptCount++)) * EventQueue.MILLISECOND;
+    process.scheduleAction(
+        backoff / cluster.coordinators.size() + cluster.links.drawLatency(), this::openConnection);
+  }
+
+  private void openConnection() {
+    memberIndex = (memberIndex + 1) % cluster.coordinators.size();
+    CoordinatorNode member = cluster.coordinators.get(memberIndex);
+    boolean isReachable = cluster.links.canConnect(host, member.host);
+    if (isReachable && member.process.isRunning()) {
+      connection = new ControlConnection(cluster, cluster.createConnectionId(), this, member);
+      member.acceptConnection(connection);
+      worker.onCoordinatorConnected();
+    } else {
+      boolean isRefused = isReachable && !member.process.isAlive();
+      process.scheduleAction(isRefused ? 0 : EventQueue.SECOND, this::scheduleConnection);
+    }
+  }
+}
