@@ -49,8 +49,7 @@ final class ActiveJob {
   }
 
   JobLocations getLocations() {
-    return JobLocations.forJob(
-        context.getClusterDirectory(), data.getId(), data.getSpec().getOutputLocation());
+    return context.getJobLocations(data);
   }
 
   boolean isOutcomeProposed() {

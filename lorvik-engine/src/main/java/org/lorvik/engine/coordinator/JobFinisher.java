@@ -2,7 +2,6 @@ package org.lorvik.engine.coordinator;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
@@ -11,7 +10,6 @@ import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /** Stops a job's workers, publishes or discards its output, and only then reports its end. */
@@ -95,21 +93,10 @@ final class JobFinisher {
   }
 
   private void deleteFiles(StateChanged finalState) {
-    Storage storage = job.context.storage;
-    JobLocations locations = job.getLocations();
-    String input = job.getRun().getInput().getLocation();
     Runnable finish =
         () -> job.proposeCommand(Command.newBuilder().setFinishJob(finalState), () -> {});
     job.context.runWithRetries(
-        () -> {
-          storage.deleteRecursively(locations.jobDirectory());
-          storage.deleteRecursively(locations.stagingDirectory());
-          if (!input.isEmpty()
-              && storage.getStatus(input).map(FileStatus::isDirectory).orElse(false)) {
-            storage.deleteRecursively(locations.getLayoutStagingDirectory(input));
-          }
-          return true;
-        },
+        StorageSweeper.prepareDeletion(job.context, job.data),
         _ -> finish.run(),
         (_, isRetried) -> {
           boolean continues = isRetried && ++cleanupAttemptCount < MAX_CLEANUP_ATTEMPT_COUNT;

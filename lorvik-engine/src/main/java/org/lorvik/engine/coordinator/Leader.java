@@ -25,6 +25,7 @@ final class Leader {
         new LeaderContext(config, state, scheduler, network, storage, term, this::advanceJobs);
     this.membership = new Membership(context);
     this.registrar = new Registrar(context, membership);
+    new StorageSweeper(context, membership).scheduleSweep();
   }
 
   /** Returns the driver of {@code job}, if that is the active job. */

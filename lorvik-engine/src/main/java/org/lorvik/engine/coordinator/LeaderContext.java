@@ -4,8 +4,10 @@ import java.util.concurrent.Callable;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 
@@ -50,6 +52,11 @@ final class LeaderContext {
 
   String getClusterDirectory() {
     return config.storageLocation() + "/" + state.getClusterName();
+  }
+
+  JobLocations getJobLocations(JobDataOrBuilder job) {
+    return JobLocations.forJob(
+        getClusterDirectory(), job.getId(), job.getSpec().getOutputLocation());
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {
