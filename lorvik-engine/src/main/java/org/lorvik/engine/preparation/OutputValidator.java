@@ -13,20 +13,38 @@ import org.lorvik.storage.StorageOutput;
 
 /** Fails a job before its first stage unless its output location is empty and writable. */
 final class OutputValidator {
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 5;
   private static final String FILE_ROOT = "file:/";
+
+  private interface Operation {
+    void runOperation() throws IOException;
+  }
 
   private OutputValidator() {}
 
   /** Throws IOException, which is retried, only if the cluster's own storage fails too. */
   static void validateOutput(TaskContext context) throws IOException {
+    retryOperation(context, () -> checkDirectory(context));
+    retryOperation(context, () -> checkEmpty(context));
+    if (context.spec().getOutputLocation().startsWith(FILE_ROOT)) {
+      retryOperation(context, () -> checkWritableDirectory(context));
+    } else {
+      String location = getProbeLocation(context, context.locations().stagingDirectory());
+      retryOperation(context, () -> writeProbe(context, location));
+      retryOperation(context, () -> context.storage().deleteRecursively(location));
+    }
+  }
+
+  /** Only repeated failures of one operation tell a wrong location from unreliable storage. */
+  private static void retryOperation(TaskContext context, Operation operation) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        checkEmpty(context);
-        checkWritable(context);
+        operation.runOperation();
         return;
       } catch (IOException exception) {
-        writeProbe(context, context.locations().jobDirectory());
+        String location = getProbeLocation(context, context.locations().jobDirectory());
+        writeProbe(context, location);
+        context.storage().deleteRecursively(location);
         if (attempt == MAX_ATTEMPT_COUNT) {
           throw new JobFailedException(
               "cannot write the output %s: %s"
@@ -37,12 +55,16 @@ final class OutputValidator {
     }
   }
 
-  private static void checkEmpty(TaskContext context) throws IOException {
+  private static void checkDirectory(TaskContext context) throws IOException {
     String location = context.spec().getOutputLocation();
     if (!context.storage().getStatus(location).map(FileStatus::isDirectory).orElse(true)) {
       throw new JobFailedException(
           "output " + location + " is a file, expected an empty directory");
     }
+  }
+
+  private static void checkEmpty(TaskContext context) throws IOException {
+    String location = context.spec().getOutputLocation();
     for (FileStatus child : context.storage().listDirectory(location)) {
       if (!context.locations().stagingDirectory().endsWith("/" + child.getName())) {
         throw new JobFailedException(
@@ -51,12 +73,8 @@ final class OutputValidator {
     }
   }
 
-  private static void checkWritable(TaskContext context) throws IOException {
+  private static void checkWritableDirectory(TaskContext context) throws IOException {
     String directory = context.spec().getOutputLocation();
-    if (!directory.startsWith(FILE_ROOT)) {
-      writeProbe(context, context.locations().stagingDirectory());
-      return;
-    }
     // An uncommitted file in the nearest existing directory creates no directory and no entry.
     while (directory.length() > FILE_ROOT.length()
         && context.storage().getStatus(directory).isEmpty()) {
@@ -65,12 +83,14 @@ final class OutputValidator {
     context.storage().createFile(directory + "/_probe", Durability.TEMPORARY).close();
   }
 
-  private static void writeProbe(TaskContext context, String directory) throws IOException {
-    String location = directory + "/_probe-" + context.attemptName();
+  private static String getProbeLocation(TaskContext context, String directory) {
+    return directory + "/_probe-" + context.attemptName();
+  }
+
+  private static void writeProbe(TaskContext context, String location) throws IOException {
     try (StorageOutput output = context.storage().createFile(location, Durability.TEMPORARY)) {
       output.commit();
     }
-    context.storage().deleteRecursively(location);
   }
 
   private static @Nullable String describeCause(Throwable throwable) {
