@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /** The processes, network, log and storage of one simulation, and its observed membership. */
@@ -80,9 +81,46 @@ final class Cluster {
       members.add(command.getAddWorker().getIncarnation());
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
+      checkEviction(command.getRemoveWorker());
     }
     jobs.forEach(job -> job.observeCommand(command));
     faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);
+  }
+
+  /** Checks that a running worker is evicted only for a cause that some fault explains. */
+  private void checkEviction(RemoveWorker removal) {
+    String cause = removal.getCause();
+    if (workers.stream()
+        .noneMatch(
+            worker -> worker.process.isAlive() && worker.incarnation == removal.getIncarnation())) {
+      return;
+    }
+    List<Fault> explanations;
+    if (cause.startsWith("no heartbeat")) {
+      explanations =
+          List.of(
+              Fault.PAUSE_WORKER,
+              Fault.ISOLATE_WORKER,
+              Fault.ISOLATE_COORDINATOR,
+              Fault.POWER_OFF_WORKER);
+    } else if (cause.contains("exchange frames")) {
+      explanations =
+          List.of(
+              Fault.BLOCK_PEER_LINK,
+              Fault.RESET_PEER_CONNECTION,
+              Fault.ISOLATE_WORKER,
+              Fault.POWER_OFF_WORKER);
+    } else if (cause.contains("simulated outage")) {
+      // Edge lists that a program did not declare are read during a superstep, which cannot wait.
+      explanations = List.of(Fault.STORAGE_OUTAGE, Fault.HOLD_STORAGE_OUTAGE);
+      countEvent("eviction for storage");
+    } else {
+      explanations = cause.contains("segment-") ? List.of(Fault.DAMAGE_LOG) : List.of();
+    }
+    checkThat(
+        explanations.stream().anyMatch(fault -> getEventCount(fault.name()) > 0),
+        Invariant.CONFINED_RECOVERY,
+        () -> "a healthy worker was evicted: " + cause);
   }
 
   /** Checks that the first job that has not ended shows why it cannot proceed. */

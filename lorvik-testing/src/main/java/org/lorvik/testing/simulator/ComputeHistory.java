@@ -64,6 +64,10 @@ final class ComputeHistory {
     }
   }
 
+  boolean hasStarted() {
+    return !shards.isEmpty();
+  }
+
   boolean mustFail() {
     return plan.defect() == Scenario.Defect.THROWS
         || (plan.defect() == Scenario.Defect.NONDETERMINISTIC && hasRedoneCommittedCall);

@@ -1,5 +1,6 @@
 package org.lorvik.testing.simulator;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,7 +9,11 @@ import java.util.Map;
  * @param output the text of each output file, by name
  * @param values the bits of the output property after each call of computeVertex
  */
-record JobResult(Map<String, String> output, Map<String, String> summary, Map<Call, Long> values) {
+record JobResult(
+    Map<String, String> output,
+    Map<String, String> summary,
+    Map<Call, Long> values,
+    List<Long> partitionMemoryBytes) {
   /** One call of computeVertex. */
   record Call(long vertexId, int superstep) {}
 }

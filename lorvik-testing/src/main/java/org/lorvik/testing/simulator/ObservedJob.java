@@ -23,6 +23,7 @@ import org.lorvik.storage.FileStatus;
 final class ObservedJob {
   // The engine fails a job after this many exits without progress, in case the job causes them.
   private static final int MAX_EXIT_COUNT = 5;
+  private static final String MEMORY_REASON = "not enough memory";
 
   final Scenario.JobPlan plan;
   final ComputeHistory history;
@@ -30,6 +31,7 @@ final class ObservedJob {
   private final JobSpec spec;
   private final @Nullable JobResult expected;
   private String id = "";
+  private List<Long> partitionMemoryBytes = List.of();
   private JobStatus status = JobStatus.newBuilder().setSuperstep(-1).build();
   private boolean isCancellationRequested;
   private boolean hasSuccessFile;
@@ -79,7 +81,8 @@ final class ObservedJob {
   }
 
   JobResult getResult() {
-    return new JobResult(readOutput(), status.getSummaryMap(), history.getValues());
+    return new JobResult(
+        readOutput(), status.getSummaryMap(), history.getValues(), partitionMemoryBytes);
   }
 
   void requestCancellation() {
@@ -93,6 +96,9 @@ final class ObservedJob {
   void observeCommand(Command command) {
     if (command.getJobId().equals(id) || command.hasRemoveWorker()) {
       history.observeCommand(command);
+      if (command.hasSetGraph()) {
+        partitionMemoryBytes = command.getSetGraph().getPartitionMemoryBytesList();
+      }
     }
   }
 
@@ -195,6 +201,9 @@ final class ObservedJob {
           case CANCELLED -> isCancellationRequested;
           case FAILED ->
               history.explainsFailure(reason)
+                  || (reason.startsWith(MEMORY_REASON)
+                      && !history.hasStarted()
+                      && cluster.scenario.workerMemoryBytes() < Scenario.AMPLE_MEMORY_BYTES)
                   || (reason.contains("in a row exited")
                       && cluster.getEventCount("worker exit") >= MAX_EXIT_COUNT);
           case PAUSED -> !reason.isEmpty();
@@ -202,7 +211,10 @@ final class ObservedJob {
         };
     checkThat(isExpected, Invariant.EXPECTED_OUTCOME, () -> "the job is " + describeStatus());
     cluster.countEvent(
-        status.getState() + (reason.contains("in a row exited") ? " after repeated exits" : ""));
+        status.getState()
+            + (reason.contains("in a row exited")
+                ? " after repeated exits"
+                : reason.startsWith(MEMORY_REASON) ? " without memory" : ""));
   }
 
   private Map<String, String> readOutput() {

@@ -27,6 +27,8 @@ record Scenario(
     double frameAnomalyProbability,
     List<JobPlan> jobs) {
 
+  static final long AMPLE_MEMORY_BYTES = 64 << 20;
+
   /** How the program departs from its workload. */
   enum Defect {
     NONE,
@@ -46,7 +48,8 @@ record Scenario(
   /** Returns a run on one worker without faults. */
   static Scenario createReference(Workload workload) {
     JobPlan job = new JobPlan(workload, Defect.NONE, 0, 1, 0, RecoveryStrategy.PLANNED);
-    return new Scenario(1, 1, 64 << 20, 1 << 30, 100, 100, 1000, List.of(), 0, 0, 0, List.of(job));
+    return new Scenario(
+        1, 1, AMPLE_MEMORY_BYTES, 1 << 30, 100, 100, 1000, List.of(), 0, 0, 0, List.of(job));
   }
 
   static Scenario drawScenario(EventQueue queue) {
@@ -61,7 +64,7 @@ record Scenario(
     return new Scenario(
         queue.drawElement(List.of(1, 3, 3, 5)),
         workerCount,
-        64 << 20,
+        AMPLE_MEMORY_BYTES,
         queue.drawElement(List.of(200L, 5000L, 30_000L, 1L << 30, 1L << 30)),
         queue.drawDuration(100, 30 * EventQueue.MILLISECOND),
         queue.drawDuration(100, 50 * EventQueue.MILLISECOND),
@@ -73,6 +76,30 @@ record Scenario(
         Stream.generate(() -> drawJob(queue, workerCount))
             .limit(queue.drawBoolean(0.15) ? 2 : 1)
             .toList());
+  }
+
+  /** Returns this scenario with workers that each hold about half of the largest job. */
+  Scenario limitMemory() {
+    long memoryBytes =
+        jobs.stream()
+            .map(job -> Simulation.getReferenceResult(job.workload()).partitionMemoryBytes())
+            .mapToLong(
+                sizes -> Collections.max(sizes) + sizes.stream().mapToLong(size -> size).sum() / 2)
+            .max()
+            .orElseThrow();
+    return new Scenario(
+        coordinatorCount,
+        Math.max(2, workerCount),
+        memoryBytes,
+        logBudgetBytes,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        faultWeights,
+        maxFaultCount,
+        faultProbability,
+        frameAnomalyProbability,
+        jobs);
   }
 
   private static JobPlan drawJob(EventQueue queue, int workerCount) {

@@ -27,6 +27,9 @@ final class Simulation {
   static Cluster runSeed(long seed, boolean printsTrace) {
     EventQueue queue = new EventQueue(seed, printsTrace);
     Scenario scenario = Scenario.drawScenario(queue);
+    if (seed % 8 == 7) {
+      scenario = scenario.limitMemory();
+    }
     queue.printTrace(scenario::toString);
     return new Simulation(queue, scenario).runJobs(true);
   }

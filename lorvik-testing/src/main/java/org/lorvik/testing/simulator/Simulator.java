@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  */
 public final class Simulator {
   private static final String COUNT_PREFIX = "count\t";
+  // With fewer seeds, the optimizing compiler uses more time than it saves.
+  private static final int MIN_OPTIMIZED_SEED_COUNT = 5000;
 
   /** The number of each fault and outcome over all seeds, and one line per failed seed. */
   record Report(Map<String, Integer> eventCounts, List<String> failures) {}
@@ -80,6 +82,7 @@ public final class Simulator {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
             "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=" + (seedCount < MIN_OPTIMIZED_SEED_COUNT ? 1 : 4),
             "-XX:ActiveProcessorCount=2",
             "-Xmx512m",
             "-Xmn128m",

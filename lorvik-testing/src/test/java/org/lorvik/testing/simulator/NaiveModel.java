@@ -1,0 +1,374 @@
+package org.lorvik.testing.simulator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.lorvik.api.Channel;
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
+import org.lorvik.api.DoubleAggregator;
+import org.lorvik.api.DoubleChannel;
+import org.lorvik.api.DoubleGlobal;
+import org.lorvik.api.DoubleMessages;
+import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.LongAggregator;
+import org.lorvik.api.LongChannel;
+import org.lorvik.api.LongGlobal;
+import org.lorvik.api.LongMessages;
+import org.lorvik.api.LongProperty;
+import org.lorvik.api.Master;
+import org.lorvik.api.Parameters;
+import org.lorvik.api.Schema;
+import org.lorvik.api.Vertex;
+import org.lorvik.api.VertexProgram;
+
+/** Runs a program on one heap list per vertex and channel, with no code of the engine. */
+final class NaiveModel implements Schema, Vertex, Master {
+  private record Mailbox(int channel, long vertexId) {}
+
+  private record Type(Combiner combiner, boolean isDouble) {
+    Number combineValues(List<Number> values) {
+      if (isDouble) {
+        var doubles = values.stream().mapToDouble(Number::doubleValue);
+        return switch (combiner) {
+          case SUM -> doubles.reduce(0, Double::sum);
+          case MIN -> doubles.min().orElse(Double.POSITIVE_INFINITY);
+          case MAX -> doubles.max().orElse(Double.NEGATIVE_INFINITY);
+        };
+      }
+      var longs = values.stream().mapToLong(Number::longValue);
+      return switch (combiner) {
+        case SUM -> longs.sum();
+        case MIN -> longs.min().orElse(Long.MAX_VALUE);
+        case MAX -> longs.max().orElse(Long.MIN_VALUE);
+      };
+    }
+  }
+
+  private final List<Workload.Edge> edges;
+  private final Map<Long, Map<Integer, Number>> properties = new TreeMap<>();
+  private final List<ChannelOptions> channels = new ArrayList<>();
+  private final List<Type> aggregators = new ArrayList<>();
+  private final Map<Integer, Number> globals = new HashMap<>();
+  private final Set<Long> haltedIds = new HashSet<>();
+  // An aggregator's contributions are messages on the channel -1.
+  private Map<Mailbox, List<Number>> received = new HashMap<>();
+  private Map<Mailbox, List<Number>> sent = new HashMap<>();
+  private int propertyCount;
+  private int superstep;
+  private long id;
+  private boolean isHalted;
+
+  private NaiveModel(List<Workload.Edge> edges) {
+    this.edges = edges;
+    for (Workload.Edge edge : edges) {
+      properties.put(edge.source(), new HashMap<>());
+      properties.put(edge.target(), new HashMap<>());
+    }
+  }
+
+  /** Returns each vertex's output value. */
+  static Map<Long, Number> runWorkload(Workload workload) {
+    NaiveModel model = new NaiveModel(workload.createEdges());
+    VertexProgram program = workload.createProgram(model, new Parameters(workload.getParameters()));
+    while (!model.isHalted) {
+      model.runSuperstep(program);
+    }
+    Map<Long, Number> output = new TreeMap<>();
+    model.properties.forEach((vertexId, values) -> output.put(vertexId, values.get(0)));
+    return output;
+  }
+
+  private void runSuperstep(VertexProgram program) {
+    for (long vertexId : properties.keySet()) {
+      id = vertexId;
+      if (!haltedIds.contains(id)
+          || IntStream.range(0, channels.size())
+              .anyMatch(channel -> hasMessage(new LongChannel(channel)))) {
+        haltedIds.remove(id);
+        program.computeVertex(this);
+      }
+    }
+    received = sent;
+    sent = new HashMap<>();
+    isHalted =
+        haltedIds.size() == properties.size()
+            && received.keySet().stream().allMatch(mailbox -> mailbox.channel() < 0);
+    program.computeMaster(this);
+    superstep++;
+  }
+
+  private List<Workload.Edge> getOutEdges() {
+    return edges.stream().filter(edge -> edge.source() == id).toList();
+  }
+
+  private List<Number> getReceived(int channel, long vertexId) {
+    return received.getOrDefault(new Mailbox(channel, vertexId), List.of());
+  }
+
+  private Number combineMessages(int channel, boolean isDouble) {
+    return new Type(channels.get(channel).combiner(), isDouble)
+        .combineValues(getReceived(channel, id));
+  }
+
+  private void addMessage(int channel, long targetId, Number value) {
+    sent.computeIfAbsent(new Mailbox(channel, targetId), _ -> new ArrayList<>()).add(value);
+  }
+
+  private void addNeighborMessages(int channel, Number value) {
+    ChannelOptions options = channels.get(channel);
+    for (Workload.Edge edge : edges) {
+      Number message = value;
+      if (options.edgeFunction() != null) {
+        message = options.edgeFunction().applyAsDouble(value.doubleValue(), edge.weight());
+      }
+      if (edge.source() == id && options.direction() != Direction.IN) {
+        addMessage(channel, edge.target(), message);
+      }
+      if (edge.target() == id && options.direction() != Direction.OUT) {
+        addMessage(channel, edge.source(), message);
+      }
+    }
+  }
+
+  @Override
+  public DoubleProperty addDoubleProperty(String name) {
+    return new DoubleProperty(propertyCount++);
+  }
+
+  @Override
+  public LongProperty addLongProperty(String name) {
+    return new LongProperty(propertyCount++);
+  }
+
+  @Override
+  public DoubleChannel addDoubleChannel(String name, ChannelOptions options) {
+    return new DoubleChannel(addLongChannel(name, options).index());
+  }
+
+  @Override
+  public LongChannel addLongChannel(String name, ChannelOptions options) {
+    channels.add(options);
+    return new LongChannel(channels.size() - 1);
+  }
+
+  @Override
+  public DoubleAggregator addDoubleAggregator(String name, Combiner combiner) {
+    aggregators.add(new Type(combiner, true));
+    return new DoubleAggregator(aggregators.size() - 1);
+  }
+
+  @Override
+  public LongAggregator addLongAggregator(String name, Combiner combiner) {
+    aggregators.add(new Type(combiner, false));
+    return new LongAggregator(aggregators.size() - 1);
+  }
+
+  @Override
+  public DoubleGlobal addDoubleGlobal(String name) {
+    return new DoubleGlobal(addLongGlobal(name).index());
+  }
+
+  @Override
+  public LongGlobal addLongGlobal(String name) {
+    globals.put(globals.size(), 0);
+    return new LongGlobal(globals.size() - 1);
+  }
+
+  @Override
+  public void requireVertex(long vertexId, String role) {}
+
+  @Override
+  public void requireNonNegativeWeights() {}
+
+  @Override
+  public int getSuperstep() {
+    return superstep;
+  }
+
+  @Override
+  public long getGraphVertexCount() {
+    return properties.size();
+  }
+
+  @Override
+  public long getGraphEdgeCount() {
+    return edges.size();
+  }
+
+  @Override
+  public double getAggregate(DoubleAggregator aggregator) {
+    return getAggregate(aggregator.index()).doubleValue();
+  }
+
+  @Override
+  public long getAggregate(LongAggregator aggregator) {
+    return getAggregate(aggregator.index()).longValue();
+  }
+
+  private Number getAggregate(int index) {
+    return aggregators.get(index).combineValues(getReceived(-1, index));
+  }
+
+  @Override
+  public double getGlobal(DoubleGlobal global) {
+    return globals.get(global.index()).doubleValue();
+  }
+
+  @Override
+  public long getGlobal(LongGlobal global) {
+    return globals.get(global.index()).longValue();
+  }
+
+  @Override
+  public void setGlobal(DoubleGlobal global, double value) {
+    globals.put(global.index(), value);
+  }
+
+  @Override
+  public void setGlobal(LongGlobal global, long value) {
+    globals.put(global.index(), value);
+  }
+
+  @Override
+  public void setSummary(String name, String value) {}
+
+  @Override
+  public void haltJob() {
+    isHalted = true;
+  }
+
+  @Override
+  public long getId() {
+    return id;
+  }
+
+  @Override
+  public int getOutDegree() {
+    return getOutEdges().size();
+  }
+
+  @Override
+  public double getEdgeWeight(int edgeIndex) {
+    return getOutEdges().get(edgeIndex).weight();
+  }
+
+  @Override
+  public double getValue(DoubleProperty property) {
+    return properties.get(id).getOrDefault(property.index(), 0).doubleValue();
+  }
+
+  @Override
+  public long getValue(LongProperty property) {
+    return properties.get(id).getOrDefault(property.index(), 0).longValue();
+  }
+
+  @Override
+  public void setValue(DoubleProperty property, double value) {
+    properties.get(id).put(property.index(), value);
+  }
+
+  @Override
+  public void setValue(LongProperty property, long value) {
+    properties.get(id).put(property.index(), value);
+  }
+
+  @Override
+  public boolean hasMessage(Channel channel) {
+    return !getReceived(channel.index(), id).isEmpty();
+  }
+
+  @Override
+  public double getCombinedMessage(DoubleChannel channel) {
+    return combineMessages(channel.index(), true).doubleValue();
+  }
+
+  @Override
+  public long getCombinedMessage(LongChannel channel) {
+    return combineMessages(channel.index(), false).longValue();
+  }
+
+  @Override
+  public DoubleMessages getMessages(DoubleChannel channel) {
+    return new Messages(getReceived(channel.index(), id));
+  }
+
+  @Override
+  public LongMessages getMessages(LongChannel channel) {
+    return new Messages(getReceived(channel.index(), id));
+  }
+
+  @Override
+  public void sendToNeighbors(DoubleChannel channel, double value) {
+    addNeighborMessages(channel.index(), value);
+  }
+
+  @Override
+  public void sendToNeighbors(LongChannel channel, long value) {
+    addNeighborMessages(channel.index(), value);
+  }
+
+  @Override
+  public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
+    sendMessage(channel, getOutEdges().get(edgeIndex).target(), value);
+  }
+
+  @Override
+  public void sendAlongEdge(LongChannel channel, int edgeIndex, long value) {
+    sendMessage(channel, getOutEdges().get(edgeIndex).target(), value);
+  }
+
+  @Override
+  public void sendMessage(DoubleChannel channel, long targetId, double value) {
+    addMessage(channel.index(), targetId, value);
+  }
+
+  @Override
+  public void sendMessage(LongChannel channel, long targetId, long value) {
+    addMessage(channel.index(), targetId, value);
+  }
+
+  @Override
+  public void addToAggregate(DoubleAggregator aggregator, double value) {
+    addMessage(-1, aggregator.index(), value);
+  }
+
+  @Override
+  public void addToAggregate(LongAggregator aggregator, long value) {
+    addMessage(-1, aggregator.index(), value);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    throw new UnsupportedOperationException("the API does not specify the generator's values");
+  }
+
+  @Override
+  public void voteToHalt() {
+    haltedIds.add(id);
+  }
+
+  private record Messages(List<Number> values) implements LongMessages, DoubleMessages {
+    @Override
+    public int getCount() {
+      return values.size();
+    }
+
+    @Override
+    public long getLong(int index) {
+      return values.get(index).longValue();
+    }
+
+    @Override
+    public double getDouble(int index) {
+      return values.get(index).doubleValue();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulatorTest {
+  private static final int SEED_COUNT = 1000;
+
+  @Test
+  void seedsKeepEveryInvariantUnderEveryFault() throws Exception {
+    Simulator.Report report =
+        Simulator.runProcesses(
+            0, SEED_COUNT, Math.min(4, Runtime.getRuntime().availableProcessors()));
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.eventCounts())
+        .containsEntry("passed seed", SEED_COUNT)
+        .containsKeys(Stream.of(Fault.values()).map(Fault::name).toArray(String[]::new))
+        .containsKeys(
+            "COMPLETED",
+            "FAILED",
+            "CANCELLED",
+            "recovery",
+            "move",
+            "redelivery",
+            "stale frame",
+            "discarded checkpoint",
+            "snapshot restore",
+            "checked pause");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 109, 840})
+  void seedReplaysExactly(long seed) {
+    Cluster first = Simulation.runSeed(seed, false);
+    Cluster second = Simulation.runSeed(seed, false);
+
+    assertThat(second.queue.getHistoryHash()).isEqualTo(first.queue.getHistoryHash());
+    assertThat(second.eventCounts).isEqualTo(first.eventCounts);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "ORDERED_API", mode = EnumSource.Mode.EXCLUDE)
+  void referenceRunMatchesTheNaiveModel(Workload.Program program) {
+    for (int graphIndex = 0; graphIndex < Workload.GRAPH_COUNT; graphIndex++) {
+      Workload workload = new Workload(program, graphIndex);
+      Map<Long, String> output =
+          Simulation.getReferenceResult(workload).output().values().stream()
+              .flatMap(String::lines)
+              .map(line -> line.split("\\s"))
+              .collect(Collectors.toMap(fields -> Long.valueOf(fields[0]), fields -> fields[1]));
+      Map<Long, Number> expected = NaiveModel.runWorkload(workload);
+
+      assertThat(output.keySet()).isEqualTo(expected.keySet());
+      expected.forEach(
+          (id, value) -> {
+            if (value instanceof Double number) {
+              assertThat(Double.valueOf(output.get(id)))
+                  .as("%s, vertex %d", workload, id)
+                  .isBetween(number - 1e-12, number + 1e-12);
+            } else {
+              assertThat(Long.valueOf(output.get(id)))
+                  .as("%s, vertex %d", workload, id)
+                  .isEqualTo(value);
+            }
+          });
+    }
+  }
+}
