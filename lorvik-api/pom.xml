@@ -9,4 +9,8 @@
   </parent>
   <artifactId>lorvik-api</artifactId>
   <description>Vertex program API</description>
+
+  <properties>
+    <documentation.phase>verify</documentation.phase>
+  </properties>
 </project>

@@ -10,6 +10,10 @@
   <artifactId>lorvik-client</artifactId>
   <description>Java client of the HTTP API</description>
 
+  <properties>
+    <documentation.phase>verify</documentation.phase>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.code.gson</groupId>

@@ -27,10 +27,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = "Starts, inspects, resizes and stops clusters.",
+    subcommands = {
+      AccessCommands.Dashboard.class,
+      AccessCommands.Token.class,
+      AccessCommands.Certificate.class
+    },
     synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommands {
-  private static final String TLS_HELP =
-      "Encrypt the connections between processes, but not the HTTP API.";
+  private static final String TLS_HELP = "Encrypt every connection, including the HTTP API.";
 
   @Command(
       name = "start",

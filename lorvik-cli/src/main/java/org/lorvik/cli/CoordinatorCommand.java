@@ -30,6 +30,8 @@ final class CoordinatorCommand implements Callable<Integer> {
           + CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS
           + ".";
 
+  @Mixin ConfigOption config = new ConfigOption();
+
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Option(
@@ -79,10 +81,9 @@ final class CoordinatorCommand implements Callable<Integer> {
         var _ =
             HttpApiServer.start(
                 new InetSocketAddress(host, address.httpPort()),
-                file.secret(),
+                file,
                 process.getService(),
-                process.getStorage(),
-                storage)) {
+                process.getStorage())) {
       Thread.currentThread().join();
     }
     return 0;

@@ -40,9 +40,11 @@ public final class Main {
           GenerateCommand.class,
           ImportCommand.class,
           JobCommands.class,
+          GraphCommands.class,
           ClusterCommands.class,
           CoordinatorCommand.class,
-          WorkerCommand.class);
+          WorkerCommand.class,
+          CompletionCommand.class);
 
   private static volatile boolean isShuttingDown;
 

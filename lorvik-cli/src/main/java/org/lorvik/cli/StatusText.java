@@ -36,6 +36,21 @@ final class StatusText {
     return formatTable(rows);
   }
 
+  static String formatGraphs(List<GraphDirectory.Summary> graphs) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of("VERTICES", "EDGES", "PARTITIONS", "BYTES", "GRAPH"));
+    for (GraphDirectory.Summary graph : graphs) {
+      rows.add(
+          List.of(
+              graph.vertexCount(),
+              graph.edgeCount(),
+              graph.partitionCount(),
+              graph.bytes(),
+              graph.location()));
+    }
+    return formatTable(rows);
+  }
+
   static String formatJob(JobStatus job) {
     List<List<Object>> rows = new ArrayList<>();
     rows.add(List.of("job", job.id()));

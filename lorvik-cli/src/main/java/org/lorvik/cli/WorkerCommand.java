@@ -23,6 +23,8 @@ import picocli.CommandLine.Option;
     description = "Runs one worker in the foreground, for systemd, Kubernetes or Slurm.",
     footer = "%nExample:%n  lorvik worker --cluster cluster.json --data-directory /var/lib/lorvik")
 final class WorkerCommand implements Callable<Integer> {
+  @Mixin ConfigOption config = new ConfigOption();
+
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Option(

@@ -8,12 +8,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.lorvik.client.tls.HttpTls;
 
 /**
  * A cluster's addresses and credentials, stored as JSON.
  *
  * @param storage the location of the cluster's durable storage
- * @param tls whether the connections between processes are encrypted; the HTTP API is not
+ * @param tls whether every connection is encrypted
  */
 public record ClusterFile(
     int formatVersion, String secret, String storage, List<Coordinator> coordinators, boolean tls) {
@@ -69,6 +70,26 @@ public record ClusterFile(
   /** Returns the HTTP API's bearer token, which does not reveal {@code secret}. */
   public static String deriveToken(String secret) {
     return Sha256.computeHex(("lorvik-http:" + secret).getBytes(UTF_8));
+  }
+
+  /** Returns the bearer token that allows only GET requests, for the dashboard and monitoring. */
+  public static String deriveReadToken(String secret) {
+    return Sha256.computeHex(("lorvik-http-read:" + secret).getBytes(UTF_8));
+  }
+
+  /** Returns the scheme, host and port of a coordinator's HTTP API. */
+  public String getUrl(Coordinator coordinator) {
+    String host = coordinator.host();
+    boolean needsBrackets = host.contains(":") && !host.startsWith("[");
+    return (tls ? "https://" : "http://")
+        + (needsBrackets ? "[" + host + "]" : host)
+        + ":"
+        + coordinator.httpPort();
+  }
+
+  /** Returns the certificate and context that the HTTP API uses if {@link #tls} is set. */
+  public HttpTls deriveHttpTls() {
+    return HttpTls.deriveTls(secret, coordinators.stream().map(Coordinator::host).toList());
   }
 
   @Override

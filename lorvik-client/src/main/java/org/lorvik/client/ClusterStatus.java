@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The processes of a cluster as the leader sees them. */
-public record ClusterStatus(List<Coordinator> coordinators, List<Worker> workers) {
+/** The processes of a cluster as the leader sees them, at its Unix time {@code timeMs}. */
+public record ClusterStatus(List<Coordinator> coordinators, List<Worker> workers, long timeMs) {
   /** {@code role} is {@code leader} or {@code follower}. {@code pid} is null if it is unknown. */
   public record Coordinator(String id, @Nullable Long pid, String role, boolean alive) {}
 

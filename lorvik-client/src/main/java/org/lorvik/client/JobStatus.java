@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointSuperstep the last committed checkpoint, or null before the first
  * @param action {@code run}, {@code import} or {@code generate}
  * @param program the vertex program's class name, for {@code run}
+ * @param input the input's location, except for {@code generate}
  * @param stage the running preparation stage, if there is one
  */
 public record JobStatus(
@@ -22,6 +23,7 @@ public record JobStatus(
     String action,
     @Nullable String program,
     Map<String, String> parameters,
+    @Nullable String input,
     String output,
     long submitTimeMs,
     long vertexCount,

@@ -13,12 +13,15 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.ClusterFile.Coordinator;
 
@@ -72,11 +75,16 @@ final class LeaderConnection {
   }
 
   private final List<Coordinator> coordinators;
+  private final ClusterFile cluster;
+  private final @Nullable SSLSocketFactory socketFactory;
   private final String authorization;
   private volatile @Nullable Coordinator leader;
   private volatile boolean hasConnected;
 
   LeaderConnection(ClusterFile cluster) {
+    this.cluster = cluster;
+    this.socketFactory =
+        cluster.tls() ? cluster.deriveHttpTls().context().getSocketFactory() : null;
     this.coordinators = cluster.coordinators();
     this.authorization = "Bearer " + ClusterFile.deriveToken(cluster.secret());
     this.leader = coordinators.size() == 1 ? coordinators.getFirst() : null;
@@ -165,11 +173,11 @@ final class LeaderConnection {
   // HttpURLConnection rather than HttpClient, which initializes TLS and so delays every command.
   private Response exchangeRequest(Coordinator coordinator, Request request, Duration timeout) {
     try {
-      URI root =
-          new URI("http", null, coordinator.host(), coordinator.httpPort(), "/api/v1/", null, null);
-      var connection =
-          (HttpURLConnection)
-              URI.create(root + request.path()).toURL().openConnection(Proxy.NO_PROXY);
+      URI uri = new URI(cluster.getUrl(coordinator) + "/api/v1/" + request.path());
+      var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+      if (socketFactory != null) {
+        ((HttpsURLConnection) connection).setSSLSocketFactory(socketFactory);
+      }
       connection.setRequestMethod(request.method());
       connection.setRequestProperty("Authorization", authorization);
       connection.setInstanceFollowRedirects(false);
@@ -193,6 +201,12 @@ final class LeaderConnection {
         return new Response(coordinator, status, new String(body, UTF_8));
       }
     } catch (IOException | URISyntaxException exception) {
+      if (exception.getCause() instanceof CertificateException) {
+        return new Response(
+            coordinator,
+            HttpURLConnection.HTTP_UNAUTHORIZED,
+            "{\"error\": \"its certificate does not match the secret and hosts\"}");
+      }
       String cause =
           exception instanceof UnknownHostException ? "unknown host" : exception.getMessage();
       return new Response(coordinator, Response.UNANSWERED, String.valueOf(cause));

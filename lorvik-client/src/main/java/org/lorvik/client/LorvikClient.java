@@ -45,7 +45,7 @@ public final class LorvikClient {
     return sendRequest(request, JsonObject.class).get("id").getAsString();
   }
 
-  /** Stores a jar in the cluster's storage, and returns its location. */
+  /** Stores a jar in the cluster's storage, and returns its location. Submit it within an hour. */
   public String uploadJar(Path jar) throws IOException, InterruptedException {
     long size = Files.size(jar);
     if (size > MAX_JAR_BYTES) {

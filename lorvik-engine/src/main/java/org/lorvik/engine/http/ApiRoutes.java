@@ -21,11 +21,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lorvik.client.ClusterFile;
 import org.lorvik.client.EventPage;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
+import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobStatus;
@@ -43,8 +46,10 @@ final class ApiRoutes {
 
   private final CoordinatorService service;
   private final JarStore jarStore;
+  private final ClusterFile cluster;
 
-  ApiRoutes(CoordinatorService service, JarStore jarStore) {
+  ApiRoutes(CoordinatorService service, JarStore jarStore, ClusterFile cluster) {
+    this.cluster = cluster;
     this.service = service;
     this.jarStore = jarStore;
   }
@@ -65,6 +70,10 @@ final class ApiRoutes {
     }
     return switch (route) {
       case "GET leader" -> confirmLeader();
+      case "GET coordinators" ->
+          cluster.coordinators().stream()
+              .map(member -> Map.of("id", member.id(), "url", cluster.getUrl(member)))
+              .toList();
       case "GET cluster" ->
           StatusDocuments.convertCluster(
               readLeader(ClientRequests::listWorkers), service.listMembers());
@@ -73,7 +82,10 @@ final class ApiRoutes {
           readLeader(ClientRequests::listJobs).stream().map(StatusDocuments::convertJob).toList();
       case "POST jobs" -> submitJob(exchange);
       case "GET jobs/{id}" ->
-          getJobStatus(id, !getQueryValue(uri, "partitions", "true").equals("false"));
+          StatusDocuments.convertJob(
+              getJobStatus(id, !getQueryValue(uri, "partitions", "true").equals("false")));
+      case "GET jobs/{id}/partition_ranges" ->
+          StatusDocuments.convertRanges(getJobStatus(id, true).getPartitionsList());
       case "GET jobs/{id}/events" ->
           pollEvents(id, getQueryInteger(uri, "from"), getQueryInteger(uri, "wait_ms"));
       case "POST jobs/{id}/cancel" -> cancelJob(id);
@@ -88,6 +100,26 @@ final class ApiRoutes {
     };
   }
 
+  String formatMetrics() throws InterruptedException {
+    try {
+      return PrometheusMetrics.formatLeader(
+          readLeader(PrometheusMetrics.Snapshot::readSnapshot), service.listMembers());
+    } catch (NotLeaderException exception) {
+      return PrometheusMetrics.formatFollower();
+    }
+  }
+
+  void sweepJars() throws IOException, InterruptedException {
+    try {
+      jarStore.deleteUnusedJars(
+          readLeader(ClientRequests::listJobs).stream()
+              .map(job -> job.getSpec().getRun().getProgram().getJarLocation())
+              .collect(Collectors.toSet()));
+    } catch (NotLeaderException exception) {
+      jarStore.restartGracePeriods();
+    }
+  }
+
   private Object confirmLeader() throws InterruptedException {
     return readLeader(requests -> Map.of());
   }
@@ -97,7 +129,7 @@ final class ApiRoutes {
     return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
   }
 
-  private Object getJobStatus(String jobId, boolean includesPartitions)
+  private JobStatus getJobStatus(String jobId, boolean includesPartitions)
       throws InterruptedException {
     Optional<JobStatus> status =
         readLeader(
@@ -107,7 +139,7 @@ final class ApiRoutes {
                     : requests.listJobs().stream()
                         .filter(job -> job.getId().equals(jobId))
                         .findAny());
-    return StatusDocuments.convertJob(status.orElseThrow(() -> createNotFound("job", jobId)));
+    return status.orElseThrow(() -> createNotFound("job", jobId));
   }
 
   private Object cancelJob(String jobId) throws InterruptedException {

@@ -1,62 +1,79 @@
 package org.lorvik.engine.http;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import org.lorvik.client.ClusterFile;
-import org.lorvik.client.Json;
 import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts HTTP requests, authenticates every one, and encodes results and errors as JSON. */
+/** Accepts HTTP requests, authenticates all but the dashboard's files, and encodes errors. */
 public final class HttpApiServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HttpApiServer.class);
 
   static {
     // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
     System.setProperty("sun.net.httpserver.nodelay", "true");
+    // In seconds. By default, an incomplete request keeps its connection indefinitely.
+    System.setProperty("sun.net.httpserver.maxReqTime", "600");
   }
 
   private final HttpServer server;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final ApiRoutes routes;
-  private final byte[] expectedAuthorization;
+  private final String token;
+  private final String readToken;
+  private final String securityPolicy;
 
-  private HttpApiServer(HttpServer server, ApiRoutes routes, String secret) {
+  private HttpApiServer(HttpServer server, ApiRoutes routes, ClusterFile cluster) {
     this.server = server;
     this.routes = routes;
-    this.expectedAuthorization = ("Bearer " + ClusterFile.deriveToken(secret)).getBytes(UTF_8);
+    this.token = ClusterFile.deriveToken(cluster.secret());
+    this.readToken = ClusterFile.deriveReadToken(cluster.secret());
+    this.securityPolicy =
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none';"
+            + " form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script';"
+            + " connect-src 'self' "
+            + cluster.coordinators().stream().map(cluster::getUrl).collect(Collectors.joining(" "));
   }
 
-  /** Serves {@code service} on {@code address}. Jars are stored under {@code storageLocation}. */
+  /** Serves {@code service}, which is one of the coordinators of {@code cluster}. */
   public static HttpApiServer start(
-      InetSocketAddress address,
-      String secret,
-      CoordinatorService service,
-      Storage storage,
-      String storageLocation)
+      InetSocketAddress address, ClusterFile cluster, CoordinatorService service, Storage storage)
       throws IOException {
-    var routes = new ApiRoutes(service, new JarStore(storage, storageLocation));
-    var api = new HttpApiServer(HttpServer.create(address, 0), routes, secret);
-    api.server.setExecutor(api.executor);
-    api.server.createContext("/", api::handleExchange);
-    api.server.start();
+    HttpServer server = cluster.tls() ? HttpsServer.create() : HttpServer.create();
+    if (server instanceof HttpsServer secureServer) {
+      secureServer.setHttpsConfigurator(new HttpsConfigurator(cluster.deriveHttpTls().context()));
+    }
+    server.bind(address, 0);
+    var routes = new ApiRoutes(service, new JarStore(storage, cluster), cluster);
+    var api = new HttpApiServer(server, routes, cluster);
+    server.setExecutor(api.executor);
+    server.createContext("/", api::handleExchange);
+    server.start();
+    api.executor.execute(api::deleteUnusedJars);
     return api;
   }
 
@@ -70,41 +87,96 @@ public final class HttpApiServer implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      int status = HTTP_OK;
-      Object result;
-      try {
-        checkAuthorization(exchange);
-        result = routes.routeRequest(exchange);
-      } catch (IOException | InterruptedException | RuntimeException exception) {
-        status =
-            switch (exception) {
-              case HttpStatusException failure -> failure.getStatus();
-              case NotLeaderException _, InterruptedException _ -> HTTP_UNAVAILABLE;
-              case IllegalArgumentException _ -> HTTP_BAD_REQUEST;
-              default -> HTTP_INTERNAL_ERROR;
-            };
-        if (status == HTTP_INTERNAL_ERROR) {
-          logger.error("Request {} failed", exchange.getRequestURI(), exception);
+  private void deleteUnusedJars() {
+    try {
+      while (true) {
+        Thread.sleep(JarStore.SWEEP_INTERVAL);
+        try {
+          routes.sweepJars();
+        } catch (IOException | RuntimeException exception) {
+          logger.warn("cannot delete unused jars: {}", exception.toString());
         }
-        result =
-            Map.of(
-                "error", Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
       }
-      byte[] body = (Json.GSON.toJson(result) + "\n").getBytes(UTF_8);
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-      exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
     }
   }
 
-  private void checkAuthorization(HttpExchange exchange) {
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
-    if (header == null || !MessageDigest.isEqual(expectedAuthorization, header.getBytes(UTF_8))) {
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      HttpResponse response;
+      try {
+        response = createResponse(exchange);
+      } catch (IOException | InterruptedException | RuntimeException exception) {
+        response = createErrorResponse(exchange, exception);
+      }
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Content-Type", response.contentType());
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set("Cache-Control", "no-store");
+      headers.set("Content-Security-Policy", securityPolicy);
+      // One coordinator's dashboard calls the others. No cookie exists that a page could reuse.
+      headers.set("Access-Control-Allow-Origin", "*");
+      boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+      exchange.sendResponseHeaders(response.status(), hasBody ? response.body().length : -1);
+      if (hasBody) {
+        exchange.getResponseBody().write(response.body());
+      }
+    }
+  }
+
+  private HttpResponse createResponse(HttpExchange exchange)
+      throws IOException, InterruptedException {
+    String method = exchange.getRequestMethod();
+    String path = exchange.getRequestURI().getRawPath();
+    if (method.equals("OPTIONS")) {
+      exchange.getResponseHeaders().set("Access-Control-Allow-Headers", "Authorization");
+      exchange.getResponseHeaders().set("Access-Control-Max-Age", "3600");
+      return HttpResponse.createJson(HTTP_OK, Map.of());
+    }
+    boolean isRead = method.equals("GET");
+    Optional<HttpResponse> file = isRead ? DashboardFiles.findFile(path) : Optional.empty();
+    if (file.isPresent()) {
+      return file.get();
+    }
+    checkAuthorization(exchange, isRead);
+    return isRead && path.equals("/metrics")
+        ? new HttpResponse(
+            HTTP_OK, PrometheusMetrics.CONTENT_TYPE, routes.formatMetrics().getBytes(UTF_8))
+        : HttpResponse.createJson(HTTP_OK, routes.routeRequest(exchange));
+  }
+
+  private static HttpResponse createErrorResponse(HttpExchange exchange, Exception exception) {
+    int status =
+        switch (exception) {
+          case HttpStatusException failure -> failure.getStatus();
+          case NotLeaderException _, InterruptedException _ -> HTTP_UNAVAILABLE;
+          case IllegalArgumentException _ -> HTTP_BAD_REQUEST;
+          default -> HTTP_INTERNAL_ERROR;
+        };
+    if (status == HTTP_INTERNAL_ERROR) {
+      logger.error("Request {} failed", exchange.getRequestURI(), exception);
+    }
+    return HttpResponse.createJson(
+        status,
+        Map.of("error", Objects.requireNonNullElse(exception.getMessage(), exception.toString())));
+  }
+
+  private void checkAuthorization(HttpExchange exchange, boolean isRead) {
+    if (hasToken(exchange, readToken)) {
+      if (!isRead) {
+        throw new HttpStatusException(HTTP_FORBIDDEN, "the read-only token allows only GET");
+      }
+    } else if (!hasToken(exchange, token)) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       throw new HttpStatusException(HTTP_UNAUTHORIZED, "the bearer token is missing or wrong");
     }
+  }
+
+  private static boolean hasToken(HttpExchange exchange, String expectedToken) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    return header != null
+        && MessageDigest.isEqual(
+            ("Bearer " + expectedToken).getBytes(UTF_8), header.getBytes(UTF_8));
   }
 }

@@ -1,28 +1,68 @@
 package org.lorvik.engine.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lorvik.client.ClusterFile;
 import org.lorvik.client.Sha256;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
 
-/** Stores uploaded jars by content hash, so that a repeated upload is idempotent. */
+/** Stores uploaded jars by content hash, and deletes those that no retained job names. */
 final class JarStore {
+  static final Duration SWEEP_INTERVAL = Duration.ofMinutes(10);
+
+  /** A jar is unused between its upload and its job's submission, so it survives these sweeps. */
+  static final int GRACE_SWEEP_COUNT = 6;
+
   private final Storage storage;
   private final String directory;
+  private final Map<String, Integer> unusedSweepCounts = new HashMap<>();
 
-  JarStore(Storage storage, String storageLocation) {
+  JarStore(Storage storage, ClusterFile cluster) {
     this.storage = storage;
-    this.directory = storageLocation + "/jars";
+    // Clusters may share a storage location, and each knows only its own jobs.
+    String clusterId =
+        Sha256.computeHex(("lorvik-jars:" + cluster.secret()).getBytes(UTF_8)).substring(0, 16);
+    this.directory = Locations.normalizeLocation(cluster.storage()) + "/jars/" + clusterId;
   }
 
   /** Returns the jar's location. {@code expectedHash} is its SHA-256 in hexadecimal. */
-  String storeJar(String expectedHash, byte[] content) throws IOException {
+  synchronized String storeJar(String expectedHash, byte[] content) throws IOException {
     String hash = Sha256.computeHex(content);
     if (!hash.equals(expectedHash)) {
       throw new IllegalArgumentException(
           "the body's SHA-256 is " + hash + ", but the path names " + expectedHash);
     }
     String location = directory + "/" + hash + ".jar";
+    unusedSweepCounts.remove(location);
     storage.writeFile(location, content);
     return location;
+  }
+
+  /** Deletes the jars that were absent from {@code usedLocations} throughout the grace period. */
+  synchronized void deleteUnusedJars(Set<String> usedLocations) throws IOException {
+    List<String> unusedLocations =
+        storage.listDirectory(directory).stream()
+            .map(FileStatus::location)
+            .filter(location -> !usedLocations.contains(location))
+            .toList();
+    unusedSweepCounts.keySet().retainAll(unusedLocations);
+    for (String location : unusedLocations) {
+      if (unusedSweepCounts.merge(location, 1, Integer::sum) > GRACE_SWEEP_COUNT) {
+        storage.deleteRecursively(location);
+      }
+    }
+  }
+
+  /** Restarts every grace period, because another leader may be accepting uploads. */
+  synchronized void restartGracePeriods() {
+    unusedSweepCounts.clear();
   }
 }

@@ -1,5 +1,6 @@
 package org.lorvik.engine.http;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.PartitionStatus;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMetrics;
@@ -23,7 +25,31 @@ final class StatusDocuments {
   private static final Comparator<String> ID_ORDER =
       Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
+  /** Consecutive partitions that have the same worker and progress. */
+  record PartitionRange(int first, int count, String worker, int completedSuperstep) {}
+
   private StatusDocuments() {}
+
+  static List<PartitionRange> convertRanges(List<PartitionStatus> partitions) {
+    List<PartitionRange> ranges = new ArrayList<>();
+    for (PartitionStatus partition : partitions) {
+      PartitionRange last = ranges.isEmpty() ? null : ranges.getLast();
+      int count =
+          last != null
+                  && last.first() + last.count() == partition.getId()
+                  && last.worker().equals(partition.getWorker())
+                  && last.completedSuperstep() == partition.getCompletedSuperstep()
+              ? ranges.removeLast().count()
+              : 0;
+      ranges.add(
+          new PartitionRange(
+              partition.getId() - count,
+              count + 1,
+              partition.getWorker(),
+              partition.getCompletedSuperstep()));
+    }
+    return ranges;
+  }
 
   static JobStatus convertJob(org.lorvik.engine.proto.JobStatus job) {
     JobSpec spec = job.getSpec();
@@ -36,6 +62,8 @@ final class StatusDocuments {
         spec.hasRun() ? "run" : spec.hasGenerate() ? "generate" : "import",
         convertText(spec.getRun().getProgram().getClassName()),
         new TreeMap<>(spec.getRun().getProgram().getParametersMap()),
+        convertText(
+            (spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph()).getLocation()),
         spec.getOutputLocation(),
         job.getSubmitTimeMs(),
         job.getVertexCount(),
@@ -69,8 +97,7 @@ final class StatusDocuments {
             .toList(),
         workers.stream()
             .map(StatusDocuments::convertWorker)
-            .sorted(Comparator.comparing(ClusterStatus.Worker::id, ID_ORDER))
-            .toList());
+            .sorted(Comparator.comparing(ClusterStatus.Worker::id, ID_ORDER)).toList(), System.currentTimeMillis());
   }
 
   static JobState convertState(org.lorvik.engine.proto.JobState state) {
@@ -104,7 +131,7 @@ final class StatusDocuments {
     Map<String, Long> metrics = new LinkedHashMap<>();
     for (var field : WorkerMetrics.getDescriptor().getFields()) {
       if (worker.getMetrics().getField(field) instanceof Number value) {
-        metrics.put(field.getName(), value.longValue());
+        metrics.put(field.getName(), Math.round(value.doubleValue()));
       }
     }
     return new ClusterStatus.Worker(

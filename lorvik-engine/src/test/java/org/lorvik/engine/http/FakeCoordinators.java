@@ -18,6 +18,7 @@ import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.process.RuntimeFixtures;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
@@ -34,6 +35,7 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   final Storage storage = new InMemoryStorage();
   final List<WorkerStatus> workers = new CopyOnWriteArrayList<>();
   final List<HttpApiServer> servers = new ArrayList<>();
+  final ClusterFile cluster;
   volatile int leaderIndex;
 
   /** This member accepts requests and never answers, like a process after SIGSTOP. */
@@ -75,23 +77,24 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   FakeCoordinators() throws IOException {
+    this(false);
+  }
+
+  FakeCoordinators(boolean usesTls) throws IOException {
     for (int index = 0; index < 3; index++) {
-      HttpApiServer server =
-          HttpApiServer.start(
-              new InetSocketAddress("127.0.0.1", 0),
-              SECRET,
-              new Member(index),
-              storage,
-              STORAGE_LOCATION);
-      servers.add(server);
-      int port = server.getPort();
+      int port = RuntimeFixtures.findFreeAddress().getPort();
       addresses.add(new ClusterFile.Coordinator("c" + index, "127.0.0.1", port, port, port));
+    }
+    cluster = new ClusterFile(1, SECRET, STORAGE_LOCATION, addresses, usesTls);
+    for (int index = 0; index < 3; index++) {
+      var address = new InetSocketAddress("127.0.0.1", addresses.get(index).httpPort());
+      servers.add(HttpApiServer.start(address, cluster, new Member(index), storage));
     }
   }
 
   LorvikClient createClient(String secret, Duration timeout) {
     return new LorvikClient(
-        new ClusterFile(1, secret, STORAGE_LOCATION, addresses, false), timeout);
+        new ClusterFile(1, secret, STORAGE_LOCATION, addresses, cluster.tls()), timeout);
   }
 
   synchronized void putJob(JobStatus job) {

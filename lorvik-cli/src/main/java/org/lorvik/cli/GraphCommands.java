@@ -1,0 +1,127 @@
+package org.lorvik.cli;
+
+import static org.lorvik.cli.UsageException.checkUsage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.Json;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.client.LorvikException;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.RoutingStorage;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "graph",
+    description = "Lists and deletes stored graphs.",
+    synopsisSubcommandLabel = "COMMAND")
+final class GraphCommands {
+  private static final String LOCAL_PREFIX = "file:";
+
+  @Command(name = "list", description = "Lists stored graphs with their sizes.")
+  int listGraphs(
+      @Parameters(
+              paramLabel = "URI",
+              arity = "0..1",
+              converter = Converters.Location.class,
+              description = "A stored graph, or a directory that contains some.")
+          @Nullable String directory,
+      @Option(
+              names = "--cluster",
+              paramLabel = "C",
+              description = "List the graphs that this cluster's retained jobs read or wrote.")
+          @Nullable Path cluster,
+      @Option(names = "--json", description = "Print JSON.") boolean isJson)
+      throws IOException, InterruptedException {
+    checkUsage(directory != null || cluster != null, "a URI or --cluster is required");
+    Set<String> locations = new TreeSet<>();
+    listJobs(cluster).stream().flatMap(GraphCommands::getLocations).forEach(locations::add);
+    List<GraphDirectory.Summary> graphs = new ArrayList<>();
+    int exitCode = 0;
+    try (RoutingStorage storage = new RoutingStorage()) {
+      if (directory != null) {
+        if (storage.getStatus(directory).isEmpty()) {
+          throw new LorvikException(directory + " does not exist");
+        }
+        locations.add(directory);
+        storage.listDirectory(directory).stream()
+            .filter(FileStatus::isDirectory)
+            .forEach(child -> locations.add(child.location()));
+      }
+      for (String location : locations) {
+        GraphDirectory graph = new GraphDirectory(storage, location);
+        try {
+          if (graph.hasManifest()) {
+            graphs.add(graph.readSummary());
+          }
+        } catch (IOException exception) {
+          System.err.println("lorvik: " + exception.getMessage());
+          exitCode = 1;
+        }
+      }
+    }
+    System.out.println(isJson ? Json.GSON.toJson(graphs) : StatusText.formatGraphs(graphs));
+    return exitCode;
+  }
+
+  @Command(name = "delete", description = "Deletes a stored graph that no unfinished job uses.")
+  void deleteGraph(
+      @Parameters(
+              paramLabel = "GRAPH",
+              converter = Converters.Location.class,
+              description = "The stored graph.")
+          String location,
+      @Option(
+              names = "--cluster",
+              paramLabel = "C",
+              description = "The cluster whose queued and running jobs are checked.")
+          @Nullable Path cluster,
+      @Option(names = "--no-cluster", description = "Check no cluster's jobs.")
+          boolean skipsJobCheck)
+      throws IOException, InterruptedException {
+    checkUsage(
+        (cluster == null) == skipsJobCheck,
+        "exactly one of --cluster and --no-cluster is required");
+    String prefix = resolveLinks(location) + "/";
+    for (JobStatus job : listJobs(cluster)) {
+      if (!job.state().isTerminal()) {
+        for (String usedLocation : getLocations(job).toList()) {
+          if ((resolveLinks(usedLocation) + "/").startsWith(prefix)) {
+            throw new LorvikException(
+                "%s is in use by job %s, which is %s".formatted(location, job.id(), job.state()));
+          }
+        }
+      }
+    }
+    try (RoutingStorage storage = new RoutingStorage()) {
+      new GraphDirectory(storage, resolveLinks(location)).deleteGraph();
+    }
+    System.err.println("Deleted " + location);
+  }
+
+  private static List<JobStatus> listJobs(@Nullable Path cluster) throws InterruptedException {
+    return cluster == null ? List.of() : LorvikClient.forCluster(cluster).listJobs();
+  }
+
+  private static Stream<String> getLocations(JobStatus job) {
+    return Stream.concat(Stream.ofNullable(job.input()), Stream.of(job.output()));
+  }
+
+  private static String resolveLinks(String location) throws IOException {
+    if (!location.startsWith(LOCAL_PREFIX)) {
+      return location;
+    }
+    Path path = Path.of(location.substring(LOCAL_PREFIX.length()));
+    return Files.exists(path) ? LOCAL_PREFIX + path.toRealPath() : location;
+  }
+}

@@ -1,0 +1,78 @@
+package org.lorvik.cli;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lorvik.client.LorvikException;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Storage;
+
+/** A location that may hold a stored graph. */
+record GraphDirectory(Storage storage, String location) {
+  private static final String MANIFEST_NAME = StoredGraph.GRAPH_NAME + ".manifest";
+  private static final String LAYOUTS_NAME = "layouts";
+
+  /** {@code bytes} includes the layouts. */
+  record Summary(
+      String location, long vertexCount, long edgeCount, int partitionCount, long bytes) {}
+
+  boolean hasManifest() throws IOException {
+    return storage.getStatus(location).filter(FileStatus::isDirectory).isPresent()
+        && storage.getStatus(getManifestLocation()).isPresent();
+  }
+
+  Summary readSummary() throws IOException {
+    GraphManifest manifest = StoredGraph.readManifest(storage, getManifestLocation());
+    return new Summary(
+        location,
+        countElements(manifest, SectionKind.VERTEX_IDS),
+        countElements(manifest, SectionKind.TARGETS),
+        manifest.getProperties().getFirstVertexIdsCount(),
+        sumFileSizes(location) + sumFileSizes(location + "/" + LAYOUTS_NAME));
+  }
+
+  /** Deletes nothing unless the directory holds a valid manifest and only that graph's files. */
+  void deleteGraph() throws IOException {
+    if (!hasManifest()) {
+      throw new LorvikException(location + " is not a stored graph: it has no " + MANIFEST_NAME);
+    }
+    Set<String> ownNames = new HashSet<>(List.of(MANIFEST_NAME, LAYOUTS_NAME, "_SUCCESS"));
+    StoredGraph.readManifest(storage, getManifestLocation())
+        .getColumnsList()
+        .forEach(column -> ownNames.addAll(column.getFileNamesList()));
+    List<FileStatus> children = storage.listDirectory(location);
+    for (FileStatus child : children) {
+      if (!ownNames.contains(child.getName())) {
+        throw new LorvikException(
+            child.location() + " is not part of the stored graph; move or delete it first");
+      }
+    }
+    // The manifest is deleted last, so that an interrupted deletion can be repeated.
+    for (FileStatus child : children) {
+      if (!child.getName().equals(MANIFEST_NAME)) {
+        storage.deleteRecursively(child.location());
+      }
+    }
+    storage.deleteRecursively(location);
+  }
+
+  private String getManifestLocation() {
+    return location + "/" + MANIFEST_NAME;
+  }
+
+  private long sumFileSizes(String directory) throws IOException {
+    return storage.listDirectory(directory).stream().mapToLong(FileStatus::size).sum();
+  }
+
+  private static long countElements(GraphManifest manifest, SectionKind kind) {
+    return manifest.getColumnsList().stream()
+        .filter(column -> column.getKind() == kind)
+        .flatMap(column -> column.getElementCountsList().stream())
+        .mapToLong(Integer::longValue)
+        .sum();
+  }
+}

@@ -1,0 +1,182 @@
+package org.lorvik.engine.http;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.lorvik.engine.coordinator.ClientRequests;
+import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerStatus;
+
+/** Renders the leader's view in Prometheus's text format. Nothing is kept between scrapes. */
+final class PrometheusMetrics {
+  static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  /** {@code activeJob} has at most one element, and {@code events} are that job's. */
+  record Snapshot(
+      List<JobStatus> jobs,
+      List<JobStatus> activeJob,
+      List<JobEvent> events,
+      List<WorkerStatus> workers) {
+    static Snapshot readSnapshot(ClientRequests requests) {
+      List<JobStatus> jobs = requests.listJobs();
+      List<JobStatus> activeJob =
+          jobs.stream()
+              .filter(job -> !StatusDocuments.convertState(job.getState()).isTerminal())
+              .limit(1)
+              .toList();
+      return new Snapshot(
+          jobs,
+          activeJob,
+          activeJob.isEmpty() ? List.of() : requests.getJobEvents(activeJob.getFirst().getId(), 0),
+          requests.listWorkers());
+    }
+  }
+
+  /** The metrics whose names start with {@code prefix}, with one sample per item. */
+  private final class Group<T> {
+    private final String prefix;
+    private final String label;
+    private final List<T> items;
+    private final Function<T, String> labelValue;
+
+    Group(String prefix, String label, List<T> items, Function<T, String> labelValue) {
+      this.prefix = prefix;
+      this.label = label;
+      this.items = items;
+      this.labelValue = labelValue;
+    }
+
+    void addMetric(String name, String help, ToDoubleFunction<T> value) {
+      addHeader(prefix + name, help);
+      for (T item : items) {
+        String escaped =
+            labelValue.apply(item).replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
+        addSample(prefix + name + "{" + label + "=\"" + escaped + "\"}", value.applyAsDouble(item));
+      }
+    }
+  }
+
+  private final StringBuilder text = new StringBuilder();
+
+  private PrometheusMetrics(boolean isLeader) {
+    addHeader("leader", "1 if this coordinator leads. Only the leader has the other metrics.");
+    addSample("leader", isLeader ? 1 : 0);
+  }
+
+  static String formatFollower() {
+    return new PrometheusMetrics(false).text.toString();
+  }
+
+  static String formatLeader(Snapshot snapshot, List<MemberStatus> members) {
+    PrometheusMetrics metrics = new PrometheusMetrics(true);
+    metrics.addCluster(snapshot, members);
+    metrics.addWorkers(snapshot.workers().stream().filter(WorkerStatus::getAlive).toList());
+    metrics.addActiveJob(snapshot);
+    return metrics.text.toString();
+  }
+
+  private void addCluster(Snapshot snapshot, List<MemberStatus> members) {
+    new Group<>("coordinator_", "coordinator", members, MemberStatus::id)
+        .addMetric("up", "1 if the leader reaches it.", member -> member.isAlive() ? 1 : 0);
+    new Group<>("", "state", List.of("live", "draining", "lost"), state -> state)
+        .addMetric(
+            "workers",
+            "Workers by state.",
+            state ->
+                snapshot.workers().stream()
+                    .filter(worker -> getState(worker).equals(state))
+                    .count());
+    List<JobState> states =
+        Stream.of(JobState.values()).filter(state -> state != JobState.UNRECOGNIZED).toList();
+    new Group<>("", "state", states, state -> state.name().toLowerCase(Locale.ROOT))
+        .addMetric(
+            "jobs",
+            "Retained jobs by state.",
+            state -> snapshot.jobs().stream().filter(job -> job.getState() == state).count());
+  }
+
+  private void addWorkers(List<WorkerStatus> workers) {
+    var group = new Group<>("worker_", "worker", workers, worker -> worker.getInfo().getId());
+    group.addMetric(
+        "partitions",
+        "Partitions of the active job.",
+        worker ->
+            worker.getShardsList().stream().mapToInt(ShardAssignment::getPartitionCount).sum());
+    group.addMetric(
+        "memory_bytes",
+        "Native memory in use.",
+        worker -> worker.getMetrics().getNativeMemoryBytes());
+    group.addMetric(
+        "memory_limit_bytes", "The memory limit.", worker -> worker.getInfo().getMemoryBytes());
+    group.addMetric(
+        "log_bytes", "The size of the message log.", worker -> worker.getMetrics().getLogBytes());
+    group.addMetric(
+        "compute_seconds",
+        "Busy time in the last superstep.",
+        worker -> worker.getMetrics().getComputeMs() / 1000.0);
+    group.addMetric(
+        "rejected_frames_total",
+        "Frames of an old job or epoch.",
+        worker -> worker.getMetrics().getRejectedFrameCount());
+  }
+
+  private void addActiveJob(Snapshot snapshot) {
+    // Prometheus reserves the label "job" for the scrape configuration.
+    var group = new Group<>("job_", "job_id", snapshot.activeJob(), JobStatus::getId);
+    group.addMetric("superstep", "The last completed superstep, or -1.", JobStatus::getSuperstep);
+    group.addMetric(
+        "checkpoint_superstep", "The last checkpoint, or -1.", JobStatus::getCheckpointSuperstep);
+    List<JobEvent> events = snapshot.events();
+    group.addMetric(
+        "superstep_seconds_total",
+        "The duration of the completed supersteps.",
+        sumEvents(events, event -> event.getSuperstepCompleted().getDurationMs() / 1000));
+    group.addMetric(
+        "network_bytes_total",
+        "Bytes that the completed supersteps sent.",
+        sumEvents(events, event -> event.getSuperstepCompleted().getNetworkBytes()));
+    group.addMetric(
+        "checkpoint_bytes_total",
+        "Bytes of the committed checkpoints.",
+        sumEvents(events, event -> event.getCheckpointCommitted().getBytes()));
+    group.addMetric(
+        "lost_workers_total",
+        "Workers lost during the job.",
+        sumEvents(events, event -> event.hasWorkerLost() ? 1 : 0));
+    group.addMetric(
+        "recovery_seconds_total",
+        "Reload and redo time of the completed recoveries.",
+        sumEvents(
+            events,
+            event ->
+                (event.getRecoveryCompleted().getReloadMs()
+                        + event.getRecoveryCompleted().getRedoMs())
+                    / 1000));
+  }
+
+  private static ToDoubleFunction<JobStatus> sumEvents(
+      List<JobEvent> events, ToDoubleFunction<JobEvent> value) {
+    return _ -> events.stream().mapToDouble(value).sum();
+  }
+
+  private static String getState(WorkerStatus worker) {
+    return !worker.getAlive() ? "lost" : worker.getDraining() ? "draining" : "live";
+  }
+
+  private void addHeader(String name, String help) {
+    String type = name.endsWith("_total") ? "counter" : "gauge";
+    text.append("# HELP lorvik_%1$s %2$s\n# TYPE lorvik_%1$s %3$s\n".formatted(name, help, type));
+  }
+
+  private void addSample(String series, double value) {
+    text.append("lorvik_").append(series).append(' ');
+    text.append(value == (long) value ? Long.toString((long) value) : Double.toString(value));
+    text.append('\n');
+  }
+}

@@ -1,0 +1,45 @@
+package org.lorvik.engine.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.client.Sha256;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+final class JarStoreTest {
+  private final Storage storage = new InMemoryStorage();
+  private final JarStore store = createStore("secret");
+
+  @Test
+  void deletesOnlyItsOwnUnusedJarsAfterTheGracePeriod() throws IOException {
+    String used = uploadJar(store, 1);
+    String unused = uploadJar(store, 2);
+    String uploadedAgain = uploadJar(store, 3);
+    String otherClustersJar = uploadJar(createStore("other secret"), 2);
+    for (int sweep = 0; sweep < JarStore.GRACE_SWEEP_COUNT; sweep++) {
+      store.deleteUnusedJars(Set.of(used));
+    }
+    assertThat(storage.getStatus(unused)).isPresent();
+
+    uploadJar(store, 3);
+    store.deleteUnusedJars(Set.of(used));
+    assertThat(storage.getStatus(unused)).isEmpty();
+    for (String location : List.of(used, uploadedAgain, otherClustersJar)) {
+      assertThat(storage.getStatus(location)).as(location).isPresent();
+    }
+  }
+
+  private JarStore createStore(String secret) {
+    var coordinator = new ClusterFile.Coordinator("c0", "127.0.0.1", 1, 2, 3);
+    return new JarStore(storage, new ClusterFile(1, secret, "file:/storage", List.of(coordinator), false));
+  }
+
+  private static String uploadJar(JarStore store, int size) throws IOException {
+    return store.storeJar(Sha256.computeHex(new byte[size]), new byte[size]);
+  }
+}
