@@ -240,6 +240,7 @@
             <configuration>
               <doclint>all,-missing</doclint>
               <quiet>true</quiet>
+              <additionalOptions>--no-fonts</additionalOptions>
               <excludePackageNames>org.lorvik.client.tls</excludePackageNames>
             </configuration>
             <executions>

@@ -65,13 +65,18 @@ public final class Main {
         .addShutdownHook(new Thread(() -> interruptCommand(commandThread, commandEnd)));
     int exitCode;
     try {
-      exitCode = createCommandLine(arguments).execute(arguments);
+      exitCode = executeCommand(arguments);
     } finally {
       commandEnd.countDown();
     }
     if (!isShuttingDown) {
       System.exit(exitCode);
     }
+  }
+
+  /** Runs a command on the calling thread, and returns its exit code. */
+  public static int executeCommand(String... arguments) {
+    return createCommandLine(arguments).execute(arguments);
   }
 
   /** Builds only the command that {@code arguments} names, since picocli's reflection is slow. */

@@ -41,7 +41,13 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
 
   @Override
   public void applyCommand(Command command) {
+    ReplicatedJob job =
+        command.hasRemoveWorker() ? state.getActiveJob() : state.findJob(command.getJobId());
+    int eventCount = job == null ? 0 : job.getData().getEventsCount();
     state.applyCommand(command);
+    if (leader != null && job != null) {
+      JobEventLogger.logEvents(job.getData(), eventCount);
+    }
     CompletableFuture<Void> waiting = nextEvent;
     if (waiting != null) {
       nextEvent = null;

@@ -97,7 +97,9 @@ final class StatusDocuments {
             .toList(),
         workers.stream()
             .map(StatusDocuments::convertWorker)
-            .sorted(Comparator.comparing(ClusterStatus.Worker::id, ID_ORDER)).toList(), System.currentTimeMillis());
+            .sorted(Comparator.comparing(ClusterStatus.Worker::id, ID_ORDER))
+            .toList(),
+        System.currentTimeMillis());
   }
 
   static JobState convertState(org.lorvik.engine.proto.JobState state) {

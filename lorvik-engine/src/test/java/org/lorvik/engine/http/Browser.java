@@ -26,29 +26,44 @@ final class Browser implements AutoCloseable {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findProgram("chromium"))
-            .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-                "--disable-background-networking", "--disable-component-update", "--disable-sync",
-                "--user-data-dir=" + profileDirectory, "--window-size=1280,1400");
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + profileDirectory,
+                "--window-size=1280,1400");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
     // The certificate of a test cluster is self-signed.
     options.setAcceptInsecureCerts(true);
-    driver = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(driverFile).build(), options);
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driverFile).build(), options);
   }
 
   /** Returns the visible text of an element, or the description of a canvas. */
   String getText(String id) {
-    return (String) driver.executeScript(
-        "const e = document.getElementById(arguments[0]); return e.hidden ? '' : e.ariaLabel ?? e.innerText", id);
+    return (String)
+        driver.executeScript(
+            "const e = document.getElementById(arguments[0]); return e.hidden ? '' : e.ariaLabel ??"
+                + " e.innerText",
+            id);
   }
 
   void waitForText(String id, String expectedText) throws InterruptedException {
-    RuntimeFixtures.waitUntil("#" + id + " contains " + expectedText, () -> getText(id).contains(expectedText));
+    RuntimeFixtures.waitUntil(
+        "#" + id + " contains " + expectedText, () -> getText(id).contains(expectedText));
   }
 
   List<String> takeConsoleMessages() {
-    return driver.manage().logs().get(LogType.BROWSER).getAll().stream().map(LogEntry::getMessage).toList();
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .toList();
   }
 
   void saveScreenshot(String name) throws IOException {

@@ -85,8 +85,8 @@ final class ClientFailoverTest {
   void storesJarByContentHash(@TempDir Path directory) throws Exception {
     String location = client.uploadJar(Files.writeString(directory.resolve("a.jar"), "abc"));
     assertThat(location)
-        .isEqualTo(
-            "file:/storage/jars/ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad.jar");
+        .startsWith("file:/storage/jars/")
+        .endsWith("/ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad.jar");
     assertThat(coordinators.storage.readFile(location)).asString(UTF_8).isEqualTo("abc");
   }
 

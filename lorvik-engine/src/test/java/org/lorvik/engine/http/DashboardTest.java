@@ -63,10 +63,24 @@ final class DashboardTest {
   void showsUsersTextAsText() throws Exception {
     coordinators = new FakeCoordinators();
     String text = "<img id=injected src=x onerror=alert(1)>&amp;\"'";
-    JobStatus.Builder job = JobStatus.newBuilder().setId("job-1").setState(JobState.FAILED).setReason(text + "\n\tat A.b(A.java:1)");
-    job.putSummary(text, text).getSpecBuilder().setOutputLocation(text).getRunBuilder().getProgramBuilder().setClassName(text);
+    JobStatus.Builder job =
+        JobStatus.newBuilder()
+            .setId("job-1")
+            .setState(JobState.FAILED)
+            .setReason(text + "\n\tat A.b(A.java:1)");
+    job.putSummary(text, text)
+        .getSpecBuilder()
+        .setOutputLocation(text)
+        .getRunBuilder()
+        .getProgramBuilder()
+        .setClassName(text);
     coordinators.putJob(job.build());
-    coordinators.putJob(JobStatus.newBuilder().setId("job-2").setState(JobState.PAUSED).setReason("1 of 2 required workers are alive").build());
+    coordinators.putJob(
+        JobStatus.newBuilder()
+            .setId("job-2")
+            .setState(JobState.PAUSED)
+            .setReason("1 of 2 required workers are alive")
+            .build());
     JobEvent.Builder event = JobEvent.newBuilder();
     event.getWorkerLostBuilder().setWorker(text).setCause(text);
     coordinators.appendEvent(event.build());
@@ -82,9 +96,13 @@ final class DashboardTest {
       assertThat(browser.getText(id)).as(id).contains(text);
     }
     assertThat(browser.driver.findElements(By.id("injected"))).isEmpty();
-    assertThat(browser.takeConsoleMessages()).noneMatch(message -> message.contains("Content Security Policy"));
-    assertThat(browser.driver.executeScript("try { document.body.innerHTML = '<b>'; } catch (error) { return error.message; }"))
-        .asString().contains("TrustedHTML");
+    assertThat(browser.takeConsoleMessages())
+        .noneMatch(message -> message.contains("Content Security Policy"));
+    assertThat(
+            browser.driver.executeScript(
+                "try { document.body.innerHTML = '<b>'; } catch (error) { return error.message; }"))
+        .asString()
+        .contains("TrustedHTML");
     browser.saveScreenshot("failed");
   }
 
@@ -102,14 +120,20 @@ final class DashboardTest {
     browser.waitForText("connection", "No leader");
     appendSupersteps(3, 5, 100);
     coordinators.leaderIndex = 2;
-    RuntimeFixtures.waitUntil("the warning is hidden", () -> browser.getText("connection").isEmpty());
+    RuntimeFixtures.waitUntil(
+        "the warning is hidden", () -> browser.getText("connection").isEmpty());
     assertThat(browser.getText("timeline")).isEqualTo("5 supersteps");
   }
 
   @Test
   void showsRecoveryOfLargeCluster() throws Exception {
     coordinators = new FakeCoordinators();
-    JobStatus.Builder job = JobStatus.newBuilder().setId("job-1").setState(JobState.RUNNING).setSuperstep(9999).setSubmitTimeMs(START_MILLIS);
+    JobStatus.Builder job =
+        JobStatus.newBuilder()
+            .setId("job-1")
+            .setState(JobState.RUNNING)
+            .setSuperstep(9999)
+            .setSubmitTimeMs(START_MILLIS);
     job.getSpecBuilder().getRunBuilder().getProgramBuilder().setClassName("example.PageRank");
     List<WorkerStatus> workers = new ArrayList<>();
     Random random = new Random(1);
@@ -119,7 +143,11 @@ final class DashboardTest {
       WorkerStatus.Builder worker = WorkerStatus.newBuilder().setAlive(true);
       worker.getInfoBuilder().setId("w" + index).setMemoryBytes(4L << 30);
       worker.addShardsBuilder().setFirstPartition(first).setPartitionCount(end - first);
-      worker.getMetricsBuilder().setComputeMs(index == 777 ? 900 : 200 + random.nextInt(50)).setNativeMemoryBytes(random.nextLong(3L << 30)).setLogBytes(random.nextInt(1 << 30));
+      worker
+          .getMetricsBuilder()
+          .setComputeMs(index == 777 ? 900 : 200 + random.nextInt(50))
+          .setNativeMemoryBytes(random.nextLong(3L << 30))
+          .setLogBytes(random.nextInt(1 << 30));
       workers.add(worker.build());
       for (int id = first; id < end; id++) {
         job.addPartitionsBuilder().setId(id).setWorker("w" + index).setCompletedSuperstep(9999);
@@ -132,23 +160,33 @@ final class DashboardTest {
     browser.waitForText("map", "1,000 workers; partitions: 32768 never lost");
     assertThat(browser.getText("timeline")).isEqualTo("10,000 supersteps");
     assertThat(browser.getText("stragglers")).containsPattern("1 straggler\\s+w777");
-    assertThat((Long) browser.driver.executeScript("return document.querySelectorAll('*').length")).isLessThan(300);
+    assertThat((Long) browser.driver.executeScript("return document.querySelectorAll('*').length"))
+        .isLessThan(300);
 
     coordinators.workers.set(0, workers.getFirst().toBuilder().setAlive(false).build());
-    appendEvent("worker_lost { worker: 'w0' cause: 'its process exited' shards { partition_count: 32 } }");
+    appendEvent(
+        "worker_lost { worker: 'w0' cause: 'its process exited' shards { partition_count: 32 } }");
     browser.waitForText("map", "32736 never lost, 32 lost");
 
     StringBuilder assignments = new StringBuilder();
     for (int id = 0; id < 32; id++) {
       String worker = "w" + (1 + 31 * id);
       job.getPartitionsBuilder(id).setWorker(worker).setCompletedSuperstep(9995);
-      assignments.append("assignments { worker_id: '%s' first_partition: %d partition_count: 1 }".formatted(worker, id));
+      assignments.append(
+          "assignments { worker_id: '%s' first_partition: %d partition_count: 1 }"
+              .formatted(worker, id));
     }
     coordinators.putJob(job.setState(JobState.RECOVERING).build());
-    appendEvent("recovery_started { epoch: 2 checkpoint_superstep: 9990 target_superstep: 9999 " + assignments + "}");
+    appendEvent(
+        "recovery_started { epoch: 2 checkpoint_superstep: 9990 target_superstep: 9999 "
+            + assignments
+            + "}");
     browser.waitForText("map", "32736 never lost, 32 recomputing, 32 reassigned");
     browser.saveScreenshot("large");
-    System.out.println("Render time in ms: " + browser.driver.executeScript("return performance.getEntriesByName('render')[0].duration"));
+    System.out.println(
+        "Render time in ms: "
+            + browser.driver.executeScript(
+                "return performance.getEntriesByName('render')[0].duration"));
 
     appendEvent("recovery_completed { epoch: 2 recomputed { partition_count: 32 } }");
     browser.waitForText("map", "32736 never lost, 32 recovered");
@@ -156,18 +194,24 @@ final class DashboardTest {
 
   private void openDashboard(int coordinatorIndex, String token) {
     ClusterFile cluster = coordinators.cluster;
-    browser.driver.get(cluster.getUrl(cluster.coordinators().get(coordinatorIndex)) + "/#token=" + token);
+    browser.driver.get(
+        cluster.getUrl(cluster.coordinators().get(coordinatorIndex)) + "/#token=" + token);
   }
 
   private void appendSupersteps(int first, int end, int durationMillis) {
     for (int superstep = first; superstep < end; superstep++) {
       JobEvent.Builder event = JobEvent.newBuilder();
-      event.getSuperstepCompletedBuilder().setSuperstep(superstep).setDurationMs(durationMillis).setTimeMs(START_MILLIS + (superstep + 1L) * durationMillis);
+      event
+          .getSuperstepCompletedBuilder()
+          .setSuperstep(superstep)
+          .setDurationMs(durationMillis)
+          .setTimeMs(START_MILLIS + (superstep + 1L) * durationMillis);
       coordinators.appendEvent(event.build());
     }
   }
 
   private void appendEvent(String text) throws TextFormat.ParseException {
-    coordinators.appendEvent(TextFormat.parse("time_ms: " + (START_MILLIS + 3_500_000) + " " + text, JobEvent.class));
+    coordinators.appendEvent(
+        TextFormat.parse("time_ms: " + (START_MILLIS + 3_500_000) + " " + text, JobEvent.class));
   }
 }

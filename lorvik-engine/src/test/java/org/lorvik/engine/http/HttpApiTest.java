@@ -125,33 +125,55 @@ final class HttpApiTest {
   }
 
   @Test
-void mergesPartitionsIntoRanges() throws Exception {
-coordinators.putJob(TextFormat.parse("""
+  void mergesPartitionsIntoRanges() throws Exception {
+    coordinators.putJob(
+        TextFormat.parse(
+            """
             id: "j" partitions { id: 0 worker: "a" } partitions { id: 1 worker: "a" } partitions { id: 2 worker: "b" }
             partitions { id: 3 worker: "b" completed_superstep: 1 }
-            """, JobStatus.class));
-assertThat(JsonParser.parseString(sendRequest("GET", "/api/v1/jobs/j/partition_ranges", "", TOKEN).body())).isEqualTo(JsonParser.parseString("""
+            """,
+            JobStatus.class));
+    assertThat(
+            JsonParser.parseString(
+                sendRequest("GET", "/api/v1/jobs/j/partition_ranges", "", TOKEN).body()))
+        .isEqualTo(
+            JsonParser.parseString(
+                """
                 [{first: 0, count: 2, worker: a, completed_superstep: 0}, {first: 2, count: 1, worker: b, completed_superstep: 0},
                  {first: 3, count: 1, worker: b, completed_superstep: 1}]
                 """));
-}
+  }
 
-@Test
-void onlyLeaderExportsClusterMetrics() throws Exception {
-coordinators.putJob(JobStatus.newBuilder().setId("j").setSuperstep(4).build());
-coordinators.appendEvent(TextFormat.parse("superstep_completed { network_bytes: 5000000000 }", JobEvent.class));
-coordinators.appendEvent(TextFormat.parse("worker_lost {}", JobEvent.class));
-WorkerStatus.Builder worker = WorkerStatus.newBuilder().setAlive(true);
-worker.getInfoBuilder().setId("a\"b\\\n");
-worker.getMetricsBuilder().setComputeMs(250);
-coordinators.workers.add(worker.build());
-assertThat(sendRequest("GET", "/metrics", "", TOKEN).body().lines()).contains("lorvik_leader 1", "lorvik_jobs{state=\"queued\"} 1", "lorvik_workers{state=\"live\"} 1",
-"lorvik_job_superstep{job_id=\"j\"} 4", "lorvik_job_network_bytes_total{job_id=\"j\"} 5000000000", "lorvik_job_lost_workers_total{job_id=\"j\"} 1", "lorvik_worker_compute_seconds{worker=\"a\\\"b\\\\\\n\"} 0.25");
-coordinators.leaderIndex = 1;
-assertThat(sendRequest("GET", "/metrics", "", TOKEN).body().lines().filter(line -> !line.startsWith("#"))).containsExactly("lorvik_leader 0");
-}
+  @Test
+  void onlyLeaderExportsClusterMetrics() throws Exception {
+    coordinators.putJob(JobStatus.newBuilder().setId("j").setSuperstep(4).build());
+    coordinators.appendEvent(
+        TextFormat.parse("superstep_completed { network_bytes: 5000000000 }", JobEvent.class));
+    coordinators.appendEvent(TextFormat.parse("worker_lost {}", JobEvent.class));
+    WorkerStatus.Builder worker = WorkerStatus.newBuilder().setAlive(true);
+    worker.getInfoBuilder().setId("a\"b\\\n");
+    worker.getMetricsBuilder().setComputeMs(250);
+    coordinators.workers.add(worker.build());
+    assertThat(sendRequest("GET", "/metrics", "", TOKEN).body().lines())
+        .contains(
+            "lorvik_leader 1",
+            "lorvik_jobs{state=\"queued\"} 1",
+            "lorvik_workers{state=\"live\"} 1",
+            "lorvik_job_superstep{job_id=\"j\"} 4",
+            "lorvik_job_network_bytes_total{job_id=\"j\"} 5000000000",
+            "lorvik_job_lost_workers_total{job_id=\"j\"} 1",
+            "lorvik_worker_compute_seconds{worker=\"a\\\"b\\\\\\n\"} 0.25");
+    coordinators.leaderIndex = 1;
+    assertThat(
+            sendRequest("GET", "/metrics", "", TOKEN)
+                .body()
+                .lines()
+                .filter(line -> !line.startsWith("#")))
+        .containsExactly("lorvik_leader 0");
+  }
 
-@Test void encodesClusterStatus() throws Exception {
+  @Test
+  void encodesClusterStatus() throws Exception {
     coordinators.workers.add(
         TextFormat.parse(
             """

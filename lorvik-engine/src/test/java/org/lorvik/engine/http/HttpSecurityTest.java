@@ -28,7 +28,10 @@ final class HttpSecurityTest {
 
   HttpSecurityTest(boolean usesTls) throws IOException {
     coordinators = new FakeCoordinators(usesTls);
-    sockets = usesTls ? coordinators.cluster.deriveHttpTls().context().getSocketFactory() : SocketFactory.getDefault();
+    sockets =
+        usesTls
+            ? coordinators.cluster.deriveHttpTls().context().getSocketFactory()
+            : SocketFactory.getDefault();
   }
 
   @Test
@@ -42,15 +45,23 @@ final class HttpSecurityTest {
   void readTokenAllowsOnlyGet() throws Exception {
     String token = ClusterFile.deriveReadToken(FakeCoordinators.SECRET);
     assertThat(sendText(sockets, formatRequest("GET /api/v1/jobs", token, ""))).contains(" 200 ");
-    for (String line : new String[] {"POST /api/v1/jobs", "POST /api/v1/jobs/j/cancel", "POST /api/v1/workers/w/drain", "PUT /api/v1/jars/0"}) {
+    for (String line :
+        new String[] {
+          "POST /api/v1/jobs",
+          "POST /api/v1/jobs/j/cancel",
+          "POST /api/v1/workers/w/drain",
+          "PUT /api/v1/jars/0"
+        }) {
       assertThat(sendText(sockets, formatRequest(line, token, ""))).as(line).contains(" 403 ");
     }
-    assertThat(sendText(sockets, formatRequest("GET /api/v1/jobs?token=" + token, "", ""))).contains(" 401 ");
+    assertThat(sendText(sockets, formatRequest("GET /api/v1/jobs?token=" + token, "", "")))
+        .contains(" 401 ");
   }
 
   @Test
   void answersPlainTextOnlyWithoutTls() throws Exception {
-    String response = sendText(SocketFactory.getDefault(), formatRequest("GET /api/v1/jobs", TOKEN, ""));
+    String response =
+        sendText(SocketFactory.getDefault(), formatRequest("GET /api/v1/jobs", TOKEN, ""));
     assertThat(response.startsWith("HTTP/1.1 200")).isEqualTo(!coordinators.cluster.tls());
   }
 
@@ -60,8 +71,16 @@ final class HttpSecurityTest {
     try (Socket other = connectSocket(sockets)) {
       other.getOutputStream().write(goodRequest.substring(0, 30).getBytes(ISO_8859_1));
       assertThat(sendText(sockets, "\0\1\2\r\n\r\n")).contains(" 400 ");
-      assertThat(sendText(sockets, formatRequest("POST /api/v1/jobs", TOKEN, "Content-Length: -5\r\n"))).contains(" 400 ");
-      assertThat(sendText(sockets, formatRequest("GET /api/v1/leader", TOKEN, "Padding: " + "x".repeat(1 << 20) + "\r\n"))).doesNotContain(" 200 ");
+      assertThat(
+              sendText(
+                  sockets, formatRequest("POST /api/v1/jobs", TOKEN, "Content-Length: -5\r\n")))
+          .contains(" 400 ");
+      assertThat(
+              sendText(
+                  sockets,
+                  formatRequest(
+                      "GET /api/v1/leader", TOKEN, "Padding: " + "x".repeat(1 << 20) + "\r\n")))
+          .doesNotContain(" 200 ");
 
       other.getOutputStream().write(goodRequest.substring(30).getBytes(ISO_8859_1));
       assertThat(new String(other.getInputStream().readAllBytes(), ISO_8859_1)).contains(" 200 ");
@@ -69,7 +88,12 @@ final class HttpSecurityTest {
   }
 
   private static String formatRequest(String line, String token, String headers) {
-    return line + " HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer " + token + "\r\n" + headers + "\r\n";
+    return line
+        + " HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer "
+        + token
+        + "\r\n"
+        + headers
+        + "\r\n";
   }
 
   /** Returns what arrives until the server closes the connection, or "" if it resets it. */

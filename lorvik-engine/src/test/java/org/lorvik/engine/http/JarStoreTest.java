@@ -36,7 +36,8 @@ final class JarStoreTest {
 
   private JarStore createStore(String secret) {
     var coordinator = new ClusterFile.Coordinator("c0", "127.0.0.1", 1, 2, 3);
-    return new JarStore(storage, new ClusterFile(1, secret, "file:/storage", List.of(coordinator), false));
+    return new JarStore(
+        storage, new ClusterFile(1, secret, "file:/storage", List.of(coordinator), false));
   }
 
   private static String uploadJar(JarStore store, int size) throws IOException {

@@ -97,7 +97,7 @@ public final class RunningCommand implements AutoCloseable {
     Files.delete(stderrFile);
   }
 
-  private static Stream<String> flattenArguments(Object argument) {
+  static Stream<String> flattenArguments(Object argument) {
     return argument instanceof Collection<?> elements
         ? elements.stream().flatMap(RunningCommand::flattenArguments)
         : Stream.of(argument.toString());

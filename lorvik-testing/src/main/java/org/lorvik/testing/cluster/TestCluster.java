@@ -1,6 +1,7 @@
 package org.lorvik.testing.cluster;
 
 import static org.lorvik.testing.cluster.RunningCommand.runCommand;
+import static org.lorvik.testing.cluster.InProcessCommand.runInProcess;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,9 +57,9 @@ public final class TestCluster implements AutoCloseable {
     return LorvikClient.forCluster(directory);
   }
 
-  /** Runs a command with {@code --cluster} set to this cluster. */
+  /** Runs a command in this JVM, with {@code --cluster} set to this cluster. */
   public CommandResult runOnCluster(Object... arguments) throws IOException, InterruptedException {
-    return runCommand(List.of(arguments), "--cluster", directory);
+    return runInProcess(List.of(arguments), "--cluster", directory);
   }
 
   /** Runs {@code lorvik run} to completion. */
@@ -135,7 +136,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void addWorkers(int count, Object... options) throws IOException, InterruptedException {
-    runOnCluster("cluster", "add-workers", "--count", count, List.of(options)).requireSuccess();
+    runCommand("cluster", "add-workers", "--count", count, List.of(options), "--cluster", directory).requireSuccess();
   }
 
   /** Starts the processes that are not running. */

@@ -172,7 +172,9 @@ final class ClusterLifecycleTest {
                 2)) {
       Polling.waitUntil(
           "the coordinator answers",
-          () -> runCommand("cluster", "status", "--cluster", file).exitCode() == 0);
+          () ->
+              InProcessCommand.runInProcess("cluster", "status", "--cluster", file).exitCode()
+                  == 0);
       runCommand(
               "run",
               "wcc",

@@ -134,7 +134,9 @@ final class JobErrorsTest {
 
   @Test
   void reportsUnknownJobAndWrongSecret() throws Exception {
-    assertThat(getErrorMessage(cluster.runOnCluster("job", "wait", "absent"), 1))
+    assertThat(
+            getErrorMessage(
+                runCommand("job", "wait", "absent", "--cluster", cluster.getDirectory()), 1))
         .contains("no job 'absent'");
     ClusterFile file = ClusterFile.readFile(cluster.getDirectory());
     Path otherFile = directory.resolve("other.json");

@@ -88,14 +88,14 @@ function computeLayout(width, boxCount, cellCount) {
 
 function drawBox(chart, box, x, y, layout, recovery) {
   const { padding, labelHeight, boxWidth, cellSize, cellsPerRow } = layout;
-  chart.fillRectangle(
-    box.isLost ? "lost" : "page",
-    x,
-    y,
-    boxWidth,
-    layout.boxHeight,
-    box.isLost ? 0.14 : 1,
-  );
+  // Small cells are hard to find, so a small box takes the color of its recomputing cells.
+  const isRecomputing = !labelHeight && box.cells.some((cell) => cell.state === "recomputing");
+  const [color, opacity] = box.isLost
+    ? ["lost", labelHeight ? 0.14 : 0.6]
+    : isRecomputing
+      ? ["recomputing", 0.7]
+      : ["page", 1];
+  chart.fillRectangle(color, x, y, boxWidth, layout.boxHeight, opacity);
   if (labelHeight) {
     const status = box.isLost ? "lost" : box.worker?.draining ? "drain" : `${box.cells.length}`;
     const maxLength = Math.floor((boxWidth - 2 * padding) / 7) - status.length;
