@@ -32,7 +32,8 @@ final class ConfigOptionTest {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '|', quoteCharacter = '`',
+      delimiter = '|',
+      quoteCharacter = '`',
       textBlock =
           """
           thread = 2              | unknown key 'thread'

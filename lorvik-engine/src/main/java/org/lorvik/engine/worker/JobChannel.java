@@ -10,13 +10,20 @@ import org.lorvik.engine.protocol.Scheduler;
 final class JobChannel {
   final long jobNumber;
   final long incarnation;
+  final String logPrefix;
   final Scheduler scheduler;
   final WorkerNetwork network;
   private volatile boolean isClosed;
   private int pendingWorkCount;
   private @Nullable Runnable onIdle;
 
-  JobChannel(long jobNumber, long incarnation, Scheduler scheduler, WorkerNetwork network) {
+  JobChannel(
+      long jobNumber,
+      String workerId,
+      long incarnation,
+      Scheduler scheduler,
+      WorkerNetwork network) {
+    this.logPrefix = "job=job-" + jobNumber + " worker=" + workerId;
     this.jobNumber = jobNumber;
     this.incarnation = incarnation;
     this.scheduler = scheduler;

@@ -106,7 +106,7 @@ final class LogWriter implements LogSink {
         request.segment().writeToDisk(disk);
       } catch (IOException exception) {
         LOGGER.warn(
-            "job {} keeps a log segment in memory: {}", channel.jobNumber, exception.getMessage());
+            "{} keeps a log segment in memory: {}", channel.logPrefix, exception.getMessage());
         failedSegments.add(request.segment());
       }
     }

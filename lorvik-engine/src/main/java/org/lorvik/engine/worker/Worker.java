@@ -71,7 +71,7 @@ public final class Worker implements WorkerEvents {
       case REFUSAL -> LOGGER.warn("the coordinator refused this worker: {}", message.getRefusal());
       case FENCED -> startNewIncarnation();
       case WELCOME -> {
-        LOGGER.info("worker {} registered in term {}", config.info().getId(), term);
+        LOGGER.info("worker={} registered in term {}", config.info().getId(), term);
         isMember = true;
         heartbeatTimeoutMillis = message.getWelcome().getHeartbeatTimeoutMs();
         endJobs(message.getWelcome().getLastEndedJobNumber(), () -> {});
@@ -106,7 +106,9 @@ public final class Worker implements WorkerEvents {
     }
     endJobs(message.getJobNumber() - 1, () -> {});
     if (job == null) {
-      JobChannel channel = new JobChannel(message.getJobNumber(), incarnation, scheduler, network);
+      JobChannel channel =
+          new JobChannel(
+              message.getJobNumber(), config.info().getId(), incarnation, scheduler, network);
       job = new WorkerJob(channel, config, resources, gate);
     }
     job.handleMessage(message);
@@ -125,7 +127,7 @@ public final class Worker implements WorkerEvents {
   }
 
   private void startNewIncarnation() {
-    LOGGER.warn("worker {} was evicted, and rejoins without state", config.info().getId());
+    LOGGER.warn("worker={} was evicted, and rejoins without state", config.info().getId());
     if (job != null) {
       job.closeJob(() -> {});
       job = null;

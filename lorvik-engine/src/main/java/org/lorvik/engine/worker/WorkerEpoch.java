@@ -242,7 +242,7 @@ final class WorkerEpoch {
       return false;
     }
     Failure failure = Failures.classifyFailure(throwable);
-    LOGGER.warn("job {} epoch {}: {}", job.getJobNumber(), number, failure.getMessage());
+    LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, number, failure.getMessage());
     boolean shouldRetry = Failures.shouldRetry(failure, attemptCount);
     if (!shouldRetry || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       sendMessage(WorkerMessage.newBuilder().setFailure(failure));

@@ -1,7 +1,7 @@
 package org.lorvik.testing.cluster;
 
-import static org.lorvik.testing.cluster.RunningCommand.runCommand;
 import static org.lorvik.testing.cluster.InProcessCommand.runInProcess;
+import static org.lorvik.testing.cluster.RunningCommand.runCommand;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -136,7 +136,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void addWorkers(int count, Object... options) throws IOException, InterruptedException {
-    runCommand("cluster", "add-workers", "--count", count, List.of(options), "--cluster", directory).requireSuccess();
+    runCommand("cluster", "add-workers", "--count", count, List.of(options), "--cluster", directory)
+        .requireSuccess();
   }
 
   /** Starts the processes that are not running. */

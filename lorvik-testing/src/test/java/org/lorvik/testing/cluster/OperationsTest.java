@@ -10,7 +10,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lorvik.cli.cluster.ClusterDirectory;
 import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterStatus;

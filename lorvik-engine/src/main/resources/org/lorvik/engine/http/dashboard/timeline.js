@@ -57,7 +57,9 @@ export function drawTimeline(chart, history, nowMs) {
   for (const recovery of history.recoveries) {
     const x = getX(recovery.time_ms);
     const bandWidth = Math.max(2, getX(recovery.endMs ?? nowMs) - x);
-    chart.fillRectangle("recomputing", x, TOP, bandWidth, BOTTOM - TOP, 0.4);
+    // The band hides the bar of the superstep that the recovery interrupted.
+    chart.fillRectangle("page", x, TOP, bandWidth, BOTTOM - TOP);
+    chart.fillRectangle("recomputing", x, TOP, bandWidth, BOTTOM - TOP, 0.5);
     chart.addTooltip(x, TOP, bandWidth, BOTTOM - TOP, () => describeEvent(recovery)[1]);
   }
   for (const [type, color] of Object.entries(MARKER_COLORS)) {
