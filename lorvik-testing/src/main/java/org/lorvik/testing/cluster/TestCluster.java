@@ -115,7 +115,7 @@ public final class TestCluster implements AutoCloseable {
     return new ClusterDirectory(directory).findLiveProcesses();
   }
 
-  /** Sends a signal to a coordinator or worker. After SIGKILL, waits for its exit. */
+  /** Sends a signal to a coordinator or worker. Waits until SIGKILL or SIGSTOP has acted. */
   public void sendSignal(String processId, Signal signal) throws IOException, InterruptedException {
     ProcessIdentity process =
         Objects.requireNonNull(findLiveProcesses().get(processId), processId + " is not running");
@@ -123,6 +123,9 @@ public final class TestCluster implements AutoCloseable {
       ProcessIdentity.killProcesses(List.of(process));
     } else {
       signal.sendToProcess(process.pid());
+      if (signal == Signal.STOP) {
+        Polling.waitUntil(processId + " is stopped", process::isStopped);
+      }
     }
   }
 

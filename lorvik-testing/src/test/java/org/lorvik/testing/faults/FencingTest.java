@@ -1,0 +1,67 @@
+package org.lorvik.testing.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.testing.cluster.Polling;
+import org.lorvik.testing.cluster.Signal;
+
+/** Workers that return after their eviction. */
+final class FencingTest extends FaultTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"pagerank", "sssp"})
+  void rejectsFramesOfStaleSender(String algorithm) throws Exception {
+    gate.holdSuperstep(FAULT_SUPERSTEP);
+    String staleWorker = stopWorkerAfter(algorithm, REDO_SUPERSTEP);
+    long rejectedCount = sumRejectedFrames(staleWorker);
+    awaitBlockedWorkers(FAULT_SUPERSTEP, 3);
+    Polling.waitUntil("the recovery is reported", () -> !getEvents("recovery_completed").isEmpty());
+
+    // Without a coordinator to fence it, the worker sends its outbox and starts the next superstep.
+    gate.holdSuperstep(REDO_SUPERSTEP + 1);
+    cluster.sendSignal(job, "c0", Signal.STOP);
+    cluster.sendSignal(job, staleWorker, Signal.CONT);
+    assertThat(awaitBlockedWorkers(REDO_SUPERSTEP + 1, 1)).containsExactly(staleWorker);
+    cluster.sendSignal(job, "c0", Signal.CONT);
+    waitUntil("stale frames are rejected", () -> sumRejectedFrames(staleWorker) > rejectedCount);
+    gate.releaseSuperstep(REDO_SUPERSTEP + 1);
+    gate.releaseSuperstep(FAULT_SUPERSTEP);
+    checkCompletion();
+    assertThat(getEvents("worker_lost")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cdlp", "bfs"})
+  void ignoresOutputOfWorkerThatWakesAfterCompletion(String algorithm) throws Exception {
+    String staleWorker =
+        stopWorkerAfter(algorithm, workload.getExpectation(client, algorithm).getLastSuperstep());
+    awaitState(JobState.COMPLETED);
+    cluster.repairCluster();
+    checkCompletion();
+    assertThat(listStatesAtWorkerLoss()).containsExactly(JobState.WRITING_OUTPUT);
+    assertThat(getEvents("worker_lost").getFirst().getString("worker")).isEqualTo(staleWorker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cdlp", "bfs"})
+  void treatsWorkerWithOldDiskAsNew(String algorithm) throws Exception {
+    String worker = runUntil(algorithm, FAULT_SUPERSTEP);
+    cluster.sendSignal(job, worker, Signal.KILL);
+    assertThat(listFiles(cluster.getDataDirectory(worker), "segment-")).isNotEmpty();
+    cluster.repairCluster();
+    gate.releaseSuperstep(FAULT_SUPERSTEP);
+    checkCompletion();
+    assertThat(listRestoredCheckpoints()).containsExactly(CHECKPOINT_SUPERSTEP);
+    assertThat(job.getStatus().partitions()).extracting(JobStatus.Partition::worker).contains(worker);
+  }
+
+  private long sumRejectedFrames(String excludedWorker) throws InterruptedException {
+    return client.getClusterStatus().workers().stream()
+        .filter(worker -> !worker.id().equals(excludedWorker))
+        .mapToLong(worker -> worker.metrics().get("rejected_frame_count"))
+        .sum();
+  }
+}

@@ -1,0 +1,42 @@
+package org.lorvik.testing.faults;
+
+import java.nio.file.Path;
+import org.lorvik.algorithms.Algorithms;
+import org.lorvik.api.Master;
+import org.lorvik.api.Parameters;
+import org.lorvik.api.Schema;
+import org.lorvik.api.Vertex;
+import org.lorvik.api.VertexProgram;
+
+/** A built-in algorithm that passes a {@link Gate} at the start of each superstep. */
+public final class GatedProgram implements VertexProgram {
+  private final VertexProgram delegate;
+  private final Gate gate;
+  private int lastSuperstep = -1;
+
+  public GatedProgram(Schema schema, Parameters parameters) throws ReflectiveOperationException {
+    this.gate = new Gate(Path.of(parameters.getString("gate")));
+    this.delegate =
+        Algorithms.findProgramClass(parameters.getString("algorithm"))
+            .orElseThrow()
+            .getConstructor(Schema.class, Parameters.class)
+            .newInstance(schema, parameters);
+  }
+
+  @Override
+  public void computeVertex(Vertex vertex) {
+    if (vertex.getSuperstep() != lastSuperstep) {
+      lastSuperstep = vertex.getSuperstep();
+      gate.passGate(lastSuperstep);
+    }
+    if (gate.skipsVertices()) {
+      return;
+    }
+    delegate.computeVertex(vertex);
+  }
+
+  @Override
+  public void computeMaster(Master master) {
+    delegate.computeMaster(master);
+  }
+}
