@@ -46,7 +46,8 @@ final class DamagedFileTest extends FaultTestBase {
 
   @ParameterizedTest
   @CsvSource({"pagerank, CORRUPT", "bfs, TRUNCATE", "sssp, CORRUPT", "cdlp, DELETE"})
-  void recomputesEverythingAfterDamagedCheckpoint(String algorithm, Damage damage) throws Exception {
+  void recomputesEverythingAfterDamagedCheckpoint(String algorithm, Damage damage)
+      throws Exception {
     String worker = runUntil(algorithm, FAULT_SUPERSTEP);
     job.recordFault(History.Fault.DAMAGE_CHECKPOINT, cluster.getStorageDirectory().toString());
     damageFiles(listFiles(cluster.getStorageDirectory(), "/checkpoint-"), damage);

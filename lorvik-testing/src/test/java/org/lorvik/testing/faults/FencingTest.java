@@ -55,7 +55,9 @@ final class FencingTest extends FaultTestBase {
     gate.releaseSuperstep(FAULT_SUPERSTEP);
     checkCompletion();
     assertThat(listRestoredCheckpoints()).containsExactly(CHECKPOINT_SUPERSTEP);
-    assertThat(job.getStatus().partitions()).extracting(JobStatus.Partition::worker).contains(worker);
+    assertThat(job.getStatus().partitions())
+        .extracting(JobStatus.Partition::worker)
+        .contains(worker);
   }
 
   private long sumRejectedFrames(String excludedWorker) throws InterruptedException {

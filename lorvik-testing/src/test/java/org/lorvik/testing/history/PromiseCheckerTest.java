@@ -119,9 +119,10 @@ final class PromiseCheckerTest {
   /** Partition 0 is healthy, and partition 1 is lost. */
   private static String formatStatus(String state, int superstep, int lostSuperstep) {
     return """
-        {"id":"job-1","state":"%s","superstep":%d,"summary":{"sum":"1"},"partitions":[\
-        {"id":0,"completed_superstep":%d,"compute_count":%d},\
-        {"id":1,"completed_superstep":%d,"compute_count":9}]}"""
+    {"id":"job-1","state":"%s","superstep":%d,"summary":{"sum":"1"},"partitions":[\
+    {"id":0,"completed_superstep":%d,"compute_count":%d},\
+    {"id":1,"completed_superstep":%d,"compute_count":9}]}\
+    """
         .formatted(state, superstep, superstep, superstep + 1, lostSuperstep);
   }
 }
