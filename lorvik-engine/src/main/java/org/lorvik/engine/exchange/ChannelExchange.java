@@ -74,17 +74,21 @@ final class ChannelExchange implements AutoCloseable {
     }
   }
 
+  void beginReplay(long denseChannels, List<Part> subscriptions) {
+    if (channel.isDense(denseChannels)) {
+      getExportVector().beginReplay(subscriptions);
+    }
+  }
+
   void replayPartition(
       int threadIndex,
       int partitionIndex,
       long denseChannels,
       LogSegment segment,
-      LogSegment baseSegment,
-      List<Part> subscriptions)
+      LogSegment baseSegment)
       throws IOException {
     if (channel.isDense(denseChannels)) {
-      getExportVector()
-          .replayPartition(threadIndex, partitionIndex, segment, baseSegment, subscriptions);
+      getExportVector().replayPartition(threadIndex, partitionIndex, segment, baseSegment);
     }
     for (MessageStream stream : streams) {
       stream.replayPartition(threadIndex, partitionIndex, segment);
@@ -99,7 +103,7 @@ final class ChannelExchange implements AutoCloseable {
       List<Part.Builder> parts) {
     for (Part slots : subscription) {
       if (channel.isDense(denseChannels) && slots.channel() == channel.index()) {
-        parts.add(threadIndex -> getExportVector().buildPayload(threadIndex, slots));
+        parts.add(() -> getExportVector().buildPayload(slots));
       }
     }
     for (MessageStream stream : streams) {

@@ -98,7 +98,7 @@ final class DenseInbox implements AutoCloseable {
       start += count;
       long size = (long) count * Integer.BYTES;
       parts.add(
-          _ -> {
+          () -> {
             NativeBuffer payload =
                 Part.createPayload(
                     context.pool, Part.Type.SLOTS, channel.index(), offset, count, size);

@@ -7,6 +7,9 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
@@ -20,6 +23,11 @@ import org.lorvik.engine.proto.ShardAssignment;
 
 /** One shard's export slots on one channel, filled from its outboxes or from its log. */
 final class ExportVector implements AutoCloseable {
+  /**
+   * The entries {@code [start, end)} of a subscription part, and the payload data for that part.
+   */
+  private record SlotRange(long slots, int start, int end, long target) {}
+
   private final ExchangeContext context;
   private final BoundChannel channel;
   private final long absentBits;
@@ -30,6 +38,9 @@ final class ExportVector implements AutoCloseable {
   // The values of the log's last base segment. Only channels that stay dense log differences.
   private final long baseValues;
   private volatile @Nullable LogSegment segmentOfBaseValues;
+  // During a replay: the payload of each subscription part, which the log is decoded into.
+  private final Map<Part, NativeBuffer> replayedPayloads = new ConcurrentHashMap<>();
+  private List<Part> replayedParts = List.of();
 
   ExportVector(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
     this.context = context;
@@ -74,28 +85,32 @@ final class ExportVector implements AutoCloseable {
     }
   }
 
-  /** Decodes from the log only those slots of a partition that {@code subscriptions} name. */
+  /**
+   * Allocates the payloads that {@link #replayPartition} fills and {@link #buildPayload} returns.
+   */
+  void beginReplay(List<Part> subscriptions) {
+    replayedParts =
+        subscriptions.stream().filter(part -> part.channel() == channel.index()).toList();
+    for (Part subscription : replayedParts) {
+      replayedPayloads.put(subscription, createPayload(subscription, Part.Type.VALUES));
+    }
+  }
+
+  /** Decodes from the log only those slots of a partition that the subscriptions name. */
   void replayPartition(
-      int threadIndex,
-      int partitionIndex,
-      LogSegment segment,
-      LogSegment baseSegment,
-      List<Part> subscriptions)
+      int threadIndex, int partitionIndex, LogSegment segment, LogSegment baseSegment)
       throws IOException {
     long key = getChunkKey(partitionIndex);
     int startSlot = firstSlot + partitionOffsets[partitionIndex];
     int endSlot = firstSlot + partitionOffsets[partitionIndex + 1];
-    List<Part> ranges = new ArrayList<>();
-    for (Part subscription : subscriptions) {
-      if (subscription.channel() == channel.index()) {
-        selectSlots(subscription, startSlot, endSlot, ranges);
-      }
+    List<SlotRange> ranges = new ArrayList<>();
+    for (Part subscription : replayedParts) {
+      selectSlots(subscription, startSlot, endSlot, ranges);
     }
     if (ranges.isEmpty()) {
       return;
     }
     int count = endSlot - startSlot;
-    long target = values + getByteOffset(partitionIndex);
     long base;
     if (!hasBase(key, segment, baseSegment)) {
       base = 0;
@@ -108,8 +123,8 @@ final class ExportVector implements AutoCloseable {
           baseSegment.readChunk(key, context.scratches[threadIndex]), count, absentBits, base);
     }
     long chunk = segment.readChunk(key, context.scratches[threadIndex]);
-    for (Part range : ranges) {
-      CompilationBarrier.runSeparately(() -> decodeSlots(range, startSlot, chunk, base, target));
+    for (SlotRange range : ranges) {
+      CompilationBarrier.runSeparately(() -> decodeSlots(range, startSlot, chunk, base));
     }
   }
 
@@ -119,66 +134,75 @@ final class ExportVector implements AutoCloseable {
   }
 
   /** Returns the values that one part of a subscription names. */
-  NativeBuffer buildPayload(int threadIndex, Part subscription) {
-    int count = subscription.count();
-    boolean isPacked = getPartType() == Part.Type.PACKED_VALUES;
-    NativeBuffer payload =
-        Part.createPayload(
-            context.pool,
-            getPartType(),
-            channel.index(),
-            subscription.offset(),
-            count,
-            isPacked ? ColumnCodec.getMaxEncodedSize(count) : (long) count * Long.BYTES);
-    long data = payload.getAddress() + Part.HEADER_BYTES;
-    long selected = isPacked ? context.scratches[threadIndex].reserveLongs(count) : data;
-    CompilationBarrier.runSeparately(() -> selectValues(subscription.data(), count, selected));
-    if (isPacked) {
-      payload.truncateSize(
-          (long) Part.HEADER_BYTES + ColumnCodec.encodeColumn(selected, count, absentBits, data));
+  NativeBuffer buildPayload(Part subscription) {
+    NativeBuffer replayed = replayedPayloads.remove(subscription);
+    NativeBuffer plain =
+        replayed != null ? replayed : createPayload(subscription, Part.Type.VALUES);
+    long selected = plain.getAddress() + Part.HEADER_BYTES;
+    if (replayed == null) {
+      CompilationBarrier.runSeparately(() -> selectValues(subscription, selected));
     }
-    return payload;
+    if (getPartType() == Part.Type.VALUES) {
+      return plain;
+    }
+    try (plain) {
+      NativeBuffer packed = createPayload(subscription, Part.Type.PACKED_VALUES);
+      long data = packed.getAddress() + Part.HEADER_BYTES;
+      packed.truncateSize(
+          (long) Part.HEADER_BYTES
+              + ColumnCodec.encodeColumn(selected, subscription.count(), absentBits, data));
+      return packed;
+    }
   }
 
   @Override
   public void close() {
+    replayedPayloads.values().forEach(NativeBuffer::close);
     storage.close();
   }
 
+  private NativeBuffer createPayload(Part subscription, Part.Type type) {
+    int count = subscription.count();
+    long size =
+        type == Part.Type.VALUES ? (long) count * Long.BYTES : ColumnCodec.getMaxEncodedSize(count);
+    return Part.createPayload(
+        context.pool, type, channel.index(), subscription.offset(), count, size);
+  }
+
   /** Adds the part of {@code subscription} in {@code [startSlot, endSlot)}, if there is one. */
-  private static void selectSlots(
-      Part subscription, int startSlot, int endSlot, List<Part> ranges) {
+  private void selectSlots(Part subscription, int startSlot, int endSlot, List<SlotRange> ranges) {
     long slots = subscription.data();
     int count = subscription.count();
     if (getInt(slots, 0) - endSlot >= 0 || getInt(slots, count - 1) - startSlot < 0) {
       return;
     }
     int start = DenseInbox.findSlot(slots, 0, count, startSlot);
-    int end = DenseInbox.findSlot(slots, start, count, endSlot);
+    int end =
+        DenseInbox.findSlot(slots, start, Math.min(count, start + endSlot - startSlot), endSlot);
     if (start < end) {
-      ranges.add(
-          new Part(
-              Part.Type.SLOTS,
-              subscription.channel(),
-              subscription.offset() + start,
-              end - start,
-              slots + (long) start * Integer.BYTES));
+      long payload = Objects.requireNonNull(replayedPayloads.get(subscription)).getAddress();
+      ranges.add(new SlotRange(slots, start, end, payload + Part.HEADER_BYTES));
     }
   }
 
   /** Adds each slot's logged difference to its value in {@code base}, or to the absent bits. */
-  private void decodeSlots(Part range, int startSlot, long chunk, long base, long target) {
-    for (int index = 0; index < range.count(); index++) {
-      int slot = getInt(range.data(), index) - startSlot;
-      long baseValue = base == 0 ? absentBits : getLong(base, slot);
-      setLong(target, slot, baseValue + ColumnCodec.getDifference(chunk, slot));
+  private void decodeSlots(SlotRange range, int startSlot, long chunk, long base) {
+    // The base values miss the cache. A loop of their own lets those loads overlap.
+    for (int index = range.start(); index < range.end(); index++) {
+      int slot = getInt(range.slots(), index) - startSlot;
+      setLong(range.target(), index, base == 0 ? absentBits : getLong(base, slot));
+    }
+    for (int index = range.start(); index < range.end(); index++) {
+      long difference = ColumnCodec.getDifference(chunk, getInt(range.slots(), index) - startSlot);
+      setLong(range.target(), index, getLong(range.target(), index) + difference);
     }
   }
 
-  private void selectValues(long slots, int count, long target) {
+  private void selectValues(Part subscription, long target) {
+    long slots = subscription.data();
     long source = values;
     int first = firstSlot;
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; index < subscription.count(); index++) {
       setLong(target, index, getLong(source, getInt(slots, index) - first));
     }
   }

@@ -119,7 +119,7 @@ final class MessageStream {
 
   private Part.Builder planPart(List<MessageRun> runs, int count) {
     long columnBytes = (long) count * Long.BYTES;
-    return _ -> {
+    return () -> {
       NativeBuffer payload =
           Part.createPayload(context.pool, type, channel.index(), 0, count, 2 * columnBytes);
       long keys = payload.getAddress() + Part.HEADER_BYTES;

@@ -49,7 +49,7 @@ record Part(Type type, int channel, int offset, int count, long data) {
   /** Writes one payload on a compute thread. */
   @FunctionalInterface
   interface Builder {
-    NativeBuffer buildPayload(int threadIndex);
+    NativeBuffer buildPayload();
   }
 
   static Part parsePayload(NativeBuffer payload) {

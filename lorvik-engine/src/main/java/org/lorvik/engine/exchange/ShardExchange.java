@@ -98,12 +98,13 @@ public final class ShardExchange implements AutoCloseable {
         delivery.targets().stream()
             .flatMap(target -> delivery.getSubscription(target).stream())
             .toList();
+    channels.forEach(channel -> channel.beginReplay(delivery.denseChannels(), subscriptions));
     context.executor.runLoop(
         shard.getPartitionCount(),
         (threadIndex, index) -> {
           for (ChannelExchange channel : channels) {
             channel.replayPartition(
-                threadIndex, index, delivery.denseChannels(), segment, baseSegment, subscriptions);
+                threadIndex, index, delivery.denseChannels(), segment, baseSegment);
           }
         });
   }

@@ -24,7 +24,7 @@ final class TransferBatch {
   void addTransfer(ShardAssignment target, List<Part.Builder> builders) {
     if (builders.isEmpty()) {
       addTransfer(
-          target, List.of(_ -> Part.createPayload(context.pool, Part.Type.EMPTY, 0, 0, 0, 0)));
+          target, List.of(() -> Part.createPayload(context.pool, Part.Type.EMPTY, 0, 0, 0, 0)));
     }
     for (int index = 0; index < builders.size(); index++) {
       parts.add(new PlannedPart(target, index, builders.size(), builders.get(index)));
@@ -42,9 +42,9 @@ final class TransferBatch {
     LongAdder remoteBytes = new LongAdder();
     context.executor.runLoop(
         parts.size(),
-        (threadIndex, index) -> {
+        (_, index) -> {
           PlannedPart part = parts.get(index);
-          NativeBuffer payload = part.builder().buildPayload(threadIndex);
+          NativeBuffer payload = part.builder().buildPayload();
           if (part.target().getIncarnation() != source.getIncarnation()) {
             remoteBytes.add(payload.getSize());
           }

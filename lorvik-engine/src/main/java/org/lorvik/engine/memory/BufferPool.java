@@ -17,6 +17,10 @@ public final class BufferPool {
     synchronized (this) {
       address = getFreeAddresses(capacity).pollLast();
     }
+    if (address == null && !NativeAllocator.hasRoomFor(capacity)) {
+      // Buffers of other sizes must not fail a job.
+      freeUnusedBuffers();
+    }
     return new NativeBuffer(
         address != null ? address : NativeAllocator.allocateBytes(capacity), capacity, size, this);
   }

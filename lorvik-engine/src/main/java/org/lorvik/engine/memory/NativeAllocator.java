@@ -6,6 +6,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
 
 /**
@@ -20,7 +21,13 @@ public final class NativeAllocator {
       linkFunction("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
   private static final MethodHandle FREE =
       linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final @Nullable MethodHandle MALLOC_TRIM =
+      Linker.nativeLinker().defaultLookup().find("malloc_trim").isPresent()
+          ? linkFunction("malloc_trim", FunctionDescriptor.ofVoid(JAVA_LONG))
+          : null;
+  private static final long MIN_TRIM_BYTES = 16 << 20;
   private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
+  private static final AtomicLong FREED_BYTES = new AtomicLong();
   private static volatile long limitBytes = Long.MAX_VALUE;
 
   private NativeAllocator() {}
@@ -32,6 +39,21 @@ public final class NativeAllocator {
   /** Makes allocations beyond {@code newLimitBytes} in total fail their job. */
   public static void setLimitBytes(long newLimitBytes) {
     limitBytes = newLimitBytes;
+  }
+
+  /** Returns freed pages to the operating system, where the C library needs to be asked. */
+  public static void releaseFreePages() {
+    if (MALLOC_TRIM != null && FREED_BYTES.getAndSet(0) >= MIN_TRIM_BYTES) {
+      try {
+        MALLOC_TRIM.invokeExact(0L);
+      } catch (Throwable throwable) {
+        throw new AssertionError(throwable);
+      }
+    }
+  }
+
+  static boolean hasRoomFor(long size) {
+    return size <= limitBytes - ALLOCATED_BYTES.get();
   }
 
   static long allocateBytes(long size) {
@@ -58,6 +80,7 @@ public final class NativeAllocator {
       throw new AssertionError(throwable);
     }
     ALLOCATED_BYTES.addAndGet(-size);
+    FREED_BYTES.addAndGet(size);
   }
 
   private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {

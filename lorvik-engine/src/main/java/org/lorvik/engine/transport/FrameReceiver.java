@@ -10,6 +10,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.protocol.Frame;
 
@@ -22,6 +23,7 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
 
   private final BufferPool bufferPool;
   private final Consumer<Frame> frameConsumer;
+  private final Consumer<String> onMemoryExhausted;
   private final ByteBuf header = Unpooled.wrappedBuffer(new byte[FrameHeader.SIZE_BYTES]).clear();
   private @Nullable Frame frame;
 
@@ -31,9 +33,11 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
   /** The view of {@link #destination} that the current socket read fills. */
   private @Nullable ByteBuf destinationView;
 
-  FrameReceiver(BufferPool bufferPool, Consumer<Frame> frameConsumer) {
+  FrameReceiver(
+      BufferPool bufferPool, Consumer<Frame> frameConsumer, Consumer<String> onMemoryExhausted) {
     this.bufferPool = bufferPool;
     this.frameConsumer = frameConsumer;
+    this.onMemoryExhausted = onMemoryExhausted;
   }
 
   /** Returns the allocator to install before the channel's first read, which caches it. */
@@ -70,6 +74,9 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
       } else if (context.channel().isOpen()) {
         copyStagedBytes(input);
       }
+    } catch (JobFailedException exception) {
+      onMemoryExhausted.accept(String.valueOf(exception.getMessage()));
+      throw exception;
     } finally {
       input.release();
     }

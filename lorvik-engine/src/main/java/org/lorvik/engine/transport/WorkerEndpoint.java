@@ -45,7 +45,8 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
             bindAddress,
             Transport.Protocol.FRAMES,
             channel -> {
-              FrameReceiver receiver = new FrameReceiver(bufferPool, this::deliverFrame);
+              FrameReceiver receiver =
+                  new FrameReceiver(bufferPool, this::deliverFrame, this::reportExhaustedMemory);
               if (!transport.usesTls()) {
                 channel.config().setRecvByteBufAllocator(receiver.createReadAllocator());
               }
@@ -100,6 +101,13 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   public void close() {
     transport.close();
     peers.discardFrames();
+  }
+
+  private void reportExhaustedMemory(String message) {
+    WorkerEvents receiver = events;
+    if (receiver != null) {
+      eventThread.execute(() -> receiver.onMemoryExhausted(message));
+    }
   }
 
   private void deliverFrame(Frame frame) {

@@ -94,6 +94,13 @@ public final class Worker implements WorkerEvents {
   }
 
   @Override
+  public void onMemoryExhausted(String message) {
+    if (job != null) {
+      job.failJob(message);
+    }
+  }
+
+  @Override
   public void onPeerUnreachable(long peerIncarnation) {
     if (job != null) {
       job.reportUnreachablePeer(peerIncarnation);

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -94,9 +95,19 @@ final class WorkerEpoch {
   }
 
   void receiveFrame(Frame frame) {
-    if (receiver.addFrame(frame)) {
-      advanceCommands();
+    try {
+      if (receiver.addFrame(frame)) {
+        advanceCommands();
+      }
+    } catch (JobFailedException exception) {
+      failJob(String.valueOf(exception.getMessage()));
     }
+  }
+
+  void failJob(String message) {
+    sendMessage(
+        WorkerMessage.newBuilder()
+            .setFailure(Failure.newBuilder().setKind(Failure.Kind.JOB_FAILED).setMessage(message)));
   }
 
   void reportUnreachablePeer(long peerIncarnation) {

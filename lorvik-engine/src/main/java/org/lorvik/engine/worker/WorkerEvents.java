@@ -16,6 +16,9 @@ public interface WorkerEvents {
   /** Takes ownership of the frame's payload. */
   void onFrame(Frame frame);
 
+  /** A frame did not fit in this worker's memory limit, and was dropped with its connection. */
+  void onMemoryExhausted(String message);
+
   /** A connection to the peer failed, closed or timed out, so frames may have been lost. */
   void onPeerUnreachable(long peerIncarnation);
 }

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunSuperstep;
@@ -78,6 +79,12 @@ final class WorkerJob {
     }
   }
 
+  void failJob(String message) {
+    if (epoch != null) {
+      epoch.failJob(message);
+    }
+  }
+
   void reportUnreachablePeer(long peerIncarnation) {
     if (epoch != null) {
       epoch.reportUnreachablePeer(peerIncarnation);
@@ -108,6 +115,7 @@ final class WorkerJob {
                 () -> {
                   resources.logDisk().deleteUnusedFiles();
                   resources.pool().freeUnusedBuffers();
+                  NativeAllocator.releaseFreePages();
                   return true;
                 },
                 _ -> onStopped.run(),

@@ -71,7 +71,9 @@ class FrameTransportTest {
         frame.payload().close();
       }
       stream.writerIndex(stream.writerIndex() - 1);
-      var channel = new EmbeddedChannel(new FrameReceiver(worker.bufferPool, worker::onFrame));
+      var channel =
+          new EmbeddedChannel(
+              new FrameReceiver(worker.bufferPool, worker::onFrame, worker::onMemoryExhausted));
       while (stream.isReadable()) {
         channel.writeInbound(
             stream.readRetainedSlice(Math.min(chunkBytes, stream.readableBytes())));

@@ -89,6 +89,11 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   }
 
   @Override
+  public void onMemoryExhausted(String message) {
+    throw new AssertionError(message);
+  }
+
+  @Override
   public void onPeerUnreachable(long peerIncarnation) {
     unreachableIncarnations.add(peerIncarnation);
   }
