@@ -23,6 +23,7 @@
     <module>lorvik-formats</module>
     <module>lorvik-client</module>
     <module>lorvik-engine</module>
+    <module>lorvik-testkit</module>
     <module>lorvik-cli</module>
     <module>lorvik-testing</module>
     <module>lorvik-benchmarks</module>

@@ -1,0 +1,167 @@
+package org.lorvik.testkit;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.engine.shard.LogSink;
+import org.lorvik.engine.shard.ShardSet;
+
+/**
+ * Workers with one shard each, whose operations run one after another. A worker's index is its
+ * shard's id. With one thread, payloads arrive in the order in which they must be read.
+ */
+final class InProcessCluster implements AutoCloseable {
+  /** Leaves the segments in memory. */
+  private static final LogSink MEMORY_LOG =
+      new LogSink() {
+        @Override
+        public void appendSegment(LogSegment segment) {}
+
+        @Override
+        public void releaseSegment(LogSegment segment) {
+          segment.releaseSegment();
+        }
+      };
+
+  private final PreparedJob job;
+  private final BufferPool pool = new BufferPool();
+  private final ParallelExecutor executor = ParallelExecutor.create(1);
+  private final Configure.Builder configuration = Configure.newBuilder();
+  private final List<ShardSet> workers = new ArrayList<>();
+  // By source shard, then by subscribing shard.
+  private final List<Map<Integer, List<NativeBuffer>>> subscriptions = new ArrayList<>();
+
+  InProcessCluster(PreparedJob job, int workerCount) {
+    this.job = job;
+    configuration.setRun(job.run()).setGraphDescriptor(job.graph().getGraphDescriptor());
+    for (int worker = 0; worker < workerCount; worker++) {
+      int firstPartition = worker * job.getPartitionCount() / workerCount;
+      int endPartition = (worker + 1) * job.getPartitionCount() / workerCount;
+      configuration.addShards(
+          ShardAssignment.newBuilder()
+              .setId(worker)
+              .setFirstPartition(firstPartition)
+              .setPartitionCount(endPartition - firstPartition));
+      workers.add(createWorker());
+      subscriptions.add(new HashMap<>());
+    }
+  }
+
+  void startWorkers() throws IOException {
+    for (int worker = 0; worker < workers.size(); worker++) {
+      loadShard(worker);
+    }
+  }
+
+  /** Runs the superstep after {@code previous} on every worker. */
+  List<ShardReport> runSuperstep(@Nullable SuperstepRecord previous) {
+    return runSuperstep(previous, configuration.getShardsList());
+  }
+
+  /**
+   * Replaces a worker by one that restores the last checkpoint and redoes the later {@code records}
+   * from the other workers' logs. Returns its last report.
+   */
+  ShardReport recoverWorker(int worker, List<SuperstepRecord> records) throws IOException {
+    workers.set(worker, createWorker()).close();
+    loadShard(worker);
+    List<ShardReport> reports = List.of();
+    int first =
+        configuration.hasCheckpoint() ? configuration.getCheckpoint().getSuperstep() + 1 : 0;
+    for (int superstep = first; superstep < records.size(); superstep++) {
+      reports =
+          runSuperstep(
+              superstep == 0 ? null : records.get(superstep - 1),
+              List.of(configuration.getShards(worker)));
+    }
+    return reports.getFirst();
+  }
+
+  void takeCheckpoint(int superstep, String directory) throws IOException {
+    TakeCheckpoint request =
+        TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory).build();
+    CheckpointManifest.Builder manifest =
+        CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
+    for (ShardSet worker : workers) {
+      try (ShardSnapshot snapshot = worker.takeSnapshots(superstep).getFirst()) {
+        manifest.addFiles(snapshot.writeFile(job.storage(), request));
+      }
+      worker.releaseLog(superstep);
+    }
+    configuration.setCheckpoint(manifest);
+  }
+
+  void writeOutput(String directory) {
+    workers.forEach(worker -> worker.writeOutput(directory));
+  }
+
+  @Override
+  public void close() {
+    workers.forEach(ShardSet::close);
+    subscriptions.forEach(byShard -> byShard.values().forEach(InProcessCluster::closeBuffers));
+    pool.freeUnusedBuffers();
+    executor.close();
+  }
+
+  private ShardSet createWorker() {
+    return new ShardSet(job.storage(), pool, executor, MEMORY_LOG, () -> false);
+  }
+
+  private void loadShard(int worker) throws IOException {
+    ShardSet shards = workers.get(worker);
+    shards.configureShards(configuration.build(), List.of(configuration.getShards(worker)));
+    subscriptions.forEach(byShard -> closeBuffers(getBuffers(byShard, worker)));
+    shards.sendSubscriptions(
+        worker,
+        configuration.getShardsList(),
+        (_, source, _, _, payload) ->
+            getBuffers(subscriptions.get(source.getId()), worker).add(payload));
+  }
+
+  private List<ShardReport> runSuperstep(
+      @Nullable SuperstepRecord previous, List<ShardAssignment> targets) {
+    Map<Integer, List<NativeBuffer>> inputs = new HashMap<>();
+    try {
+      for (int worker = 0; previous != null && worker < workers.size(); worker++) {
+        Delivery delivery =
+            new Delivery(
+                previous.getDenseChannels(),
+                targets,
+                subscriptions.get(worker),
+                (_, target, _, _, payload) -> getBuffers(inputs, target.getId()).add(payload));
+        workers.get(worker).deliverOutboxes(worker, previous.getSuperstep(), delivery);
+      }
+      return targets.stream()
+          .map(ShardAssignment::getId)
+          .map(id -> workers.get(id).computeSuperstep(id, previous, getBuffers(inputs, id)))
+          .toList();
+    } finally {
+      inputs.values().forEach(InProcessCluster::closeBuffers);
+    }
+  }
+
+  private static List<NativeBuffer> getBuffers(
+      Map<Integer, List<NativeBuffer>> byShard, int shard) {
+    return byShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+  }
+
+  private static void closeBuffers(List<NativeBuffer> buffers) {
+    buffers.forEach(NativeBuffer::close);
+    buffers.clear();
+  }
+}

@@ -1,0 +1,150 @@
+package org.lorvik.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lorvik.testkit.ScriptedProgram.runWith;
+
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.lorvik.algorithms.PageRank;
+import org.lorvik.algorithms.ShortestPaths;
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.LongChannel;
+import org.lorvik.api.LongProperty;
+import org.lorvik.api.Master;
+import org.lorvik.api.Schema;
+import org.lorvik.api.Vertex;
+import org.lorvik.api.VertexProgram;
+import org.lorvik.engine.memory.NativeAllocator;
+
+final class LocalJobTest {
+  private final LocalJob ring = ScriptedProgram.createJob();
+
+  LocalJobTest() {
+    for (int id = 0; id < 40; id++) {
+      ring.addEdge(id, (id + 1) % 40);
+    }
+  }
+
+  @AfterEach
+  void checkMemoryIsFreed() {
+    assertThat(NativeAllocator.getAllocatedBytes()).isZero();
+  }
+
+  @Test
+  void returnsValuesOfWeightedGraphWithIsolatedVertex() {
+    LocalResult result =
+        LocalJob.forProgram(ShortestPaths.class)
+            .addEdge(-1, 2, 0.5)
+            .addEdge(2, 3, 1e-7)
+            .addEdge(-1, 3)
+            .addVertex(9)
+            .setParameter("source", -1)
+            .assertDeterministic();
+    assertThat(result.getDoubleValues())
+        .isEqualTo(Map.of(-1L, 0.0, 2L, 0.5, 3L, 0.5 + 1e-7, 9L, Double.POSITIVE_INFINITY));
+  }
+
+  @Test
+  void acceptsDenseFloatingPointProgram() {
+    LocalJob job = LocalJob.forProgram(PageRank.class).setParameter("iterations", 8);
+    Random random = new Random(1);
+    for (int edge = 0; edge < 2000; edge++) {
+      job.addEdge(random.nextInt(300), random.nextInt(1 + random.nextInt(300)));
+    }
+    assertThat(job.setPartitionCount(7).assertDeterministic().getSuperstepCount()).isEqualTo(9);
+  }
+
+  @Test
+  void reportsUnseededRandomValue() {
+    Random shared = new Random(1);
+    assertRejected(
+        "in a second run, vertex 0 has the value",
+        schema -> {
+          LongProperty value = schema.addLongProperty("value");
+          return vertex -> {
+            vertex.setValue(value, shared.nextLong());
+            vertex.voteToHalt();
+          };
+        });
+  }
+
+  @Test
+  void reportsMessageThatDependsOnPlacement() {
+    assertRejected(
+        "on 2 workers, superstep 0 gave other messages",
+        schema -> {
+          schema.addLongProperty("value");
+          LongChannel channel = schema.addLongChannel("counts", ChannelOptions.toVertices());
+          long[] callCount = {0};
+          return vertex -> {
+            if (vertex.getSuperstep() == 0) {
+              vertex.sendAlongEdge(channel, 0, callCount[0]++);
+            }
+            vertex.voteToHalt();
+          };
+        });
+  }
+
+  @Test
+  void reportsVertexStateThatCheckpointsMiss() {
+    assertRejected(
+        "with crashes, vertex 0 has the value 3, expected 7",
+        schema -> {
+          LongProperty value = schema.addLongProperty("value");
+          long[] callCounts = new long[40];
+          return vertex -> {
+            vertex.setValue(value, ++callCounts[(int) vertex.getId()]);
+            if (vertex.getSuperstep() == 6) {
+              vertex.voteToHalt();
+            }
+          };
+        });
+  }
+
+  @Test
+  void reportsMasterStateOutsideGlobals() {
+    assertRejected(
+        "with crashes, superstep 1 ended with the summary {calls=1}, expected {calls=2}",
+        schema -> {
+          schema.addLongProperty("value");
+          return new VertexProgram() {
+            private int callCount;
+
+            @Override
+            public void computeVertex(Vertex vertex) {}
+
+            @Override
+            public void computeMaster(Master master) {
+              master.setSummary("calls", Integer.toString(++callCount));
+              if (master.getSuperstep() == 2) {
+                master.haltJob();
+              }
+            }
+          };
+        });
+  }
+
+  @Test
+  void failsProgramThatNeverHalts() {
+    assertThatThrownBy(
+            () ->
+                runWith(
+                    ring.setSuperstepLimit(5)::runJob,
+                    schema -> {
+                      schema.addLongProperty("value");
+                      return _ -> {};
+                    }))
+        .isInstanceOf(LocalJobException.class)
+        .hasMessageContaining("had not halted after superstep 5");
+  }
+
+  private void assertRejected(String expectedText, Function<Schema, VertexProgram> factory) {
+    assertThatThrownBy(() -> runWith(ring::assertDeterministic, factory))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("ScriptedProgram is not deterministic: " + expectedText);
+  }
+}
