@@ -9,6 +9,7 @@ import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.api.VertexSet;
 
 /**
  * Hop count from the nearest {@code source}, or {@link Long#MAX_VALUE} if none reaches the vertex.
@@ -16,11 +17,11 @@ import org.lorvik.api.VertexProgram;
 public final class BreadthFirstSearch implements VertexProgram {
   private final LongProperty depth;
   private final LongChannel candidates;
-  private final SourceSet sources;
+  private final VertexSet sources;
 
   /** Reads {@code source}, which is one id or several separated by commas. */
   public BreadthFirstSearch(Schema schema, Parameters parameters) {
-    sources = new SourceSet(schema, parameters, "source");
+    sources = schema.requireVertices(parameters.getList("source"), "source");
     depth = schema.addLongProperty("depth");
     candidates =
         schema.addLongChannel(

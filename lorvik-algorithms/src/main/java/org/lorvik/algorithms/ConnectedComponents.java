@@ -17,7 +17,7 @@ public final class ConnectedComponents implements VertexProgram {
 
   /** Reads no parameters. */
   public ConnectedComponents(Schema schema, Parameters parameters) {
-    component = schema.addLongProperty("component");
+    component = schema.addVertexIdProperty("component");
     candidates =
         schema.addLongChannel(
             "candidates", ChannelOptions.toNeighbors(Direction.BOTH).withCombiner(Combiner.MIN));

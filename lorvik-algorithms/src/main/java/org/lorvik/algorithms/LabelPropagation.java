@@ -25,7 +25,7 @@ public final class LabelPropagation implements VertexProgram {
   /** Reads {@code iterations}. */
   public LabelPropagation(Schema schema, Parameters parameters) {
     iterationCount = Algorithms.readIterationCount(parameters, DEFAULT_ITERATION_COUNT);
-    label = schema.addLongProperty("label");
+    label = schema.addVertexIdProperty("label");
     votes =
         schema.addLongChannel(
             "votes", ChannelOptions.toNeighbors(Direction.BOTH).withAlwaysDense());

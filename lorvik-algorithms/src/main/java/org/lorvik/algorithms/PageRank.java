@@ -14,9 +14,10 @@ import org.lorvik.api.Schema;
 import org.lorvik.api.SuperstepContext;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.api.VertexSet;
 
 /**
- * PageRank, optionally personalised ({@code sources}) and weighted ({@code weighted}).
+ * PageRank, optionally personalised ({@code source}) and weighted ({@code weighted}).
  *
  * <p>The initial rank, the teleported rank and the rank of dangling vertices are spread evenly over
  * the sources, or over all vertices if there are none.
@@ -36,7 +37,7 @@ public final class PageRank implements VertexProgram {
   private final DoubleAggregator danglingRank;
   private final DoubleAggregator rankChange;
   private final DoubleGlobal teleportRank;
-  private final @Nullable SourceSet sources;
+  private final @Nullable VertexSet sources;
   private final double damping;
   private final double tolerance;
   private final boolean stopsAtTolerance;
@@ -46,8 +47,7 @@ public final class PageRank implements VertexProgram {
   private final int firstStoredSuperstep;
 
   /**
-   * Reads {@code iterations}, {@code tolerance}, {@code damping}, {@code sources}, {@code
-   * weighted}.
+   * Reads {@code iterations}, {@code tolerance}, {@code damping}, {@code source}, {@code weighted}.
    */
   public PageRank(Schema schema, Parameters parameters) {
     stopsAtTolerance = parameters.hasValue("tolerance");
@@ -61,7 +61,10 @@ public final class PageRank implements VertexProgram {
     checkParameter(tolerance > 0, "tolerance", "positive", tolerance);
     checkParameter(damping >= 0 && damping < 1, "damping", "at least 0 and below 1", damping);
     checkParameter(weighted.matches("true|false"), "weighted", "true or false", weighted);
-    sources = parameters.hasValue("sources") ? new SourceSet(schema, parameters, "sources") : null;
+    sources =
+        parameters.hasValue("source")
+            ? schema.requireVertices(parameters.getList("source"), "source")
+            : null;
 
     rank = schema.addDoubleProperty("rank");
     ChannelOptions options =

@@ -9,6 +9,7 @@ import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.api.VertexSet;
 
 /**
  * Weighted distance from the nearest {@code source}, or infinity if no source reaches the vertex.
@@ -16,11 +17,11 @@ import org.lorvik.api.VertexProgram;
 public final class ShortestPaths implements VertexProgram {
   private final DoubleProperty distance;
   private final DoubleChannel candidates;
-  private final SourceSet sources;
+  private final VertexSet sources;
 
   /** Reads {@code source}, which is one id or several separated by commas. */
   public ShortestPaths(Schema schema, Parameters parameters) {
-    sources = new SourceSet(schema, parameters, "source");
+    sources = schema.requireVertices(parameters.getList("source"), "source");
     schema.requireNonNegativeWeights();
     distance = schema.addDoubleProperty("distance");
     candidates =

@@ -81,7 +81,7 @@ class AlgorithmsTest {
   void personalisedWeightedRanksSolveTheLinearSystem(@ForAll Random random) throws Exception {
     TestGraph graph = createRandomGraph(random);
     Map<String, String> parameters =
-        Map.of("sources", "3,7", "weighted", "true", "damping", "0.7", "tolerance", "1e-13");
+        Map.of("source", "3,7", "weighted", "true", "damping", "0.7", "tolerance", "1e-13");
 
     Map<Long, Number> ranks = runProgram("pagerank", graph, parameters).getOutput();
 
@@ -137,7 +137,6 @@ class AlgorithmsTest {
     "pagerank, weighted, true, negative weight",
     "cdlp, iterations, -1, parameter 'iterations' must be",
     "sssp, source, 1, negative weight",
-    "bfs, source, 1x, parameter 'source' must be",
     "bfs, source, 9, missing source 9",
   })
   void rejectsInvalidParameter(String name, String key, String value, String expectedMessage) {

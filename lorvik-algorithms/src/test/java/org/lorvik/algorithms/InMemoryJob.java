@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesMessages;
 import org.lorvik.api.BytesProperty;
@@ -30,6 +32,7 @@ import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.api.VertexSet;
 
 /** A sequential implementation of the API, with one boxed list of messages per vertex. */
 final class InMemoryJob implements Schema, Vertex, Master {
@@ -329,10 +332,20 @@ final class InMemoryJob implements Schema, Vertex, Master {
   }
 
   @Override
-  public void requireVertex(long id, String role) {
-    if (!graph.ids.contains(id)) {
-      throw new IllegalArgumentException("missing " + role + " " + id);
+  public VertexSet requireVertices(List<String> names, String role) {
+    Set<Long> ids =
+        names.stream().map(name -> Long.valueOf(name.strip())).collect(Collectors.toSet());
+    for (long id : ids) {
+      if (!graph.ids.contains(id)) {
+        throw new IllegalArgumentException("missing " + role + " " + id);
+      }
     }
+    return VertexSet.forIds(ids.stream().mapToLong(Long::longValue));
+  }
+
+  @Override
+  public LongProperty addVertexIdProperty(String name) {
+    return addLongProperty(name);
   }
 
   @Override

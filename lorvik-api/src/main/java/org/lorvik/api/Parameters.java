@@ -1,5 +1,7 @@
 package org.lorvik.api;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +30,13 @@ public final class Parameters {
     }
     unreadNames.remove(name);
     return value;
+  }
+
+  /** Splits a required parameter at commas. A backslash before a comma makes it part of an item. */
+  public List<String> getList(String name) {
+    return Arrays.stream(getString(name).split("(?<!\\\\),", -1))
+        .map(item -> item.replace("\\,", ","))
+        .toList();
   }
 
   public long getLong(String name) {

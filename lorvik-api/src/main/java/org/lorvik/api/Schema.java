@@ -1,5 +1,7 @@
 package org.lorvik.api;
 
+import java.util.List;
+
 /** Collects a program's declarations. Valid only during the program's constructor. */
 public interface Schema {
   /** The most bytes in one message or in one value of a bytes property: 16 MiB. */
@@ -10,6 +12,12 @@ public interface Schema {
 
   /** Adds a value per vertex, initially 0. The first property is the job's output. */
   LongProperty addLongProperty(String name);
+
+  /**
+   * Adds a long property whose values are vertex ids, such as a component's label. If the graph has
+   * string ids, the output shows those, and an empty string for a value that is not a vertex id.
+   */
+  LongProperty addVertexIdProperty(String name);
 
   DoubleChannel addDoubleChannel(String name, ChannelOptions options);
 
@@ -33,8 +41,13 @@ public interface Schema {
   /** Adds a value, initially 0, that the master sets and that persists across supersteps. */
   LongGlobal addLongGlobal(String name);
 
-  /** Fails the job before superstep 0 if the graph lacks the vertex, such as a "source". */
-  void requireVertex(long id, String role);
+  /**
+   * Finds vertices by their ids as the input spells them, which may be strings. Fails the job
+   * before superstep 0 if the graph lacks one.
+   *
+   * @param role names the vertices in that error, such as "source"
+   */
+  VertexSet requireVertices(List<String> ids, String role);
 
   /** Fails the job before superstep 0 if an edge weight is negative, infinite or NaN. */
   void requireNonNegativeWeights();

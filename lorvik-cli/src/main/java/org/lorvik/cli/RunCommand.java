@@ -13,13 +13,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.job.TopValues;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,11 +38,13 @@ final class RunCommand implements Callable<Integer> {
   /** The options that are parameters of each built-in algorithm. */
   private static final Map<String, Set<String>> PARAMETER_NAMES =
       Map.of(
-          "pagerank", Set.of("iterations", "tolerance", "damping", "sources", "weighted"),
+          "pagerank", Set.of("iterations", "tolerance", "damping", "source", "weighted"),
           "cdlp", Set.of("iterations"),
           "sssp", Set.of("source"),
           "bfs", Set.of("source"),
           "wcc", Set.of());
+
+  private static final List<String> OUTPUT_FORMATS = List.of("tsv", "csv", "parquet");
 
   private static final List<String> RECOVERY_STRATEGIES =
       List.of("planned", "even-scatter", "one-replacement", "global-rollback");
@@ -60,8 +62,22 @@ final class RunCommand implements Callable<Integer> {
       required = true,
       paramLabel = "URI",
       converter = Converters.Location.class,
-      description = "A new or empty directory for part-* files with lines 'id<TAB>value'.")
+      description = "A new or empty directory for part-* files with one row per vertex.")
   private String outputLocation = "";
+
+  @Option(
+      names = "--output-format",
+      paramLabel = "NAME",
+      description = "tsv (default), csv or parquet.")
+  private String outputFormat = "tsv";
+
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      converter = Converters.NonNegativeInteger.class,
+      description =
+          "Show the N vertices with the largest values, at most " + TopValues.MAX_COUNT + ".")
+  private int topCount;
 
   @Option(
       names = "--iterations",
@@ -85,18 +101,12 @@ final class RunCommand implements Callable<Integer> {
   private @Nullable Double damping;
 
   @Option(
-      names = "--source",
-      paramLabel = "ID",
-      split = ",",
-      description = "sssp and bfs: the source vertex, or several. Required.")
-  private List<Long> sourceIds = new ArrayList<>();
-
-  @Option(
-      names = "--sources",
-      paramLabel = "ID",
-      split = ",",
-      description = "pagerank: personalise the ranks to these vertices.")
-  private List<Long> teleportIds = new ArrayList<>();
+      names = {"--source", "--sources"},
+      paramLabel = "ID[,ID...]",
+      description =
+          "sssp and bfs: the source vertices, required. pagerank: personalise the ranks to these"
+              + " vertices. Write a comma in an id as '\\,'.")
+  private List<String> sourceLists = new ArrayList<>();
 
   @Option(
       names = "--weighted",
@@ -115,8 +125,8 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--param",
       paramLabel = "KEY=VALUE",
-      description = "A parameter of the jar's program. Repeatable.")
-  private Map<String, String> jarParameters = new LinkedHashMap<>();
+      description = "A parameter of the program. Repeatable.")
+  private Map<String, String> namedParameters = new LinkedHashMap<>();
 
   @Option(
       names = "--seed",
@@ -170,14 +180,22 @@ final class RunCommand implements Callable<Integer> {
             + ", but is '"
             + recoveryStrategy
             + "'");
-    Map<String, String> parameters = collectNumericParameters();
+    checkUsage(
+        OUTPUT_FORMATS.contains(outputFormat),
+        "--output-format must be one of " + OUTPUT_FORMATS + ", but is '" + outputFormat + "'");
+    checkUsage(
+        topCount <= TopValues.MAX_COUNT,
+        "--top must be at most " + TopValues.MAX_COUNT + ", but is " + topCount);
+    Map<String, String> parameters = collectParameters();
     String programClass =
-        algorithm != null ? resolveAlgorithm(algorithm, parameters) : resolveJarClass(parameters);
+        algorithm != null ? resolveAlgorithm(algorithm, parameters) : resolveJarClass();
     JobRequest request = JobRequest.createRun(programClass, input.location, outputLocation);
     if (iterationCount != null) {
       if (algorithm != null
           && PARAMETER_NAMES.getOrDefault(algorithm, Set.of()).contains("iterations")) {
-        parameters.put("iterations", iterationCount.toString());
+        checkUsage(
+            parameters.put("iterations", iterationCount.toString()) == null,
+            "--param iterations repeats --iterations");
       } else {
         checkUsage(
             iterationCount > 0, "--iterations must be positive when it is a superstep limit");
@@ -187,6 +205,8 @@ final class RunCommand implements Callable<Integer> {
     input.addFields(request, "run.input");
     return request
         .setParameters(parameters)
+        .setField("run.output_format", outputFormat)
+        .setField("run.top_count", topCount)
         .setField("run.program.seed", seed)
         .setField("run.checkpoint_interval", checkpointInterval)
         .setField(
@@ -195,7 +215,7 @@ final class RunCommand implements Callable<Integer> {
         .setField("run.min_superstep_ms", minSuperstepMillis);
   }
 
-  private Map<String, String> collectNumericParameters() {
+  private Map<String, String> collectParameters() {
     Map<String, String> parameters = new TreeMap<>();
     if (tolerance != null) {
       checkUsage(
@@ -209,24 +229,21 @@ final class RunCommand implements Callable<Integer> {
           "--damping must be at least 0 and below 1, but is " + damping);
       parameters.put("damping", damping.toString());
     }
-    Map.of("source", sourceIds, "sources", teleportIds)
-        .forEach(
-            (name, ids) -> {
-              if (!ids.isEmpty()) {
-                parameters.put(
-                    name, ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
-              }
-            });
+    if (!sourceLists.isEmpty()) {
+      parameters.put("source", String.join(",", sourceLists));
+    }
     if (isWeighted) {
       parameters.put("weighted", "true");
     }
+    namedParameters.forEach(
+        (key, value) ->
+            checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
     return parameters;
   }
 
   private String resolveAlgorithm(String name, Map<String, String> parameters) {
     checkUsage(
-        jar == null && className == null && jarParameters.isEmpty(),
-        "--jar, --class and --param do not apply to a built-in algorithm");
+        jar == null && className == null, "--jar and --class do not apply to a built-in algorithm");
     Set<String> names = PARAMETER_NAMES.get(name);
     if (names == null) {
       throw new UsageException(
@@ -237,18 +254,25 @@ final class RunCommand implements Callable<Integer> {
     }
     parameters
         .keySet()
-        .forEach(key -> checkUsage(names.contains(key), "--" + key + " does not apply to " + name));
-    checkUsage(!sourceIds.isEmpty() || !names.contains("source"), name + " requires --source");
+        .forEach(
+            key ->
+                checkUsage(
+                    names.contains(key),
+                    (namedParameters.containsKey(key) ? "--param " : "--")
+                        + key
+                        + " does not apply to "
+                        + name));
+    checkUsage(
+        parameters.containsKey("source") || !Set.of("sssp", "bfs").contains(name),
+        name + " requires --source");
     return Algorithms.findProgramClass(name).orElseThrow().getName();
   }
 
-  private String resolveJarClass(Map<String, String> parameters) throws IOException {
+  private String resolveJarClass() throws IOException {
     if (jar == null || className == null) {
       throw new UsageException("give an ALGORITHM, or both --jar and --class");
     }
-    jarParameters.forEach(
-        (key, value) ->
-            checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
+
     try (ZipFile archive = new ZipFile(jar.toFile())) {
       if (archive.getEntry(className.replace('.', '/') + ".class") == null) {
         throw new LorvikException(jar + " has no class " + className);

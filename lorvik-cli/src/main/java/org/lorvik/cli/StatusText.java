@@ -140,6 +140,10 @@ final class StatusText {
     }
     summary.putAll(job.summary());
     summary.put("output", job.output());
+    for (int index = 0; index < job.top().size(); index++) {
+      JobStatus.Row row = job.top().get(index);
+      summary.put("top_" + (index + 1), row.id() + "  " + row.value());
+    }
     return summary.entrySet().stream()
         .map(entry -> List.of(entry.getKey(), entry.getValue()))
         .toList();

@@ -41,7 +41,10 @@ final class CommandLineTest {
           run pagerank IO --tolerance NaN                | --tolerance
           run pagerank IO --iterations -1                | --iterations
           run bfs IO --source 1 --iterations 0           | --iterations must be positive
-          run pagerank IO --param a=b                    | do not apply
+          run pagerank IO --param a=b                    | --param a does not apply to pagerank
+          run pagerank IO --damping 0 --param damping=1  | repeats --damping
+          run wcc IO --output-format xml                 | --output-format
+          run wcc IO --top 1001                          | --top must be at most 1000
           run --jar a.jar IO                             | both --jar and --class
           run pagerank IO --detach                       | --detach requires --cluster
           run pagerank IO --cluster c --workers 2        | do not apply with --cluster

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param program the vertex program's class name, for {@code run}
  * @param input the input's location, except for {@code generate}
  * @param stage the running preparation stage, if there is one
+ * @param top the rows with the largest values, if the job requested them and has completed
  */
 public record JobStatus(
     String id,
@@ -30,10 +31,14 @@ public record JobStatus(
     long edgeCount,
     @Nullable Stage stage,
     Map<String, String> summary,
+    List<Row> top,
     List<Partition> partitions) {
 
   /** The progress of a preparation stage, such as parsing the input. */
   public record Stage(String name, int taskCount, int completedTaskCount) {}
+
+  /** A row of the output, as text. */
+  public record Row(String id, String value) {}
 
   /** A partition's progress. {@code computeCount} includes redone supersteps. */
   public record Partition(

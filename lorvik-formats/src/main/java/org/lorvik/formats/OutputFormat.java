@@ -23,8 +23,8 @@ public enum OutputFormat {
     };
   }
 
-  /** Returns a suffix such as {@code .csv}, from which other tools infer the format. */
+  /** Returns the suffix from which other tools infer the format. TSV files have none. */
   public String getFileExtension() {
-    return "." + name().toLowerCase(Locale.ROOT);
+    return this == TSV ? "" : "." + name().toLowerCase(Locale.ROOT);
   }
 }

@@ -2,27 +2,23 @@ package org.lorvik.formats;
 
 import dev.hardwood.OutputFile;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnBatch;
 import dev.hardwood.writer.ColumnEncoding;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
 
 /** Writes one Parquet file with the columns {@code id} and {@code value} to a stream. */
 final class ParquetResultWriter implements OutputFile {
-  private static final long BATCH_BYTES = 1 << 18;
-  private static final ValueLayout.OfDouble DOUBLE_VALUE =
-      ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
   private final WritableByteChannel channel;
   private long position;
 
@@ -30,17 +26,10 @@ final class ParquetResultWriter implements OutputFile {
     channel = Channels.newChannel(output);
   }
 
-  static void writeFile(
-      OutputStream output, MemorySegment ids, MemorySegment values, boolean isDouble)
+  static void writeFile(OutputStream output, ResultColumn ids, ResultColumn values)
       throws IOException {
     FileSchema schema =
-        FileSchema.builder("result")
-            .addColumn("id", PhysicalType.INT64, RepetitionType.REQUIRED)
-            .addColumn(
-                "value",
-                isDouble ? PhysicalType.DOUBLE : PhysicalType.INT64,
-                RepetitionType.REQUIRED)
-            .build();
+        addColumn(addColumn(FileSchema.builder("result"), "id", ids), "value", values).build();
     WriterConfig config =
         WriterConfig.builder()
             .codec(CompressionCodec.SNAPPY)
@@ -49,22 +38,39 @@ final class ParquetResultWriter implements OutputFile {
             .build();
     try (ParquetFileWriter writer =
         ParquetFileWriter.create(new ParquetResultWriter(output), schema, config)) {
-      for (long offset = 0; offset < ids.byteSize(); offset += BATCH_BYTES) {
-        long byteCount = Math.min(BATCH_BYTES, ids.byteSize() - offset);
-        long[] batchIds = ids.asSlice(offset, byteCount).toArray(ResultWriter.VALUE);
-        MemorySegment batchValues = values.asSlice(offset, byteCount);
+      for (long first = 0; first < ResultBatch.countRows(ids); first += ResultBatch.MAX_ROW_COUNT) {
+        ResultBatch idBatch = new ResultBatch(ids, first);
+        ResultBatch valueBatch = new ResultBatch(values, first);
         writer
             .columnWriter()
             .writeBatch(
                 batch -> {
-                  batch.longs(0, batchIds);
-                  if (isDouble) {
-                    batch.doubles(1, batchValues.toArray(DOUBLE_VALUE));
-                  } else {
-                    batch.longs(1, batchValues.toArray(ResultWriter.VALUE));
-                  }
+                  setColumn(batch, 0, idBatch);
+                  setColumn(batch, 1, valueBatch);
                 });
       }
+    }
+  }
+
+  private static FileSchema.Builder addColumn(
+      FileSchema.Builder schema, String name, ResultColumn column) {
+    RepetitionType required = RepetitionType.REQUIRED;
+    return switch (column) {
+      case ResultColumn.Longs _ -> schema.addColumn(name, PhysicalType.INT64, required);
+      case ResultColumn.Doubles _ -> schema.addColumn(name, PhysicalType.DOUBLE, required);
+      case ResultColumn.Strings _ ->
+          schema.addColumn(name, PhysicalType.BYTE_ARRAY, required, new LogicalType.StringType());
+    };
+  }
+
+  private static void setColumn(ColumnBatch batch, int columnIndex, ResultBatch rows) {
+    if (rows.strings != null) {
+      batch.bytes(columnIndex, rows.strings);
+    } else if (rows.isDouble) {
+      batch.doubles(
+          columnIndex, Arrays.stream(rows.values).mapToDouble(Double::longBitsToDouble).toArray());
+    } else {
+      batch.longs(columnIndex, rows.values);
     }
   }
 

@@ -1,40 +1,26 @@
 package org.lorvik.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 
-/** Writes a job's result from two equal-length columns of little-endian 8-byte values. */
+/** Writes a job's result from two columns of equal length. */
 public final class ResultWriter {
-  static final ValueLayout.OfLong VALUE =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-
   private ResultWriter() {}
-
-  /** Writes {@code id<TAB>value} lines. Does not flush or close {@code output}. */
-  public static void writeRows(
-      OutputStream output, MemorySegment ids, MemorySegment values, boolean isDouble)
-      throws IOException {
-    writeRows(output, ids, values, isDouble, OutputFormat.TSV);
-  }
 
   /** Writes one complete file, with its header or footer. Does not flush or close the stream. */
   public static void writeRows(
-      OutputStream output,
-      MemorySegment ids,
-      MemorySegment values,
-      boolean isDouble,
-      OutputFormat format)
+      OutputStream output, ResultColumn ids, ResultColumn values, OutputFormat format)
       throws IOException {
-    if (ids.byteSize() != values.byteSize() || ids.byteSize() % Long.BYTES != 0) {
+    long idBytes = ids.values().byteSize();
+    if (idBytes != values.values().byteSize() || idBytes % Long.BYTES != 0) {
       throw new IllegalArgumentException(
           "ids (%d bytes) and values (%d bytes) must hold the same number of 8-byte values"
-              .formatted(ids.byteSize(), values.byteSize()));
+              .formatted(idBytes, values.values().byteSize()));
     }
     if (format == OutputFormat.PARQUET) {
-      ParquetResultWriter.writeFile(output, ids, values, isDouble);
+      ParquetResultWriter.writeFile(output, ids, values);
       return;
     }
     TextOutput text = new TextOutput(output);
@@ -42,17 +28,41 @@ public final class ResultWriter {
     if (format == OutputFormat.CSV) {
       text.appendAscii("id,value\n");
     }
-    for (long offset = 0; offset < ids.byteSize(); offset += Long.BYTES) {
-      text.appendLong(ids.get(VALUE, offset));
-      text.appendCharacter(delimiter);
-      long bits = values.get(VALUE, offset);
-      if (isDouble) {
-        text.appendDouble(Double.longBitsToDouble(bits));
-      } else {
-        text.appendLong(bits);
+    for (long first = 0; first < ResultBatch.countRows(ids); first += ResultBatch.MAX_ROW_COUNT) {
+      ResultBatch idBatch = new ResultBatch(ids, first);
+      ResultBatch valueBatch = new ResultBatch(values, first);
+      for (int row = 0; row < idBatch.values.length; row++) {
+        appendField(text, idBatch, row, format);
+        text.appendCharacter(delimiter);
+        appendField(text, valueBatch, row, format);
+        text.endLine();
       }
-      text.endLine();
     }
     text.writeBuffer();
+  }
+
+  private static void appendField(TextOutput text, ResultBatch batch, int row, OutputFormat format)
+      throws IOException {
+    if (batch.strings != null) {
+      text.appendBytes(quoteIfNeeded(batch.strings[row], format));
+    } else if (batch.isDouble) {
+      text.appendDouble(Double.longBitsToDouble(batch.values[row]));
+    } else {
+      text.appendLong(batch.values[row]);
+    }
+  }
+
+  /** TSV has no standard quoting, but readers take a field's first quote for an opening one. */
+  private static byte[] quoteIfNeeded(byte[] field, OutputFormat format) {
+    boolean needsQuotes = field.length > 0 && field[0] == '"';
+    if (format == OutputFormat.CSV && field.length > 0) {
+      needsQuotes = field[0] == ' ' || field[0] == '#' || field[field.length - 1] == ' ';
+      for (byte character : field) {
+        needsQuotes |= character == '"' || character == ',';
+      }
+    }
+    return needsQuotes
+        ? ('"' + new String(field, UTF_8).replace("\"", "\"\"") + '"').getBytes(UTF_8)
+        : field;
   }
 }

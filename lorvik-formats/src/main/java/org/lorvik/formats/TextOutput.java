@@ -6,7 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Buffers lines of at most three numbers. */
+/** Buffers lines of strings and at most three numbers. */
 final class TextOutput {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -24,6 +24,16 @@ final class TextOutput {
 
   void appendCharacter(char value) {
     buffer[size++] = (byte) value;
+  }
+
+  void appendBytes(byte[] bytes) throws IOException {
+    if (size + bytes.length > FLUSH_BYTES) {
+      writeBuffer();
+      output.write(bytes);
+    } else {
+      System.arraycopy(bytes, 0, buffer, size, bytes.length);
+      size += bytes.length;
+    }
   }
 
   void appendLong(long value) {

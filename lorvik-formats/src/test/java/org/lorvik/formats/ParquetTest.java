@@ -95,9 +95,8 @@ class ParquetTest {
       ByteArrayOutputStream output = new ByteArrayOutputStream();
       ResultWriter.writeRows(
           output,
-          MemorySegment.ofArray(ids),
-          MemorySegment.ofArray(values),
-          true,
+          new ResultColumn.Longs(MemorySegment.ofArray(ids)),
+          new ResultColumn.Doubles(MemorySegment.ofArray(values)),
           OutputFormat.PARQUET);
 
       assertThat(readValues(output.toByteArray())).containsExactly(values);

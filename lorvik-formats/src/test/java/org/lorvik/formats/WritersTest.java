@@ -6,19 +6,85 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.lorvik.storage.InMemoryStorage;
 
 class WritersTest {
   private static String writeResult(
       long[] ids, long[] values, boolean isDouble, OutputFormat format) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
+    MemorySegment segment = MemorySegment.ofArray(values);
     ResultWriter.writeRows(
-        output, MemorySegment.ofArray(ids), MemorySegment.ofArray(values), isDouble, format);
+        output,
+        new ResultColumn.Longs(MemorySegment.ofArray(ids)),
+        isDouble ? new ResultColumn.Doubles(segment) : new ResultColumn.Longs(segment),
+        format);
     return output.toString(UTF_8);
+  }
+
+  @Property(tries = 30, seed = "7")
+  void stringRowsReadBackAsEdges(@ForAll Random random, @ForAll OutputFormat format)
+      throws IOException {
+    List<String> alphabet = List.of("a", "b", ",", "\"", " ", "é", "😀", ";", "\\");
+    List<String> strings = new ArrayList<>(List.of("x".repeat(70_000)));
+    for (int index = 0; index < 100; index++) {
+      strings.add(
+          random
+              .ints(random.nextInt(5), 0, alphabet.size())
+              .mapToObj(alphabet::get)
+              .collect(Collectors.joining("", random.nextBoolean() ? "\"" : "p", "s")));
+    }
+    long[] numbers = LongStream.range(0, strings.size()).toArray();
+    ResultColumn column =
+        new ResultColumn.Strings(
+            MemorySegment.ofArray(numbers),
+            batch ->
+                Arrays.stream(batch)
+                    .mapToObj(number -> strings.get((int) number).getBytes(UTF_8))
+                    .toArray(byte[][]::new));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ResultWriter.writeRows(output, column, column, format);
+
+    InMemoryStorage storage = new InMemoryStorage();
+    storage.writeFile("mem:/result", output.toByteArray());
+    Map<String, String> options =
+        Map.of(
+            "format",
+            format.name().toLowerCase(Locale.ROOT),
+            "source_column",
+            "1",
+            "target_column",
+            "2",
+            "weight_column",
+            "none",
+            "header",
+            Boolean.toString(format == OutputFormat.CSV));
+    List<String> rows = new ArrayList<>();
+    GraphInput.readSplit(
+        storage,
+        GraphInput.planSplits(storage, "mem:/result", false, options, Long.MAX_VALUE).getFirst(),
+        new StringEdgeSink() {
+          @Override
+          public void addEdge(StringId source, StringId target, double weight) {
+            rows.add(source + "\t" + target);
+          }
+
+          @Override
+          public void addVertex(StringId id) {
+            rows.add(id.toString());
+          }
+        });
+    assertThat(rows).isEqualTo(strings.stream().map(text -> text + "\t" + text).toList());
   }
 
   @Property(tries = 20, seed = "1")

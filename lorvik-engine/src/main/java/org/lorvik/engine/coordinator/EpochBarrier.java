@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.OutputManifest;
@@ -100,7 +101,7 @@ final class EpochBarrier {
     } else if (awaitedOwners.remove(incarnation)) {
       storageErrors.remove(incarnation);
       addProgress(message.getSynced());
-      output.mergeFrom(message.getOutputWritten());
+      TopValues.mergeOutput(output, message.getOutputWritten(), job.getRun().getTopCount());
     }
   }
 

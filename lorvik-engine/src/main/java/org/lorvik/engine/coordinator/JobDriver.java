@@ -1,7 +1,9 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.ProgramSpec;
@@ -15,6 +17,7 @@ final class JobDriver {
   private final JobFinisher finisher;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
+  private @Nullable ProgramSchema schema;
 
   JobDriver(ActiveJob job) {
     this.job = job;
@@ -49,6 +52,7 @@ final class JobDriver {
             JobState.PAUSED,
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
       } else if (epochs != null && job.data.hasGraph()) {
+        Objects.requireNonNull(schema).resolveVertices(job.data.getGraph().getGraphDescriptor());
         epochs.advanceEpochs();
       } else {
         stages.advanceStages();
@@ -75,6 +79,7 @@ final class JobDriver {
         () -> ProgramClass.load(spec, storage).createInstance(),
         instance -> {
           stages = new StageDriver(job, instance.schema().getRequirements());
+          schema = instance.schema();
           epochs = new EpochDriver(job, instance);
         },
         (failure, isRetried) -> {

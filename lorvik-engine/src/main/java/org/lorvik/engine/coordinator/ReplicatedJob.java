@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.CommitCheckpoint;
 import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.PartitionsMoved;
 import org.lorvik.engine.proto.RecoveryCompleted;
 import org.lorvik.engine.proto.RecoveryStarted;
@@ -113,6 +114,10 @@ final class ReplicatedJob {
   /** Enters a terminal state, and drops what only a running job needs. */
   void finishJob(StateChanged finalState, long timeMs) {
     data.putAllSummary(data.getOutcome().getOutput().getSummaryMap())
+        .addAllTopValues(
+            finalState.getState() == JobState.COMPLETED
+                ? data.getOutcome().getOutput().getTopValuesList()
+                : List.of())
         .setOutcome(data.getOutcome().toBuilder().clearOutput())
         .clearStage()
         .clearCrashedShards();

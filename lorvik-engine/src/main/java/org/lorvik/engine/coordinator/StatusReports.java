@@ -29,6 +29,7 @@ final class StatusReports {
         .setSuperstep(job.getCommittedSuperstep())
         .setCheckpointSuperstep(job.getCheckpointSuperstep())
         .putAllSummary(data.getSummaryMap())
+        .addAllTopValues(data.getTopValuesList())
         .setStageName(stage.getName())
         .setStageTaskCount(stage.getTaskCount())
         .setStageCompletedTaskCount(

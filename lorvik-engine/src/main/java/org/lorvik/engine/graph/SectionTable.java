@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.StringFile;
 import org.lorvik.storage.Storage;
 
 /** Reads the sections that one manifest names. Thread-safe. */
@@ -45,6 +46,10 @@ public final class SectionTable {
     try (NativeBuffer section = loadSection(SectionKind.VERTEX_IDS, partition)) {
       return DeltaCoding.decodeValues(section, getElementCount(SectionKind.VERTEX_IDS, partition));
     }
+  }
+
+  StringDictionary openDictionary(List<StringFile> files) {
+    return new StringDictionary(storage, dataDirectory, files);
   }
 
   NativeBuffer loadSection(SectionKind kind, int partition) throws IOException {

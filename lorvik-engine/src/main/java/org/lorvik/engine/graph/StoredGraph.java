@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
@@ -14,6 +15,7 @@ import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.formats.IdType;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
 
@@ -27,6 +29,7 @@ public final class StoredGraph {
   private final long[] firstVertexIds;
   private final long[] firstVertexIndexes;
   private final long edgeCount;
+  private final @Nullable StringDictionary dictionary;
 
   private StoredGraph(GraphProperties properties, Map<String, SectionTable> tablesByName) {
     this.properties = properties;
@@ -36,6 +39,10 @@ public final class StoredGraph {
     SectionTable table = getTable(GRAPH_NAME);
     firstVertexIndexes = table.getFirstElementIndexes(SectionKind.VERTEX_IDS);
     edgeCount = table.getFirstElementIndexes(SectionKind.TARGETS)[firstVertexIds.length];
+    dictionary =
+        properties.getDictionaryFilesCount() == 0
+            ? null
+            : table.openDictionary(properties.getDictionaryFilesList());
   }
 
   /** Reads the manifests that {@code graphDescriptor} names. */
@@ -87,6 +94,15 @@ public final class StoredGraph {
 
   public GraphProperties getProperties() {
     return properties;
+  }
+
+  /** Returns the string ids, or null if the graph's ids are integers. */
+  public @Nullable StringDictionary getDictionary() {
+    return dictionary;
+  }
+
+  public IdType getIdType() {
+    return dictionary == null ? IdType.INTEGER : IdType.STRING;
   }
 
   public int getPartitionCount() {

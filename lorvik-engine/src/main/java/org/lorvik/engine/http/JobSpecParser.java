@@ -4,12 +4,15 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.lorvik.client.JobRequest;
+import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.formats.OutputFormat;
 import org.lorvik.storage.Locations;
 
 /** Parses and validates a submitted job, so that a malformed one is never replicated. */
@@ -45,6 +48,11 @@ final class JobSpecParser {
     checkNonNegative("min_workers", run.getMinWorkers());
     checkNonNegative("min_superstep_ms", run.getMinSuperstepMs());
     checkNonNegative("superstep_limit", run.getSuperstepLimit());
+    checkCondition(
+        run.getTopCount() >= 0 && run.getTopCount() <= TopValues.MAX_COUNT,
+        "top_count must be between 0 and " + TopValues.MAX_COUNT + ", but is " + run.getTopCount());
+    run.setOutputFormat(
+        OutputFormat.parseName(run.getOutputFormat()).name().toLowerCase(Locale.ROOT));
     run.setMinWorkers(Math.max(1, run.getMinWorkers()));
     // Protobuf reads an absent field as 0, which would turn fault tolerance off by default.
     JsonObject fields = JsonParser.parseString(json).getAsJsonObject().getAsJsonObject("run");

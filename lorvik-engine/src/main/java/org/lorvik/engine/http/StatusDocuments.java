@@ -73,6 +73,9 @@ final class StatusDocuments {
             : new JobStatus.Stage(
                 job.getStageName(), job.getStageTaskCount(), job.getStageCompletedTaskCount()),
         new TreeMap<>(job.getSummaryMap()),
+        job.getTopValuesList().stream()
+            .map(row -> new JobStatus.Row(row.getId(), row.getValue()))
+            .toList(),
         job.getPartitionsList().stream()
             .map(
                 partition ->

@@ -60,7 +60,7 @@ public final class GraphPreparation implements StageRunner {
     } else {
       PreparationState state = loadState(context, finishedStage);
       directories.add(state.getTemporaryDirectory());
-      directories.add(state.getRunDirectory());
+      directories.addAll(state.getRunDirectoriesList());
       next = finishStage(context, state, PreparationResult.parseFrom(ByteString.copyFrom(results)));
     }
     for (int stageIndex = 0; next instanceof NextStep.RunStage(var state); stageIndex++) {
@@ -69,7 +69,7 @@ public final class GraphPreparation implements StageRunner {
               .formatted(
                   context.locations().getShuffleDirectory(), context.attemptName(), stageIndex));
       if (!isInline(state)) {
-        directories.removeAll(List.of("", state.getRunDirectory()));
+        state.getRunDirectoriesList().forEach(directories::remove);
         return createPlan(
             context,
             state.clearObsoleteDirectories().addAllObsoleteDirectories(directories).build());
@@ -87,7 +87,8 @@ public final class GraphPreparation implements StageRunner {
   private static boolean isInline(PreparationState.Builder state) {
     return state.getTaskBoundsCount() == 2
         && state.getEdgeCount() <= MAX_INLINE_EDGE_COUNT
-        && state.getPhase() != PreparationPhase.READ_INPUT;
+        && state.getPhase() != PreparationPhase.READ_INPUT
+        && state.getPhase() != PreparationPhase.READ_STRING_INPUT;
   }
 
   private static NextStep finishStage(
@@ -125,7 +126,9 @@ public final class GraphPreparation implements StageRunner {
   private static PreparationStage getStage(PreparationState state) {
     return switch (state.getPhase()) {
       case GENERATE_TEXT -> new GenerateStage();
-      case READ_INPUT -> new InputStage();
+      case READ_INPUT, NUMBER_EDGES -> new InputStage();
+      case READ_STRING_INPUT -> new StringInputStage();
+      case SORT_STRING_IDS -> new StringSortStage();
       case COLLECT_VERTICES -> new VertexStage();
       case INDEX_TARGETS -> new TargetIndexStage();
       case WRITE_ADJACENCY -> new AdjacencyStage();

@@ -17,9 +17,18 @@ import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.GraphInput;
 import org.lorvik.formats.InputSplit;
+import org.lorvik.formats.SplitSummary;
 
-/** Parses or generates the edges, and shuffles (target id, source id) and the other vertex ids. */
+/**
+ * Parses, generates or numbers the edges, and shuffles (target id, source id) and the other vertex
+ * ids.
+ */
 final class InputStage implements PreparationStage {
+  /** Passes one split to a sink of the input's id type. */
+  interface SplitReader {
+    SplitSummary readSplit(InputSplit split) throws IOException;
+  }
+
   /** Returns the input options of any job that builds a graph. */
   static InputSpec getInput(JobSpec spec) {
     if (spec.hasGenerate()) {
@@ -35,14 +44,17 @@ final class InputStage implements PreparationStage {
     JobSpec spec = task.getContext().spec();
     InputSpec input = getInput(spec);
     PreparationResult.Builder result = PreparationResult.newBuilder();
-    try (RecordSorter edges = new RecordSorter(task, 10);
+    boolean hasStringIds = task.getState().getPhase() == PreparationPhase.NUMBER_EDGES;
+    try (RecordSorter edges = new RecordSorter(task, hasStringIds ? 7 : 10);
         RecordSorter ids = new RecordSorter(task, 2);
         PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount())) {
       EdgeSink sink = new ShuffleSink(edges, ids, sampler, input.getUndirected());
       if (spec.hasGenerate()) {
         GenerateStage.generateChunks(task, sink);
+      } else if (hasStringIds) {
+        NumberedEdges.readChunks(task, sink);
       } else {
-        readSplits(task, sink, result);
+        readSplits(task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
       }
       sampler.finishSamples(result);
       return result.addAllEdgeRuns(edges.finishRuns()).addAllIdRuns(ids.finishRuns()).build();
@@ -54,46 +66,63 @@ final class InputStage implements PreparationStage {
       throws IOException {
     TaskContext context = planner.getContext();
     InputSpec input = getInput(context.spec());
-    if (results.getVertexSampleRunsCount() == 0) {
-      throw new JobFailedException("input " + input.getLocation() + " has no edges or vertices");
-    }
+    checkNotEmpty(context, results.getVertexSampleRunsCount());
     long edgeCount = results.getEdgeCountsList().stream().mapToLong(Long::longValue).sum();
     GraphProperties.Builder properties =
-        GraphProperties.newBuilder()
+        checkWeights(planner, results)
             .setUndirected(input.getUndirected())
-            .setWeighted(results.getEdgeRunsList().stream().anyMatch(SortedRun::getWeighted))
-            .setInvalidWeightMessage(
-                results.getInvalidWeightMessagesList().stream().findFirst().orElse(""));
-    LayoutPlanner.checkWeights(context, properties);
+            .setWeighted(results.getEdgeRunsList().stream().anyMatch(SortedRun::getWeighted));
     try (PartitionSampler sampler = new PartitionSampler(planner, input.getPartitionCount())) {
       properties.addAllFirstVertexIds(sampler.chooseBounds(results, edgeCount));
     }
-    String directory =
-        context.spec().hasRun()
-            ? Manifests.getJobGraphDirectory(context)
-            : context.locations().stagingDirectory();
     PreparationState.Builder state =
         planner
             .createNextState(PreparationPhase.COLLECT_VERTICES, results.getEdgeRunsList())
             .addAllIdRuns(results.getIdRunsList())
-            .setEdgeCount(edgeCount)
-            .setManifest(
-                GraphManifest.newBuilder()
-                    .setName(StoredGraph.GRAPH_NAME)
-                    .setProperties(properties))
-            .setDestination(Manifests.createPrivateReference(StoredGraph.GRAPH_NAME, directory));
+            .setEdgeCount(edgeCount);
+    startManifest(context, state, properties);
     return TaskBounds.assignTasks(context, state, properties.getFirstVertexIdsCount(), _ -> 1);
   }
 
-  private static void readSplits(
-      PreparationTask task, EdgeSink sink, PreparationResult.Builder result) throws IOException {
+  static void checkNotEmpty(TaskContext context, int runCount) {
+    if (runCount == 0) {
+      throw new JobFailedException(
+          "input " + getInput(context.spec()).getLocation() + " has no edges or vertices");
+    }
+  }
+
+  /** Returns the graph's properties so far, with the first invalid weight if that is allowed. */
+  static GraphProperties.Builder checkWeights(PreparationTask planner, PreparationResult results) {
+    GraphProperties.Builder properties =
+        planner.getState().getManifest().getProperties().toBuilder();
+    results.getInvalidWeightMessagesList().stream()
+        .findFirst()
+        .ifPresent(properties::setInvalidWeightMessage);
+    LayoutPlanner.checkWeights(planner.getContext(), properties);
+    return properties;
+  }
+
+  /** Makes the graph's own manifest the one under construction. */
+  static void startManifest(
+      TaskContext context, PreparationState.Builder state, GraphProperties.Builder properties) {
+    String directory =
+        context.spec().hasRun()
+            ? Manifests.getJobGraphDirectory(context)
+            : context.locations().stagingDirectory();
+    state
+        .setManifest(
+            GraphManifest.newBuilder().setName(StoredGraph.GRAPH_NAME).setProperties(properties))
+        .setDestination(Manifests.createPrivateReference(StoredGraph.GRAPH_NAME, directory));
+  }
+
+  static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
+      throws IOException {
     for (PreparationSplit split :
         task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
       InputSplit inputSplit =
           new InputSplit(
               split.getLocation(), split.getOffset(), split.getLength(), split.getFormat());
-      String message =
-          GraphInput.readSplit(task.getStorage(), inputSplit, sink).invalidWeightMessage();
+      String message = reader.readSplit(inputSplit).invalidWeightMessage();
       if (!message.isEmpty() && result.getInvalidWeightMessagesCount() == 0) {
         result.addInvalidWeightMessages(message);
       }

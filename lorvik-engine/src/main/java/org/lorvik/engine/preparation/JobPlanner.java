@@ -18,6 +18,7 @@ import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.formats.GraphInput;
+import org.lorvik.formats.IdType;
 import org.lorvik.formats.InputSplit;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
@@ -92,8 +93,13 @@ final class JobPlanner {
     if (taskCount > 1 && splitBytes < MAX_SPLIT_BYTES) {
       splits = planSplits(context.storage(), input, splitBytes);
     }
+    boolean hasStringIds =
+        !splits.isEmpty() && GraphInput.getIdType(splits.getFirst()) == IdType.STRING;
     PreparationState.Builder state =
-        PreparationState.newBuilder().setPhase(PreparationPhase.READ_INPUT).setEdgeCount(edgeCount);
+        PreparationState.newBuilder()
+            .setPhase(
+                hasStringIds ? PreparationPhase.READ_STRING_INPUT : PreparationPhase.READ_INPUT)
+            .setEdgeCount(edgeCount);
     for (InputSplit split : splits) {
       state.addSplits(
           PreparationSplit.newBuilder()

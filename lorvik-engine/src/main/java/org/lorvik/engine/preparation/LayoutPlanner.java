@@ -2,9 +2,11 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
@@ -52,7 +54,7 @@ final class LayoutPlanner {
     GraphRequirements requirements = context.requirements();
     if (descriptor.getManifestsCount() == 1) {
       checkWeights(context, graph.getProperties());
-      checkVertices();
+      resolveVertices();
     }
     boolean needsInEdges =
         Stream.concat(
@@ -75,23 +77,38 @@ final class LayoutPlanner {
     return new NextStep.Finish(StagePlan.newBuilder().setGraph(preparedGraph).build());
   }
 
-  private void checkVertices() throws IOException {
-    long[] firstIds = graph.getFirstVertexIds();
-    for (Map.Entry<Long, String> entry :
+  /** Adds the ids of the vertices that the program requires to the descriptor. */
+  private void resolveVertices() throws IOException {
+    StringDictionary dictionary = graph.getDictionary();
+    for (Map.Entry<String, String> entry :
         new TreeMap<>(context.requirements().getVerticesMap()).entrySet()) {
-      long id = entry.getKey();
-      int partition = firstIds.length - 1;
-      while (firstIds[partition] > id) {
-        partition--;
+      String text = entry.getKey();
+      OptionalLong id = dictionary == null ? findIntegerId(text) : dictionary.findId(text);
+      if (id.isEmpty()) {
+        throw new JobFailedException(
+            "the %s vertex '%s' is not in the graph %s, which has %s ids"
+                .formatted(
+                    entry.getValue(), text, getInputLocation(), graph.getIdType().getName()));
       }
-      try (VertexFinder finder =
-          new VertexFinder(graph.getAdjacencyTable(EdgeDirection.OUT), partition)) {
-        if (finder.findVertex(id) < 0) {
-          throw new JobFailedException(
-              "the %s vertex %d is not in the graph %s"
-                  .formatted(entry.getValue(), id, getInputLocation()));
-        }
-      }
+      descriptor.putRequiredVertexIds(text, id.getAsLong());
+    }
+  }
+
+  private OptionalLong findIntegerId(String text) throws IOException {
+    long id;
+    try {
+      id = Long.parseLong(text.strip());
+    } catch (NumberFormatException _) {
+      return OptionalLong.empty();
+    }
+    long[] firstIds = graph.getFirstVertexIds();
+    int partition = firstIds.length - 1;
+    while (firstIds[partition] > id) {
+      partition--;
+    }
+    try (VertexFinder finder =
+        new VertexFinder(graph.getAdjacencyTable(EdgeDirection.OUT), partition)) {
+      return finder.findVertex(id) < 0 ? OptionalLong.empty() : OptionalLong.of(id);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobLocations;
@@ -19,6 +20,7 @@ import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.engine.proto.StringFile;
 import org.lorvik.storage.Durability;
 
 /** Assembles, locates and writes the manifests of a graph and its layouts. */
@@ -112,6 +114,7 @@ final class Manifests {
     StoredGraph storedGraph = StoredGraph.open(context.storage(), graph.toByteString());
     OutputManifest.Builder output =
         OutputManifest.newBuilder()
+            .putSummary("id_type", storedGraph.getIdType().getName())
             .putSummary("vertex_count", Long.toString(storedGraph.getVertexCount()))
             .putSummary("edge_count", Long.toString(storedGraph.getEdgeCount()))
             .putSummary("partition_count", Integer.toString(storedGraph.getPartitionCount()));
@@ -128,8 +131,10 @@ final class Manifests {
   }
 
   private static List<String> listFileNames(GraphManifest.Builder manifest) {
-    return manifest.getColumnsList().stream()
-        .flatMap(column -> column.getFileNamesList().stream())
+    return Stream.concat(
+            manifest.getColumnsList().stream()
+                .flatMap(column -> column.getFileNamesList().stream()),
+            manifest.getProperties().getDictionaryFilesList().stream().map(StringFile::getName))
         .distinct()
         .toList();
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
@@ -96,6 +97,7 @@ final class OutputValidator {
   private static @Nullable String describeCause(Throwable throwable) {
     return switch (throwable) {
       case AccessDeniedException _ -> "permission denied";
+      case NotDirectoryException _ -> "its path contains a file that is not a directory";
       case NoSuchFileException _ -> "no file can be created there";
       case FileSystemException exception when exception.getReason() != null ->
           exception.getReason();

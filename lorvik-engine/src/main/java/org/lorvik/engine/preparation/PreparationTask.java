@@ -112,6 +112,9 @@ final class PreparationTask {
         .clearIdRuns()
         .clearEdgeRuns()
         .addAllEdgeRuns(runs)
-        .setRunDirectory(state.getTemporaryDirectory());
+        .clearStringChunks()
+        .clearFirstStrings()
+        .clearRunDirectories()
+        .addRunDirectories(state.getTemporaryDirectory());
   }
 }

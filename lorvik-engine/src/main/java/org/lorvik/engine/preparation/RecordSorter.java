@@ -68,6 +68,19 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
     return runs;
   }
 
+  /** Returns every run, and starts again without records. */
+  List<SortedRun> takeRuns() throws IOException {
+    List<SortedRun> finishedRuns = List.copyOf(finishRuns());
+    runs.clear();
+    spilledCount = 0;
+    return finishedRuns;
+  }
+
+  /** A reader holds one block of every run, and reads the whole index of every run. */
+  static int getBlockBytes(long sortMemoryBytes) {
+    return Math.clamp(sortMemoryBytes >> 13, 64, 1 << 16);
+  }
+
   /** Discards the records and deletes their runs, but keeps the memory. */
   void clearRecords() throws IOException {
     records.clearRecords();
@@ -96,8 +109,7 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
     }
     task.checkCancellation();
     sortRecords();
-    // A reader holds one block of every run, and reads the whole index of every run.
-    int blockBytes = Math.clamp(memoryBytes >> 13, 64, 1 << 16);
+    int blockBytes = getBlockBytes(memoryBytes);
     runs.add(RunFiles.writeRun(task.getStorage(), task.createRunLocation(), records, blockBytes));
     spilledCount += records.getCount();
     records.clearRecords();

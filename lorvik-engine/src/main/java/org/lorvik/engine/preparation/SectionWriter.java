@@ -6,8 +6,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.job.JobFailedException;
-import org.lorvik.engine.job.TaskContext;
-import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
@@ -24,20 +22,20 @@ final class SectionWriter implements AutoCloseable {
 
   /** Starts a file whose name includes {@code contentName}. */
   SectionWriter(PreparationTask task, String contentName) throws IOException {
-    TaskContext context = task.getContext();
-    ManifestReference destination = task.getState().getDestination();
-    fileName =
-        String.format(
-            Locale.ROOT,
-            "%s-%s-%05d-%s",
-            destination.getName(),
-            contentName,
-            task.getTaskIndex(),
-            Manifests.getGlobalAttemptName(context));
-    output =
-        context
-            .storage()
-            .createFile(destination.getDataDirectory() + "/" + fileName, Durability.DURABLE);
+    fileName = createFileName(task, contentName, task.getTaskIndex());
+    String directory = task.getState().getDestination().getDataDirectory();
+    output = task.getStorage().createFile(directory + "/" + fileName, Durability.DURABLE);
+  }
+
+  /** Returns a name for a data file that no other attempt of any job uses. */
+  static String createFileName(PreparationTask task, String contentName, int index) {
+    return String.format(
+        Locale.ROOT,
+        "%s-%s-%05d-%s",
+        task.getState().getDestination().getName(),
+        contentName,
+        index,
+        Manifests.getGlobalAttemptName(task.getContext()));
   }
 
   /** Converts a partition's count of vertices, edges or entries, which readers index by int. */

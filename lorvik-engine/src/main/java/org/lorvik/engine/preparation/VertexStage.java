@@ -40,7 +40,8 @@ final class VertexStage implements PreparationStage {
     PreparationState.Builder state =
         planner
             .createNextState(PreparationPhase.INDEX_TARGETS, planner.getState().getEdgeRunsList())
-            .setRunDirectory(planner.getState().getRunDirectory());
+            .clearRunDirectories()
+            .addAllRunDirectories(planner.getState().getRunDirectoriesList());
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
     return TaskBounds.assignTasks(
         planner.getContext(), state, results.getEdgeCountsCount(), results::getEdgeCounts);

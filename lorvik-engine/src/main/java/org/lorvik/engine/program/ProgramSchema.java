@@ -1,5 +1,7 @@
 package org.lorvik.engine.program;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +21,9 @@ import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Schema;
+import org.lorvik.api.VertexSet;
 import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
 
@@ -33,9 +37,11 @@ public final class ProgramSchema implements Schema {
   private final Map<Integer, LayoutKey> bytesEdgeLists = new TreeMap<>();
   private final List<Reducer> aggregators = new ArrayList<>();
   private final GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
+  private final List<RequiredVertices> unresolvedSets = new ArrayList<>();
   private int propertyCount;
   private int globalCount;
   private boolean outputIsDouble;
+  private boolean outputIsVertexId;
 
   @Override
   public DoubleProperty addDoubleProperty(String name) {
@@ -46,6 +52,12 @@ public final class ProgramSchema implements Schema {
   @Override
   public LongProperty addLongProperty(String name) {
     return new LongProperty(propertyCount++);
+  }
+
+  @Override
+  public LongProperty addVertexIdProperty(String name) {
+    outputIsVertexId |= propertyCount == 0;
+    return addLongProperty(name);
   }
 
   @Override
@@ -109,8 +121,25 @@ public final class ProgramSchema implements Schema {
   }
 
   @Override
-  public void requireVertex(long id, String role) {
-    requirements.putVertices(id, role);
+  public VertexSet requireVertices(List<String> ids, String role) {
+    ids.forEach(id -> requirements.putVertices(id, role));
+    RequiredVertices vertices = new RequiredVertices(ids);
+    unresolvedSets.add(vertices);
+    return vertices;
+  }
+
+  /** Makes the program's vertex sets readable, given the prepared graph. Later calls do nothing. */
+  public void resolveVertices(ByteString graphDescriptor) {
+    if (unresolvedSets.isEmpty()) {
+      return;
+    }
+    try {
+      GraphDescriptor graph = GraphDescriptor.parseFrom(graphDescriptor);
+      unresolvedSets.forEach(vertices -> vertices.resolveIds(graph));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException("graphDescriptor is not a GraphDescriptor", exception);
+    }
+    unresolvedSets.clear();
   }
 
   @Override
@@ -150,6 +179,10 @@ public final class ProgramSchema implements Schema {
 
   public boolean isOutputDouble() {
     return outputIsDouble;
+  }
+
+  public boolean isOutputVertexId() {
+    return outputIsVertexId;
   }
 
   /** Returns what the stages must prepare and check before superstep 0. */

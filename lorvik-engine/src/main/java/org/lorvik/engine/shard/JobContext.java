@@ -14,6 +14,7 @@ import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.storage.Storage;
 
 /** What the shards of one job on one worker share: the graph, the program and the threads. */
@@ -22,6 +23,7 @@ final class JobContext implements AutoCloseable {
   final BufferPool pool;
   final ParallelExecutor executor;
   final boolean keepsLog;
+  final RunSpec run;
   final StoredGraph graph;
   final ProgramSchema schema;
   final List<BoundChannel> channels;
@@ -41,6 +43,7 @@ final class JobContext implements AutoCloseable {
     this.executor = executor;
     this.isCancelled = isCancelled;
     this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;
+    this.run = configuration.getRun();
     this.graph = StoredGraph.open(storage, configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
     ProgramClass programClass = ProgramClass.load(spec, storage);
@@ -48,8 +51,9 @@ final class JobContext implements AutoCloseable {
     this.channels = BoundChannel.bindChannels(schema, graph);
     this.runners = new PartitionRunner[executor.getThreadCount()];
     for (int index = 0; index < runners.length; index++) {
-      runners[index] =
-          new PartitionRunner(graph, programClass.createInstance(), channels, spec.getSeed());
+      ProgramClass.Instance instance = programClass.createInstance();
+      instance.schema().resolveVertices(configuration.getGraphDescriptor());
+      runners[index] = new PartitionRunner(graph, instance, channels, spec.getSeed());
     }
     this.exchange = new ExchangeContext(graph, channels, pool, executor);
   }

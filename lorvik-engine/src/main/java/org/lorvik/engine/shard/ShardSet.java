@@ -20,9 +20,9 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
-import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.storage.Storage;
 
@@ -127,11 +127,11 @@ public final class ShardSet implements AutoCloseable {
   }
 
   /** Writes every partition's output durably to {@code directory}. */
-  public StagedDirectory writeOutput(String directory) {
-    return OutputStager.writePartitions(
-        Objects.requireNonNull(context),
-        shards.values().stream().flatMap(shard -> Stream.of(shard.getPartitions())).toList(),
-        directory);
+  public OutputManifest writeOutput(String directory) {
+    return new OutputStager(Objects.requireNonNull(context))
+        .writePartitions(
+            shards.values().stream().flatMap(shard -> Stream.of(shard.getPartitions())).toList(),
+            directory);
   }
 
   @Override

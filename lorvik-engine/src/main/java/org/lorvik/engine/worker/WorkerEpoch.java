@@ -15,7 +15,6 @@ import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
-import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
@@ -214,10 +213,7 @@ final class WorkerEpoch {
         stagingDirectory + "/epoch-" + number + "-" + peers.getOwnShards().getFirst().getId();
     runStep(
         () -> job.shards.writeOutput(directory),
-        staged ->
-            sendMessage(
-                WorkerMessage.newBuilder()
-                    .setOutputWritten(OutputManifest.newBuilder().addDirectories(staged))));
+        staged -> sendMessage(WorkerMessage.newBuilder().setOutputWritten(staged)));
   }
 
   /** Runs {@code work} on the shards, with retries. No other step starts until it has succeeded. */

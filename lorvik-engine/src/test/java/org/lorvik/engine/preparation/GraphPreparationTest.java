@@ -43,11 +43,13 @@ class GraphPreparationTest {
     cluster.taskMemoryBytes = 1024;
     List<String> runDirectories = new ArrayList<>();
     cluster.stageListener =
-        stage -> runDirectories.add(PreparationState.parseFrom(stage.getState()).getRunDirectory());
+        stage ->
+            runDirectories.addAll(
+                PreparationState.parseFrom(stage.getState()).getRunDirectoriesList());
 
     cluster.prepareGraph(cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40)), REQUIREMENTS);
 
-    assertThat(runDirectories).hasSize(8);
+    assertThat(runDirectories).hasSize(5);
     assertThat(cluster.listFiles("mem:/cluster/job0/shuffle/"))
         .isNotEmpty()
         .allMatch(location -> location.startsWith(runDirectories.getLast() + "/"));
@@ -208,12 +210,12 @@ class GraphPreparationTest {
           "non-negative weights: mem:/edges.txt");
       assertRefused(
           input,
-          GraphRequirements.newBuilder().putVertices(3, "source").build(),
-          "the source vertex 3 is not in the graph");
+          GraphRequirements.newBuilder().putVertices("3", "source").build(),
+          "the source vertex '3' is not in the graph");
       assertThat(
               cluster
                   .prepareGraph(
-                      input, GraphRequirements.newBuilder().putVertices(4, "source").build())
+                      input, GraphRequirements.newBuilder().putVertices("4", "source").build())
                   .getVertexCount())
           .isEqualTo(3);
     }

@@ -201,7 +201,7 @@ class StoredGraphTest {
   }
 
   /** Runs every call twice under different attempt names, and returns either result. */
-  private record RepeatingRunner(Random random) implements StageRunner {
+  record RepeatingRunner(Random random) implements StageRunner {
     @Override
     public ByteString runTask(TaskContext context, Stage stage, int taskIndex) throws IOException {
       ByteString first = new GraphPreparation().runTask(context, stage, taskIndex);

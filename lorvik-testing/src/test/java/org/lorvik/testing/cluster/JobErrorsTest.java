@@ -88,7 +88,7 @@ final class JobErrorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"edges.txt/output, Not a directory", "/proc/lorvik/output, no file can be created"})
+  @CsvSource({"edges.txt/output, not a directory", "/proc/lorvik/output, no file can be created"})
   void refusesUnwritableOutputBeforeReadingTheInput(String output, String expectedCause)
       throws Exception {
     Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\nmalformed\n");

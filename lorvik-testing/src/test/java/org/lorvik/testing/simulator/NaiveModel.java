@@ -28,6 +28,7 @@ import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.api.VertexSet;
 
 /** Runs a program on one heap list per vertex and channel, with no code of the engine. */
 final class NaiveModel implements Schema, Vertex, Master {
@@ -183,7 +184,14 @@ final class NaiveModel implements Schema, Vertex, Master {
   }
 
   @Override
-  public void requireVertex(long vertexId, String role) {}
+  public VertexSet requireVertices(List<String> ids, String role) {
+    return VertexSet.forIds(ids.stream().mapToLong(Long::parseLong));
+  }
+
+  @Override
+  public LongProperty addVertexIdProperty(String name) {
+    return addLongProperty(name);
+  }
 
   @Override
   public void requireNonNegativeWeights() {}

@@ -1,0 +1,198 @@
+package org.lorvik.engine.graph;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.StringFile;
+import org.lorvik.engine.proto.StringIndex;
+import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.Storage;
+
+/** Reads a file of {@link StringFileWriter}. Its reads grow while the blocks are consecutive. */
+public final class StringCursor {
+  /** The order of string ids: by unsigned bytes, which is the order of code points. */
+  public static final Comparator<ByteString> STRING_ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  private final Storage storage;
+  private final String location;
+  private StringIndex index;
+  private final long maxWindowBytes;
+  private byte[] window = new byte[0];
+  private int windowFirstBlock;
+  private int windowEndBlock;
+  private int block = -1;
+  private int offset;
+  private int blockEndOffset;
+  private byte[] bytes = new byte[0];
+  private int length;
+  private long number;
+  private long position = -1;
+
+  /** Creates a cursor before the first string. It reads at least one block at a time. */
+  public StringCursor(Storage storage, String location, StringIndex index, long maxWindowBytes) {
+    this.storage = storage;
+    this.location = location;
+    this.index = index;
+    this.maxWindowBytes = maxWindowBytes;
+  }
+
+  public static StringIndex readIndex(Storage storage, String location, StringFile file)
+      throws IOException {
+    try (NativeBuffer section =
+        Sections.readSection(
+            storage,
+            location,
+            file.getIndexOffset(),
+            file.getIndexLength(),
+            SectionKind.STRING_INDEX,
+            0,
+            file.getIndexChecksum())) {
+      return StringIndex.parseFrom(
+          section.getSegment().asSlice(Sections.HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE));
+    }
+  }
+
+  public static int compareStrings(StringCursor left, StringCursor right) {
+    return Arrays.compareUnsigned(left.bytes, 0, left.length, right.bytes, 0, right.length);
+  }
+
+  /** Compares the current string with {@code other}. */
+  public int compareString(byte[] other) {
+    return Arrays.compareUnsigned(bytes, 0, length, other, 0, other.length);
+  }
+
+  /** Returns a reused array that starts with the current string. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public long getNumber() {
+    return number;
+  }
+
+  /** Returns the count of the strings before the current one. */
+  public long getPosition() {
+    return position;
+  }
+
+  /** Moves to the first string that is at least {@code target}, or returns false. Call it once. */
+  public boolean seekString(ByteString target) throws IOException {
+    if (index.getFirstStringsCount() == 0) {
+      return false;
+    }
+    startBlock(
+        Math.max(
+            0,
+            convertToFloor(
+                Collections.binarySearch(index.getFirstStringsList(), target, STRING_ORDER))));
+    // A merge has a cursor per run, and the first strings take most of an index's memory.
+    index = index.toBuilder().clearFirstStrings().build();
+    byte[] targetBytes = target.toByteArray();
+    while (readNextString()) {
+      if (compareString(targetBytes) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Moves forward to the string at {@code target}, which must exist. */
+  void advanceToPosition(long target) throws IOException {
+    if (block + 1 < index.getFirstPositionsCount()
+        && index.getFirstPositions(block + 1) <= target) {
+      startBlock(convertToFloor(Collections.binarySearch(index.getFirstPositionsList(), target)));
+    }
+    while (position < target) {
+      if (!readNextString()) {
+        throw new CorruptFileException(location, "expected a string at position " + target);
+      }
+    }
+  }
+
+  /** Moves to the next string. Returns false at the file's end. */
+  public boolean readNextString() throws IOException {
+    if (offset == blockEndOffset) {
+      if (block + 1 == index.getChecksumsCount()) {
+        return false;
+      }
+      startBlock(block + 1);
+    }
+    int prefixLength = (int) readVarint();
+    int suffixLength = (int) readVarint();
+    number = readVarint();
+    length = prefixLength + suffixLength;
+    if (length > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * length);
+    }
+    System.arraycopy(window, offset, bytes, prefixLength, suffixLength);
+    offset += suffixLength;
+    position++;
+    return true;
+  }
+
+  /** Converts a binary search's result to the index of the last element that is at most the key. */
+  static int convertToFloor(int searchResult) {
+    return searchResult >= 0 ? searchResult : -searchResult - 2;
+  }
+
+  private void startBlock(int newBlock) throws IOException {
+    if (newBlock < windowFirstBlock || newBlock >= windowEndBlock) {
+      readWindow(newBlock);
+    }
+    block = newBlock;
+    int startOffset = (int) (getFileOffset(block) - getFileOffset(windowFirstBlock));
+    blockEndOffset = (int) (getFileOffset(block + 1) - getFileOffset(windowFirstBlock));
+    Sections.verifySection(
+        location,
+        MemorySegment.ofArray(window).asSlice(startOffset, blockEndOffset - startOffset),
+        SectionKind.STRING_BLOCK,
+        block,
+        index.getChecksums(block));
+    offset = startOffset + Sections.HEADER_BYTES;
+    position = index.getFirstPositions(block) - 1;
+  }
+
+  private void readWindow(int firstBlock) throws IOException {
+    long previousBytes = getFileOffset(windowEndBlock) - getFileOffset(windowFirstBlock);
+    long startOffset = getFileOffset(firstBlock);
+    long maxBytes = firstBlock == windowEndBlock ? Math.min(maxWindowBytes, 4 * previousBytes) : 0;
+    windowFirstBlock = firstBlock;
+    windowEndBlock = firstBlock + 1;
+    while (windowEndBlock < index.getEndOffsetsCount()
+        && getFileOffset(windowEndBlock + 1) - startOffset <= maxBytes) {
+      windowEndBlock++;
+    }
+    int byteCount = (int) (getFileOffset(windowEndBlock) - startOffset);
+    if (byteCount > window.length) {
+      window = new byte[byteCount];
+    }
+    Sections.readRange(
+        storage, location, startOffset, MemorySegment.ofArray(window).asSlice(0, byteCount));
+  }
+
+  private long getFileOffset(int blockIndex) {
+    return blockIndex == 0 ? 0 : index.getEndOffsets(blockIndex - 1);
+  }
+
+  private long readVarint() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = window[offset++];
+      value |= (next & 127L) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+}

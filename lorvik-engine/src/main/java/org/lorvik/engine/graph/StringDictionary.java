@@ -1,0 +1,105 @@
+package org.lorvik.engine.graph;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.ref.SoftReference;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import org.lorvik.engine.proto.StringFile;
+import org.lorvik.engine.proto.StringIndex;
+import org.lorvik.storage.Storage;
+
+/**
+ * Converts between a graph's string ids and its vertex ids, their sorted positions. Thread-safe.
+ */
+public final class StringDictionary {
+  private static final long MAX_WINDOW_BYTES = 1 << 20;
+
+  private final Storage storage;
+  private final String directory;
+  private final List<StringFile> files;
+  private final long[] firstIds;
+  private final Map<Integer, SoftReference<StringIndex>> indexesByFile = new ConcurrentHashMap<>();
+
+  StringDictionary(Storage storage, String directory, List<StringFile> allFiles) {
+    this.storage = storage;
+    this.directory = directory;
+    files = allFiles.stream().filter(file -> file.getStringCount() > 0).toList();
+    firstIds = computeFirstIds(files);
+  }
+
+  /** Returns the id of each file's first string, followed by the string count. */
+  public static long[] computeFirstIds(List<StringFile> files) {
+    long[] firstIds = new long[files.size() + 1];
+    for (int file = 0; file < files.size(); file++) {
+      firstIds[file + 1] = firstIds[file] + files.get(file).getStringCount();
+    }
+    return firstIds;
+  }
+
+  /** Returns the vertex id of {@code text}, if the graph has that vertex. */
+  public OptionalLong findId(String text) throws IOException {
+    ByteString target = ByteString.copyFromUtf8(text);
+    int file = 0;
+    for (int end = files.size(); end - file > 1; ) {
+      int middle = (file + end) >>> 1;
+      if (StringCursor.STRING_ORDER.compare(getIndex(middle).getFirstStrings(0), target) <= 0) {
+        file = middle;
+      } else {
+        end = middle;
+      }
+    }
+    StringCursor cursor = openCursor(file);
+    return cursor.seekString(target) && cursor.compareString(target.toByteArray()) == 0
+        ? OptionalLong.of(firstIds[file] + cursor.getPosition())
+        : OptionalLong.empty();
+  }
+
+  /** Returns the UTF-8 text of each id, which is empty for a number that is not a vertex id. */
+  public byte[][] readStrings(long[] ids) throws IOException {
+    long[] sortedIds = ids.clone();
+    Arrays.sort(sortedIds);
+    byte[][] sortedStrings = new byte[ids.length][];
+    Arrays.fill(sortedStrings, new byte[0]);
+    int index = 0;
+    while (index < ids.length && sortedIds[index] < 0) {
+      index++;
+    }
+    while (index < ids.length && sortedIds[index] < firstIds[files.size()]) {
+      int file = StringCursor.convertToFloor(Arrays.binarySearch(firstIds, sortedIds[index]));
+      StringCursor cursor = openCursor(file);
+      for (; index < ids.length && sortedIds[index] < firstIds[file + 1]; index++) {
+        cursor.advanceToPosition(sortedIds[index] - firstIds[file]);
+        sortedStrings[index] = Arrays.copyOf(cursor.getBytes(), cursor.getLength());
+      }
+    }
+    byte[][] strings = new byte[ids.length][];
+    Arrays.setAll(
+        strings,
+        row ->
+            sortedStrings[
+                ids[row] == sortedIds[row] ? row : Arrays.binarySearch(sortedIds, ids[row])]);
+    return strings;
+  }
+
+  private StringCursor openCursor(int file) throws IOException {
+    return new StringCursor(storage, getLocation(file), getIndex(file), MAX_WINDOW_BYTES);
+  }
+
+  private StringIndex getIndex(int file) throws IOException {
+    SoftReference<StringIndex> reference = indexesByFile.get(file);
+    StringIndex index = reference == null ? null : reference.get();
+    if (index == null) {
+      index = StringCursor.readIndex(storage, getLocation(file), files.get(file));
+      indexesByFile.put(file, new SoftReference<>(index));
+    }
+    return index;
+  }
+
+  private String getLocation(int file) {
+    return directory + "/" + files.get(file).getName();
+  }
+}

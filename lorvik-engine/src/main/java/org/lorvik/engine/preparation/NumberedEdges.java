@@ -1,0 +1,61 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.lorvik.engine.graph.StringDictionary;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.StringChunk;
+import org.lorvik.formats.EdgeSink;
+
+/** Reads the chunks of an input with string ids as edges between the ids' sorted positions. */
+final class NumberedEdges {
+  private static final long SECOND_MEMBER_MASK = (1L << StringSortStage.PAIR_SHIFT) - 1;
+
+  private NumberedEdges() {}
+
+  static void readChunks(PreparationTask task, EdgeSink sink) throws IOException {
+    PreparationState state = task.getState();
+    long[] firstIds =
+        StringDictionary.computeFirstIds(
+            state.getManifest().getProperties().getDictionaryFilesList());
+    long[] firstKeys =
+        LongStream.range(0, state.getStringChunksCount())
+            .map(chunk -> chunk << StringSortStage.PAIR_SHIFT)
+            .toArray();
+    try (ShuffleReader positions = task.openRuns(state.getIdRunsList(), firstKeys)) {
+      task.forEachPartition(
+          chunkIndex -> {
+            StringChunk chunk = state.getStringChunks(chunkIndex);
+            try (NativeBuffer ids =
+                NativeBuffer.allocate(chunk.getIds().getStringCount() * Long.BYTES)) {
+              long address = ids.getAddress();
+              positions.readPartition(
+                  chunkIndex,
+                  (key, position, _) -> {
+                    long id =
+                        firstIds[(int) (position >>> StringSortStage.PAIR_SHIFT)]
+                            + (position & SECOND_MEMBER_MASK);
+                    NativeMemory.setLong(address, key & SECOND_MEMBER_MASK, id);
+                    sink.addVertex(id);
+                  });
+              readEdges(task, chunk, address, sink);
+            }
+          });
+    }
+  }
+
+  private static void readEdges(
+      PreparationTask task, StringChunk chunk, long idsAddress, EdgeSink sink) throws IOException {
+    try (ShuffleReader edges = new ShuffleReader(task, chunk.getEdgeRunsList())) {
+      edges.readPartition(
+          0,
+          (source, target, weightBits) ->
+              sink.addEdge(
+                  NativeMemory.getLong(idsAddress, source),
+                  NativeMemory.getLong(idsAddress, target),
+                  Double.longBitsToDouble(weightBits)));
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package org.lorvik.engine.shard;
+
+import java.util.Collection;
+import java.util.PriorityQueue;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.job.TopValues;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.TopValue;
+
+/** Finds the rows with the largest output values in the partitions that one thread scans. */
+final class TopCollector {
+  private final int count;
+  private final boolean isDouble;
+
+  /** The head is the row that the next larger value replaces. */
+  private final PriorityQueue<TopValue> rows = new PriorityQueue<>(TopValues.ORDER.reversed());
+
+  TopCollector(int count, boolean isDouble) {
+    this.count = count;
+    this.isDouble = isDouble;
+  }
+
+  /** Returns the rows without their text. */
+  Collection<TopValue> getRows() {
+    return rows;
+  }
+
+  /** Converts a value's bits to an integer of the same order, or back. */
+  static long convertSortKey(long bits, boolean isDouble) {
+    return isDouble ? bits ^ (bits >> 63 >>> 1) : bits;
+  }
+
+  void addPartition(Partition partition) {
+    long ids = partition.getTopology().getVertices().getIdsAddress();
+    long values = partition.getColumnAddress(0);
+    for (int vertex = 0; count > 0 && vertex < partition.getTopology().getVertexCount(); vertex++) {
+      long bits = NativeMemory.getLong(values, vertex);
+      long key = convertSortKey(bits, isDouble);
+      long id = NativeMemory.getLong(ids, vertex);
+      if (!(isDouble && Double.isNaN(Double.longBitsToDouble(bits))) && isCandidate(key, id)) {
+        rows.add(TopValue.newBuilder().setSortKey(key).setVertexId(id).build());
+        if (rows.size() > count) {
+          rows.remove();
+        }
+      }
+    }
+  }
+
+  private boolean isCandidate(long key, long id) {
+    if (rows.size() < count) {
+      return true;
+    }
+    TopValue last = rows.element();
+    return key > last.getSortKey() || (key == last.getSortKey() && id < last.getVertexId());
+  }
+}

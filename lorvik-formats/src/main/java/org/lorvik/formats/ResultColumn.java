@@ -1,0 +1,35 @@
+package org.lorvik.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+
+/** A column of a job's result, stored as little-endian 8-byte values. */
+public sealed interface ResultColumn {
+  MemorySegment values();
+
+  /** Signed integers. */
+  record Longs(MemorySegment values) implements ResultColumn {}
+
+  /** IEEE 754 doubles. */
+  record Doubles(MemorySegment values) implements ResultColumn {}
+
+  /** Integers that stand for strings. */
+  record Strings(MemorySegment values, StringDecoder decoder) implements ResultColumn {}
+
+  /** Converts a batch of integers to UTF-8 strings without tabs or line breaks. */
+  interface StringDecoder {
+    byte[][] readStrings(long[] values) throws IOException;
+  }
+
+  /** Returns one value as the text formats show it, without quotes. */
+  default String formatValue(long bits) throws IOException {
+    return switch (this) {
+      case Longs _ -> Long.toString(bits);
+      case Doubles _ -> Double.toString(Double.longBitsToDouble(bits));
+      case Strings strings ->
+          new String(strings.decoder().readStrings(new long[] {bits})[0], UTF_8);
+    };
+  }
+}

@@ -1,0 +1,165 @@
+package org.lorvik.testing.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.client.JobStatus;
+
+/** Runs the published files, string ids and the output options through the command line. */
+final class InputAndOutputTest {
+  private static final Path DATA_DIRECTORY =
+      Path.of("../../shared/data").toAbsolutePath().normalize();
+
+  @TempDir private static Path sharedDirectory;
+  private static TestCluster cluster;
+
+  @TempDir private Path directory;
+  private int jobCount;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startCluster(sharedDirectory.resolve("cluster"), 3, "--threads", 2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "real/wiki-Vote.txt, wcc, 7115, 103689, integer",
+    "real/foodweb-baydry.konect, wcc, 128, 2137, integer",
+    "real/chesapeake.mtx, wcc, 39, 340, integer",
+    "real/chesapeake.mtx, wcc --undirected, 39, 340, integer",
+    "real/rome99.gr, wcc, 3353, 8870, integer",
+    "real/flights-airport.csv, wcc, 305, 5366, string",
+    "cnr-2000/cnr-2000.graph, pagerank --iterations 1, 325557, 3216152, integer",
+  })
+  void loadsPublishedFile(
+      String name, String arguments, long vertexCount, long edgeCount, String idType)
+      throws Exception {
+    Path input = DATA_DIRECTORY.resolve(name);
+    assumeTrue(Files.exists(input), input + " is missing");
+    JobStatus status = runJob(input, List.of(arguments.split(" ", -1)));
+    assertThat(status.vertexCount()).isEqualTo(vertexCount);
+    assertThat(status.edgeCount()).isEqualTo(edgeCount);
+    assertThat(status.summary()).containsEntry("id_type", idType);
+    assertThat(readLines()).hasSize((int) vertexCount);
+  }
+
+  @Test
+  void restoresStringIdsAndLabels() throws Exception {
+    Path input =
+        Files.writeString(
+            directory.resolve("edges.csv"),
+            """
+            source,target,weight
+            b,"a,1",1
+            b,é,3
+            "a,1",é,1
+            y,"x""2",1
+            """);
+    runJob(input, "wcc", "--partitions", 3, "--output-format", "csv");
+    assertThat(readLines())
+        .filteredOn(line -> !line.equals("id,value"))
+        .containsExactly(
+            "\"a,1\",\"a,1\"", "b,\"a,1\"", "\"x\"\"2\",\"x\"\"2\"", "y,\"x\"\"2\"", "é,\"a,1\"");
+
+    runJob(input, "sssp", "--source", "a\\,1,y");
+    assertThat(readLines())
+        .containsExactly("a,1\t0.0", "b\tInfinity", "x\"2\t1.0", "y\t0.0", "é\t1.0");
+
+    JobStatus status =
+        runJob(
+            input,
+            "pagerank",
+            "--source",
+            "b,b",
+            "--weighted",
+            "--damping",
+            0.5,
+            "--param",
+            "iterations=1",
+            "--top",
+            3,
+            "--output-format",
+            "parquet");
+    assertThat(status.top())
+        .containsExactly(
+            new JobStatus.Row("b", "0.5"),
+            new JobStatus.Row("é", "0.375"),
+            new JobStatus.Row("a,1", "0.125"));
+    assertThat(getOutput().listPartFiles()).singleElement().asString().endsWith(".parquet");
+    assertThat(cluster.runOnCluster("job", "status", status.id()).stdout())
+        .containsPattern("top_3 +a,1 +0.125");
+  }
+
+  @Test
+  void topValuesMatchTheOutputAfterACrash() throws Exception {
+    Path text =
+        Files.write(
+            directory.resolve("edges.txt"),
+            IntStream.range(0, 3000)
+                .mapToObj(index -> "v/" + index % 500 + " v/" + index * index % 701)
+                .toList());
+    Path graph = directory.resolve("graph");
+    cluster
+        .runOnCluster("import", "--input", text, "--output", graph, "--partitions", 12)
+        .requireSuccess();
+    List<Object> arguments =
+        List.of("pagerank", "--iterations", 25, "--source", "v/1,v/7", "--top", 600);
+    JobStatus expected = runJob(graph, arguments);
+    List<JobStatus.Row> rows =
+        readLines().stream()
+            .map(line -> line.split("\t", -1))
+            .map(fields -> new JobStatus.Row(fields[0], fields[1]))
+            .sorted(Comparator.comparingDouble(row -> -Double.parseDouble(row.value())))
+            .limit(600)
+            .toList();
+    assertThat(expected.top()).hasSize(600).isEqualTo(rows);
+    assertThat(graph.resolve("layouts").toFile().list())
+        .allMatch(name -> name.startsWith("out-combined"));
+
+    Path output = directory.resolve("recovered");
+    String jobId =
+        cluster.submitJob(text, output, arguments, "--partitions", 12, "--min-superstep-ms", 80);
+    JobStatus running = cluster.awaitStatus(jobId, status -> status.superstep() >= 3);
+    cluster.destroyProcess(running.partitions().getFirst().worker());
+
+    assertThat(cluster.awaitCompletion(jobId).top()).isEqualTo(rows);
+    assertThat(new JobOutput(output).computeHash()).isEqualTo(getOutput().computeHash());
+    assertThat(cluster.runOnCluster("job", "events", jobId, "--json").stdout())
+        .contains("recovery_completed");
+  }
+
+  private JobStatus runJob(Path input, Object... arguments) throws Exception {
+    jobCount++;
+    return cluster.awaitCompletion(cluster.submitJob(input, getOutput().directory(), arguments));
+  }
+
+  private JobOutput getOutput() {
+    return new JobOutput(directory.resolve("output-" + jobCount));
+  }
+
+  private List<String> readLines() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path file : getOutput().listPartFiles()) {
+      lines.addAll(Files.readAllLines(file));
+    }
+    return lines;
+  }
+}
