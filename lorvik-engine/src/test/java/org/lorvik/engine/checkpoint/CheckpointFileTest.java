@@ -1,0 +1,126 @@
+package org.lorvik.engine.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.GraphPreparation;
+import org.lorvik.engine.preparation.SequentialStageDriver;
+import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.proto.CheckpointFile;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.storage.InMemoryStorage;
+
+class CheckpointFileTest {
+  private static final String DIRECTORY = "mem:/job/checkpoint-1";
+
+  private final InMemoryStorage storage = new InMemoryStorage();
+  private final BufferPool pool = new BufferPool();
+  private final ProgramSchema schema = new ProgramSchema();
+  private final StoredGraph graph;
+
+  CheckpointFileTest() throws IOException {
+    schema.addLongProperty("value");
+    storage.writeFile("mem:/edges.txt", IntStream.range(0, 200).mapToObj(id -> id + " " + (id + 1) + "\n").collect(Collectors.joining()).getBytes(StandardCharsets.UTF_8));
+    JobSpec spec =
+        JobSpec.newBuilder().setOutputLocation("mem:/output")
+            .setRun(RunSpec.newBuilder().setInput(InputSpec.newBuilder().setLocation("mem:/edges.txt").setPartitionCount(3))).build();
+    TaskContext context =
+        new TaskContext(storage, spec, schema.getRequirements(), JobLocations.forJob("mem:/cluster", "job", "mem:/output"), "attempt", 1, 1 << 20, 1 << 30, () -> false);
+    StagePlan plan = new SequentialStageDriver(new GraphPreparation(), Runnable::run).runStages(context);
+    graph = StoredGraph.open(storage, plan.getGraph().getGraphDescriptor());
+  }
+
+  @Property(tries = 300, seed = "1")
+  void restoresTheStateOrNamesTheDamagedFile(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    Partition[] saved = createPartitions();
+    for (Partition partition : saved) {
+      for (int index = 0; index < partition.getTopology().getVertexCount(); index++) {
+        NativeMemory.setLong(partition.getColumnAddress(0), index, random.nextLong() >> (seed & 63));
+      }
+    }
+    CheckpointFile file;
+    try (ShardSnapshot snapshot = new ShardSnapshot(saved, pool, ParallelExecutor.create(1))) {
+      file = snapshot.writeFile(storage, TakeCheckpoint.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).build());
+    }
+    CheckpointManifest manifest = CheckpointManifest.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).addFiles(file).build();
+    assertThat(restoreValues(manifest)).isDeepEqualTo(takeValues(saved));
+    checkRejection(manifest.toBuilder().setSuperstep(5).build());
+
+    byte[] content = storage.readFile(file.getLocation());
+    int offset = random.nextInt(random.nextBoolean() ? 100 : content.length);
+    storage.replaceContent(file.getLocation(), Arrays.copyOf(content, offset));
+    checkRejection(manifest);
+    content[offset] ^= (byte) (1 << random.nextInt(8));
+    storage.replaceContent(file.getLocation(), content);
+    checkRejection(manifest);
+    storage.deleteRecursively(file.getLocation());
+    checkRejection(manifest);
+    pool.freeUnusedBuffers();
+  }
+
+  private void checkRejection(CheckpointManifest manifest) {
+    assertThatThrownBy(() -> restoreValues(manifest))
+        .hasMessageContaining(manifest.getFiles(0).getLocation())
+        .extracting(throwable -> Failures.classifyFailure(throwable).getKind())
+        .isEqualTo(Failure.Kind.DAMAGED_CHECKPOINT);
+  }
+
+  private long[][] restoreValues(CheckpointManifest manifest) throws IOException {
+    CheckpointReader reader = new CheckpointReader(storage, manifest);
+    Partition[] partitions = createPartitions();
+    long[][] values;
+    try {
+      for (Partition partition : partitions) {
+        reader.restorePartition(partition);
+      }
+    } finally {
+      values = takeValues(partitions);
+    }
+    return values;
+  }
+
+  private Partition[] createPartitions() throws IOException {
+    Partition[] partitions = new Partition[graph.getPartitionCount()];
+    for (int index = 0; index < partitions.length; index++) {
+      PartitionTopology topology = new PartitionTopology(graph, index, graph.getFirstVertexIndexes()[index], List.of());
+      partitions[index] = new Partition(topology, schema, List.of(), pool);
+    }
+    return partitions;
+  }
+
+  /** Returns the partitions' values, and closes the partitions. */
+  private static long[][] takeValues(Partition[] partitions) {
+    long[][] values = new long[partitions.length][];
+    for (int index = 0; index < partitions.length; index++) {
+      try (Partition partition = partitions[index]; PartitionTopology topology = partition.getTopology()) {
+        values[index] = IntStream.range(0, topology.getVertexCount()).mapToLong(vertex -> NativeMemory.getLong(partition.getColumnAddress(0), vertex)).toArray();
+      }
+    }
+    return values;
+  }
+}

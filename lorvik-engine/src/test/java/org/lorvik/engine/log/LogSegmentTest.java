@@ -1,0 +1,97 @@
+package org.lorvik.engine.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+class LogSegmentTest {
+  private static final int HEADER_BYTES = 16;
+
+  @TempDir Path directory;
+
+  @Test
+  void readsChunksFromMemoryAndFromAReusedFile() throws IOException {
+    LogDisk disk = new FileLogDisk(directory);
+    Random random = new Random(1);
+    for (int round = 0; round < 50; round++) {
+      LogSegment segment = new LogSegment(0, round);
+      List<byte[]> chunks = addChunks(segment, random);
+      checkChunks(segment, chunks);
+      segment.writeToDisk(disk);
+      checkChunks(segment, chunks);
+      segment.releaseSegment();
+    }
+    assertThat(directory.toFile().list()).hasSize(1);
+    disk.deleteUnusedFiles();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void namesATruncatedOrCorruptFile() throws IOException {
+    Random random = new Random(2);
+    for (int round = 0; round < 100; round++) {
+      LogDisk disk = new FileLogDisk(directory);
+      LogSegment segment = new LogSegment(0, round);
+      List<byte[]> chunks = addChunks(segment, random);
+      segment.writeToDisk(disk);
+      Path file = directory.resolve("segment-0");
+      byte[] content = Files.readAllBytes(file);
+      int offset = random.nextInt(HEADER_BYTES, content.length);
+      content[offset] ^= 1;
+      Files.write(file, random.nextBoolean() ? content : Arrays.copyOf(content, offset));
+
+      assertThatThrownBy(() -> checkChunks(segment, chunks)).isInstanceOf(IOException.class).hasMessageContaining(file.toString());
+      segment.releaseSegment();
+      disk.deleteUnusedFiles();
+    }
+  }
+
+  @Test
+  void keepsChunksThatTheDiskRefuses() throws IOException {
+    LogDisk disk = new FileLogDisk(directory.resolve("log"));
+    Files.delete(directory.resolve("log"));
+    Files.createFile(directory.resolve("log"));
+    LogSegment segment = new LogSegment(0, 0);
+    List<byte[]> chunks = addChunks(segment, new Random(3));
+
+    assertThatThrownBy(() -> segment.writeToDisk(disk)).isInstanceOf(IOException.class);
+    checkChunks(segment, chunks);
+    segment.releaseSegment();
+  }
+
+  private static List<byte[]> addChunks(LogSegment segment, Random random) {
+    List<byte[]> chunks = new ArrayList<>();
+    for (int count = random.nextInt(1, 6); count > 0; count--) {
+      byte[] content = new byte[random.nextInt(1, 500)];
+      random.nextBytes(content);
+      NativeBuffer buffer = NativeBuffer.allocate(content.length);
+      buffer.getSegment().copyFrom(MemorySegment.ofArray(content));
+      segment.addChunk(chunks.size(), buffer);
+      chunks.add(content);
+    }
+    return chunks;
+  }
+
+  private static void checkChunks(LogSegment segment, List<byte[]> chunks) throws IOException {
+    try (ScratchBuffer scratch = new ScratchBuffer()) {
+      for (int key = 0; key < chunks.size(); key++) {
+        MemorySegment content = NativeMemory.getSegment(segment.readChunk(key, scratch), chunks.get(key).length);
+        assertThat(content.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(chunks.get(key));
+      }
+    }
+  }
+}
