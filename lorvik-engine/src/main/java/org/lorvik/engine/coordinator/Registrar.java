@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -25,7 +26,7 @@ final class Registrar {
     this.context = context;
     this.membership = membership;
     if (context.state.getClusterName().isEmpty()) {
-      initializeCluster();
+      initializeCluster("cluster-" + Long.toHexString(context.scheduler.nextRandomLong()));
     }
   }
 
@@ -91,8 +92,7 @@ final class Registrar {
         });
   }
 
-  private void initializeCluster() {
-    String name = "cluster-" + Long.toHexString(context.scheduler.nextRandomLong());
+  private void initializeCluster(String name) {
     context.runWithRetries(
         () -> {
           context.storage.writeFile(
@@ -109,7 +109,12 @@ final class Registrar {
                 }),
         (failure, _) -> {
           LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
-          context.scheduleCallback(1000, this::initializeCluster);
+          ReplicatedJob job = context.state.getActiveJob();
+          if (job != null) {
+            new ActiveJob(context, membership, job)
+                .showState(JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
+          }
+          context.scheduleCallback(1000, () -> initializeCluster(name));
           return false;
         });
   }
