@@ -1,8 +1,11 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.placement.PartitionSizes;
+import org.lorvik.engine.placement.Placement;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.JobDataOrBuilder;
@@ -11,9 +14,17 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.StateChanged;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /** The leader's handle on the running job, which the drivers of its phases share. */
 final class ActiveJob {
+  /** The same for a worker's next incarnation, unless that has another memory limit. */
+  private record WorkerSize(String id, long memoryBytes) {
+    WorkerSize(WorkerInfo worker) {
+      this(worker.getId(), worker.getMemoryBytes());
+    }
+  }
+
   final LeaderContext context;
   final Membership membership;
   final ReplicatedJob replicated;
@@ -21,6 +32,7 @@ final class ActiveJob {
   final ComputeCounts computeCounts;
   final WorkerSpeeds speeds = new WorkerSpeeds();
   private @Nullable PartitionSizes partitionSizes;
+  private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
   private StateChanged proposedState;
   private boolean isOutcomeProposed;
 
@@ -46,6 +58,24 @@ final class ActiveJob {
               data.getGraph().getPartitionMemoryBytesList());
     }
     return partitionSizes;
+  }
+
+  /** Returns the estimated size of the partitions that {@code worker} may own. */
+  long getMemoryLimit(WorkerInfo worker) {
+    return memoryLimits.getOrDefault(new WorkerSize(worker), worker.getMemoryBytes());
+  }
+
+  /** Records that the worker's partitions did not fit, although their estimate did. */
+  void lowerMemoryLimit(WorkerInfo worker) {
+    long ownedBytes =
+        getPartitionSizes()
+            .getMemoryBytes(
+                replicated.getShardsOf(worker.getIncarnation()).stream()
+                    .map(
+                        shard ->
+                            new Placement(shard.getFirstPartition(), shard.getPartitionCount(), 0))
+                    .toList());
+    memoryLimits.put(new WorkerSize(worker), ownedBytes * 3 / 4);
   }
 
   JobLocations getLocations() {

@@ -63,6 +63,11 @@ final class EpochDriver {
     } else if (failure.getKind() == Failure.Kind.DAMAGED_CHECKPOINT) {
       damagedCheckpoint = failure.getMessage();
       barrier = null;
+    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
+        && job.data.getNextShardId() > job.data.getShardsCount()) {
+      // A recovery or a move chose this placement, so another one may fit.
+      job.lowerMemoryLimit(worker);
+      job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else {
       job.failJob(failure.getMessage());
     }

@@ -48,7 +48,7 @@ final class ShardPlanner {
       workerIndexes.put(worker.getIncarnation(), index);
       capacities.add(
           new WorkerCapacity(
-              speeds[index], worker.getMemoryBytes(), usableWorkers.contains(worker)));
+              speeds[index], job.getMemoryLimit(worker), usableWorkers.contains(worker)));
     }
   }
 

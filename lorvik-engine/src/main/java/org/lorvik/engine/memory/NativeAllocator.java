@@ -7,7 +7,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.MemoryLimitException;
 
 /**
  * Counts and limits the process's off-heap memory. It calls the C allocator because closing a
@@ -66,7 +66,7 @@ public final class NativeAllocator {
     }
     if (address == 0) {
       ALLOCATED_BYTES.addAndGet(-size);
-      throw new JobFailedException(
+      throw new MemoryLimitException(
           "not enough memory: a worker requires at least %d bytes, but %d bytes are available"
               .formatted(requiredBytes, Math.min(limitBytes, requiredBytes - 1)));
     }

@@ -164,10 +164,12 @@ public final class ShardSet implements AutoCloseable {
         return operation.get();
       } catch (RuntimeException | Error throwable) {
         Failure failure = Failures.classifyFailure(throwable);
-        boolean failsJob = failure.getKind() == Failure.Kind.JOB_FAILED;
+        boolean keepsKind =
+            failure.getKind() == Failure.Kind.JOB_FAILED
+                || failure.getKind() == Failure.Kind.MEMORY_LIMIT;
         permanentFailure =
             Failures.reclassifyFailure(
-                failure, failsJob ? Failure.Kind.JOB_FAILED : Failure.Kind.WORKER_FAULT);
+                failure, keepsKind ? failure.getKind() : Failure.Kind.WORKER_FAULT);
       }
     }
     throw permanentFailure;

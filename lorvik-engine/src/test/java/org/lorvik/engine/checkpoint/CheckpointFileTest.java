@@ -44,13 +44,33 @@ class CheckpointFileTest {
 
   CheckpointFileTest() throws IOException {
     schema.addLongProperty("value");
-    storage.writeFile("mem:/edges.txt", IntStream.range(0, 200).mapToObj(id -> id + " " + (id + 1) + "\n").collect(Collectors.joining()).getBytes(StandardCharsets.UTF_8));
+    storage.writeFile(
+        "mem:/edges.txt",
+        IntStream.range(0, 200)
+            .mapToObj(id -> id + " " + (id + 1) + "\n")
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.UTF_8));
     JobSpec spec =
-        JobSpec.newBuilder().setOutputLocation("mem:/output")
-            .setRun(RunSpec.newBuilder().setInput(InputSpec.newBuilder().setLocation("mem:/edges.txt").setPartitionCount(3))).build();
+        JobSpec.newBuilder()
+            .setOutputLocation("mem:/output")
+            .setRun(
+                RunSpec.newBuilder()
+                    .setInput(
+                        InputSpec.newBuilder().setLocation("mem:/edges.txt").setPartitionCount(3)))
+            .build();
     TaskContext context =
-        new TaskContext(storage, spec, schema.getRequirements(), JobLocations.forJob("mem:/cluster", "job", "mem:/output"), "attempt", 1, 1 << 20, 1 << 30, () -> false);
-    StagePlan plan = new SequentialStageDriver(new GraphPreparation(), Runnable::run).runStages(context);
+        new TaskContext(
+            storage,
+            spec,
+            schema.getRequirements(),
+            JobLocations.forJob("mem:/cluster", "job", "mem:/output"),
+            "attempt",
+            1,
+            1 << 20,
+            1 << 30,
+            () -> false);
+    StagePlan plan =
+        new SequentialStageDriver(new GraphPreparation(), Runnable::run).runStages(context);
     graph = StoredGraph.open(storage, plan.getGraph().getGraphDescriptor());
   }
 
@@ -60,14 +80,22 @@ class CheckpointFileTest {
     Partition[] saved = createPartitions();
     for (Partition partition : saved) {
       for (int index = 0; index < partition.getTopology().getVertexCount(); index++) {
-        NativeMemory.setLong(partition.getColumnAddress(0), index, random.nextLong() >> (seed & 63));
+        NativeMemory.setLong(
+            partition.getColumnAddress(0), index, random.nextLong() >> (seed & 63));
       }
     }
     CheckpointFile file;
     try (ShardSnapshot snapshot = new ShardSnapshot(saved, pool, ParallelExecutor.create(1))) {
-      file = snapshot.writeFile(storage, TakeCheckpoint.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).build());
+      file =
+          snapshot.writeFile(
+              storage, TakeCheckpoint.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).build());
     }
-    CheckpointManifest manifest = CheckpointManifest.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).addFiles(file).build();
+    CheckpointManifest manifest =
+        CheckpointManifest.newBuilder()
+            .setDirectory(DIRECTORY)
+            .setSuperstep(4)
+            .addFiles(file)
+            .build();
     assertThat(restoreValues(manifest)).isDeepEqualTo(takeValues(saved));
     checkRejection(manifest.toBuilder().setSuperstep(5).build());
 
@@ -107,7 +135,8 @@ class CheckpointFileTest {
   private Partition[] createPartitions() throws IOException {
     Partition[] partitions = new Partition[graph.getPartitionCount()];
     for (int index = 0; index < partitions.length; index++) {
-      PartitionTopology topology = new PartitionTopology(graph, index, graph.getFirstVertexIndexes()[index], List.of());
+      PartitionTopology topology =
+          new PartitionTopology(graph, index, graph.getFirstVertexIndexes()[index], List.of());
       partitions[index] = new Partition(topology, schema, List.of(), pool);
     }
     return partitions;
@@ -117,8 +146,12 @@ class CheckpointFileTest {
   private static long[][] takeValues(Partition[] partitions) {
     long[][] values = new long[partitions.length][];
     for (int index = 0; index < partitions.length; index++) {
-      try (Partition partition = partitions[index]; PartitionTopology topology = partition.getTopology()) {
-        values[index] = IntStream.range(0, topology.getVertexCount()).mapToLong(vertex -> NativeMemory.getLong(partition.getColumnAddress(0), vertex)).toArray();
+      try (Partition partition = partitions[index];
+          PartitionTopology topology = partition.getTopology()) {
+        values[index] =
+            IntStream.range(0, topology.getVertexCount())
+                .mapToLong(vertex -> NativeMemory.getLong(partition.getColumnAddress(0), vertex))
+                .toArray();
       }
     }
     return values;

@@ -20,7 +20,10 @@ class MessageSorterTest {
 
   @Property(tries = 300, seed = "1")
   void sortsStablyAndCombinesInSendOrder(
-      @ForAll long seed, @ForAll @IntRange(max = 3000) int count, @ForAll @IntRange(min = 1, max = 64) int keyBitCount, @ForAll boolean isCombined) {
+      @ForAll long seed,
+      @ForAll @IntRange(max = 3000) int count,
+      @ForAll @IntRange(min = 1, max = 64) int keyBitCount,
+      @ForAll boolean isCombined) {
     Random random = new Random(seed);
     long[] keys = random.longs(1 + count / 3).map(bits -> bits >> (64 - keyBitCount)).toArray();
     BufferPool pool = new BufferPool();
@@ -41,7 +44,11 @@ class MessageSorterTest {
 
     assertThat(
             IntStream.range(0, messages.getCount())
-                .mapToObj(index -> new Message(messages.getKey(index), Double.longBitsToDouble(messages.getValue(index))))
+                .mapToObj(
+                    index ->
+                        new Message(
+                            messages.getKey(index),
+                            Double.longBitsToDouble(messages.getValue(index))))
                 .toList())
         .isEqualTo(expected);
     messages.clearMessages();

@@ -54,7 +54,9 @@ class LogSegmentTest {
       content[offset] ^= 1;
       Files.write(file, random.nextBoolean() ? content : Arrays.copyOf(content, offset));
 
-      assertThatThrownBy(() -> checkChunks(segment, chunks)).isInstanceOf(IOException.class).hasMessageContaining(file.toString());
+      assertThatThrownBy(() -> checkChunks(segment, chunks))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining(file.toString());
       segment.releaseSegment();
       disk.deleteUnusedFiles();
     }
@@ -89,7 +91,8 @@ class LogSegmentTest {
   private static void checkChunks(LogSegment segment, List<byte[]> chunks) throws IOException {
     try (ScratchBuffer scratch = new ScratchBuffer()) {
       for (int key = 0; key < chunks.size(); key++) {
-        MemorySegment content = NativeMemory.getSegment(segment.readChunk(key, scratch), chunks.get(key).length);
+        MemorySegment content =
+            NativeMemory.getSegment(segment.readChunk(key, scratch), chunks.get(key).length);
         assertThat(content.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(chunks.get(key));
       }
     }

@@ -12,11 +12,19 @@ import net.jqwik.api.constraints.IntRange;
 class ColumnCodecTest {
   @Property(tries = 500, seed = "1")
   void decodesEveryValueSequentiallyAndByIndex(
-      @ForAll long seed, @ForAll long baseValue, @ForAll @IntRange(max = 300) int count, @ForAll @IntRange(max = 64) int bitCount) {
+      @ForAll long seed,
+      @ForAll long baseValue,
+      @ForAll @IntRange(max = 300) int count,
+      @ForAll @IntRange(max = 64) int bitCount) {
     Random random = new Random(seed);
     double changedFraction = random.nextInt(4) / 3.0;
     long[] differences = new long[count];
-    Arrays.setAll(differences, _ -> random.nextDouble() >= changedFraction ? 0 : bitCount == 0 ? 1 : random.nextLong() >> (64 - bitCount));
+    Arrays.setAll(
+        differences,
+        _ ->
+            random.nextDouble() >= changedFraction
+                ? 0
+                : bitCount == 0 ? 1 : random.nextLong() >> (64 - bitCount));
     try (NativeBuffer values = NativeBuffer.allocateLongs(count, 0);
         NativeBuffer base = NativeBuffer.allocateLongs(count, 0);
         NativeBuffer decoded = NativeBuffer.allocateLongs(count, 7);
@@ -24,10 +32,14 @@ class ColumnCodecTest {
       for (int index = 0; index < count; index++) {
         NativeMemory.setLong(values.getAddress(), index, baseValue + differences[index]);
       }
-      int size = ColumnCodec.encodeColumn(values.getAddress(), count, baseValue, encoded.getAddress());
+      int size =
+          ColumnCodec.encodeColumn(values.getAddress(), count, baseValue, encoded.getAddress());
 
       assertThat((long) size).isLessThanOrEqualTo(encoded.getSize());
-      assertThat(ColumnCodec.decodeColumn(encoded.getAddress(), count, baseValue, decoded.getAddress())).isEqualTo(size);
+      assertThat(
+              ColumnCodec.decodeColumn(
+                  encoded.getAddress(), count, baseValue, decoded.getAddress()))
+          .isEqualTo(size);
       assertThat(decoded.getSegment().mismatch(values.getSegment())).isEqualTo(-1);
       assertThat(readDifferences(encoded, count)).isEqualTo(differences);
 
@@ -36,13 +48,16 @@ class ColumnCodecTest {
         NativeMemory.setLong(base.getAddress(), index, bits);
         NativeMemory.setLong(values.getAddress(), index, bits + differences[index]);
       }
-      ColumnCodec.encodeDifferences(values.getAddress(), count, base.getAddress(), encoded.getAddress());
+      ColumnCodec.encodeDifferences(
+          values.getAddress(), count, base.getAddress(), encoded.getAddress());
 
       assertThat(readDifferences(encoded, count)).isEqualTo(differences);
     }
   }
 
   private static long[] readDifferences(NativeBuffer encoded, int count) {
-    return IntStream.range(0, count).mapToLong(index -> ColumnCodec.getDifference(encoded.getAddress(), index)).toArray();
+    return IntStream.range(0, count)
+        .mapToLong(index -> ColumnCodec.getDifference(encoded.getAddress(), index))
+        .toArray();
   }
 }
