@@ -1,7 +1,11 @@
 package org.lorvik.testing.simulator;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.lorvik.api.BytesChannel;
+import org.lorvik.api.BytesMessages;
+import org.lorvik.api.BytesProperty;
 import org.lorvik.api.Channel;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
@@ -37,6 +41,8 @@ final class ApiProgram implements VertexProgram {
   private final LongAggregator hashSum;
   private final DoubleAggregator maxTotal;
   private final LongGlobal salt;
+  private final BytesProperty lastBytes;
+  private final BytesChannel bytes;
 
   /** With {@code isOrderDependent}, message order, rounding and getRandom change the output. */
   ApiProgram(Schema schema, boolean isOrderDependent) {
@@ -66,6 +72,8 @@ final class ApiProgram implements VertexProgram {
     hashSum = schema.addLongAggregator("hash_sum", Combiner.SUM);
     maxTotal = schema.addDoubleAggregator("max_total", Combiner.MAX);
     salt = schema.addLongGlobal("salt");
+    lastBytes = schema.addBytesProperty("last_bytes");
+    bytes = schema.addBytesChannel("bytes", ChannelOptions.toNeighbors(Direction.BOTH));
   }
 
   @Override
@@ -107,6 +115,11 @@ final class ApiProgram implements VertexProgram {
         state += addToHash(isOrderDependent ? state : channel.index(), messages.getLong(index));
       }
     }
+    BytesMessages byteMessages = vertex.getMessages(bytes);
+    for (int index = 0; index < byteMessages.getCount(); index++) {
+      state += addToHash(isOrderDependent ? state : 0, byteMessages.getBytes(index).hashCode());
+    }
+    state = addToHash(state, vertex.getValue(lastBytes).hashCode());
     for (Channel channel : List.of(longSum, longMax, doubleSum, doubleMin)) {
       state = addToHash(state, vertex.hasMessage(channel) ? 1 : 0);
     }
@@ -131,8 +144,13 @@ final class ApiProgram implements VertexProgram {
       vertex.sendToNeighbors(
           doubleMin, random.nextBoolean() ? Double.POSITIVE_INFINITY : random.nextDouble());
     }
+    byte[] content = new byte[random.nextInt(20)];
+    random.nextBytes(content);
+    vertex.setValue(lastBytes, ByteBuffer.wrap(content));
+    vertex.sendToNeighbors(bytes, ByteBuffer.wrap(content));
     long targetId = random.nextLong(vertex.getGraphVertexCount()) * ID_STRIDE;
     vertex.sendMessage(listChannels.get(random.nextInt(2)), targetId, random.nextLong());
+    vertex.sendMessage(bytes, targetId, ByteBuffer.wrap(content));
     vertex.sendMessage(doubleSum, targetId, isOrderDependent ? random.nextDouble() : 0.5);
     if (vertex.getOutDegree() > 0) {
       // The order of a vertex's edges is not specified.

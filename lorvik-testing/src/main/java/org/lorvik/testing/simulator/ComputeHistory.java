@@ -37,6 +37,7 @@ final class ComputeHistory {
   private long callCount;
   private boolean isRecovering;
   private boolean hasOutcome;
+  private boolean hasChangedPlacement;
   private boolean hasRepeatedCall;
   private boolean hasRedoneCommittedCall;
 
@@ -64,8 +65,8 @@ final class ComputeHistory {
     }
   }
 
-  boolean hasStarted() {
-    return !shards.isEmpty();
+  boolean hasChangedPlacement() {
+    return hasChangedPlacement;
   }
 
   boolean mustFail() {
@@ -165,6 +166,7 @@ final class ComputeHistory {
       shards.forEach(this::markRecovering);
     }
     if (!shards.isEmpty()) {
+      hasChangedPlacement |= !shards.equals(start.getShardsList());
       cluster.countEvent(
           start.getDiscardsCheckpoint()
               ? "discarded checkpoint"

@@ -24,7 +24,9 @@ enum Fault {
   CANCEL_JOB(1),
   // These last a minute, during which the job must show that it is paused. No fault follows them.
   HOLD_BELOW_MIN_WORKERS(1),
-  HOLD_STORAGE_OUTAGE(1);
+  HOLD_STORAGE_OUTAGE(1),
+  // Only in the scenarios with scarce memory.
+  FAIL_ALLOCATION(0);
 
   final int maxWeight;
 

@@ -132,6 +132,11 @@ final class FaultInjector {
         cluster.workers.stream().skip(minWorkers - 1L).forEach(each -> restartWorker(each, 0));
         holdObstacle("workers are alive");
       }
+      case FAIL_ALLOCATION -> {
+        worker.process.limitNextComputation(queue.drawDuration(1, 20_000));
+        // The engine lowers that worker's share, so the job may need another one.
+        scheduleStart(duration, cluster::addWorker);
+      }
       case HOLD_STORAGE_OUTAGE -> {
         cluster.storage.startOutage(HOLD_DURATION, 1);
         holdObstacle("");
@@ -150,17 +155,25 @@ final class FaultInjector {
     if (worker.process.isAlive()) {
       cluster.countEvent("worker exit");
       worker.killProcess();
-      queue.scheduleEvent(delay, () -> startWorker(worker));
+      scheduleStart(
+          delay,
+          () ->
+              cluster.workers.set(
+                  cluster.workers.indexOf(worker), new WorkerNode(cluster, worker.host)));
     }
   }
 
-  private void startWorker(WorkerNode predecessor) {
-    if (queue.getTime() < restartBlockEndTime) {
-      queue.scheduleEvent(restartBlockEndTime - queue.getTime(), () -> startWorker(predecessor));
-    } else {
-      cluster.workers.set(
-          cluster.workers.indexOf(predecessor), new WorkerNode(cluster, predecessor.host));
-    }
+  /** Runs {@code start} after {@code delay}, but not while the worker count is held down. */
+  private void scheduleStart(long delay, Runnable start) {
+    queue.scheduleEvent(
+        delay,
+        () -> {
+          if (queue.getTime() < restartBlockEndTime) {
+            queue.scheduleEvent(restartBlockEndTime - queue.getTime(), start);
+          } else {
+            start.run();
+          }
+        });
   }
 
   private void restartCoordinator(CoordinatorNode member, long delay) {

@@ -202,7 +202,9 @@ final class ObservedJob {
           case FAILED ->
               history.explainsFailure(reason)
                   || (reason.startsWith(MEMORY_REASON)
-                      && !history.hasStarted()
+                      && !history.hasChangedPlacement()
+                      && (status.getPartitionsCount() == 0
+                          || cluster.getEventCount(Fault.FAIL_ALLOCATION.name()) > 0)
                       && cluster.scenario.workerMemoryBytes() < Scenario.AMPLE_MEMORY_BYTES)
                   || (reason.contains("in a row exited")
                       && cluster.getEventCount("worker exit") >= MAX_EXIT_COUNT);

@@ -57,7 +57,7 @@ record Scenario(
     List<Fault> faultWeights = new ArrayList<>(List.of(Fault.KILL_WORKER));
     double share = queue.drawElement(List.of(0.15, 0.4, 1.0));
     for (Fault fault : Fault.values()) {
-      if (queue.drawBoolean(share)) {
+      if (fault.maxWeight > 0 && queue.drawBoolean(share)) {
         faultWeights.addAll(Collections.nCopies(1 + queue.random.nextInt(fault.maxWeight), fault));
       }
     }
@@ -95,9 +95,28 @@ record Scenario(
         maxLatency,
         maxWorkDuration,
         maxCommitLatency,
-        faultWeights,
+        Stream.concat(
+                faultWeights.stream(), Stream.of(Fault.FAIL_ALLOCATION, Fault.FAIL_ALLOCATION))
+            .toList(),
         maxFaultCount,
         faultProbability,
+        frameAnomalyProbability,
+        jobs);
+  }
+
+  /** Returns this scenario with faults so frequent that most of them interrupt a recovery. */
+  Scenario multiplyFaults() {
+    return new Scenario(
+        coordinatorCount,
+        workerCount,
+        workerMemoryBytes,
+        logBudgetBytes,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        faultWeights,
+        10 * maxFaultCount,
+        4 * faultProbability,
         frameAnomalyProbability,
         jobs);
   }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.protocol.Scheduler;
 
 /** The threads of one process. Background work and its callback are separate events. */
@@ -21,6 +22,7 @@ final class SimulatedProcess implements Scheduler {
   private long pendingActionId;
   private long actionCount;
   private boolean isWorking;
+  private long allowedBytes;
   private long pauseEndTime;
   private boolean isAlive = true;
 
@@ -76,6 +78,11 @@ final class SimulatedProcess implements Scheduler {
     slowLaneEndTimes[lane.ordinal()] = queue.getTime() + duration;
   }
 
+  /** Lets the next work on the compute lane allocate only {@code bytes} of native memory. */
+  void limitNextComputation(long bytes) {
+    allowedBytes = bytes;
+  }
+
   void killProcess() {
     isAlive = false;
     suspendedActions.clear();
@@ -129,6 +136,10 @@ final class SimulatedProcess implements Scheduler {
         () -> {
           workEpoch = submissionEpoch;
           isWorking = true;
+          if (lane == Lane.COMPUTE && allowedBytes > 0) {
+            NativeAllocator.setLimitBytes(NativeAllocator.getAllocatedBytes() + allowedBytes);
+            allowedBytes = 0;
+          }
           try {
             T result = work.call();
             callback[0] = () -> onSuccess.accept(result);
@@ -136,6 +147,7 @@ final class SimulatedProcess implements Scheduler {
             callback[0] = () -> onFailure.accept(exception);
           }
           isWorking = false;
+          NativeAllocator.setLimitBytes(Long.MAX_VALUE);
         });
     addPendingAction(endTime - now, () -> callback[0].run());
   }

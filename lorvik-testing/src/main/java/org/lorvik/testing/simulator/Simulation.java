@@ -29,6 +29,8 @@ final class Simulation {
     Scenario scenario = Scenario.drawScenario(queue);
     if (seed % 8 == 7) {
       scenario = scenario.limitMemory();
+    } else if (seed % 4 == 2) {
+      scenario = scenario.multiplyFaults();
     }
     queue.printTrace(scenario::toString);
     return new Simulation(queue, scenario).runJobs(true);

@@ -1,5 +1,7 @@
 package org.lorvik.testing.simulator;
 
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +11,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.lorvik.api.BytesChannel;
+import org.lorvik.api.BytesMessages;
+import org.lorvik.api.BytesProperty;
 import org.lorvik.api.Channel;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
@@ -363,7 +368,63 @@ final class NaiveModel implements Schema, Vertex, Master {
     haltedIds.add(id);
   }
 
-  private record Messages(List<Number> values) implements LongMessages, DoubleMessages {
+  @Override
+  public BytesChannel addBytesChannel(String name, ChannelOptions options) {
+    return new BytesChannel(addLongChannel(name, options).index());
+  }
+
+  @Override
+  public BytesProperty addBytesProperty(String name) {
+    return new BytesProperty(propertyCount++);
+  }
+
+  @Override
+  public ByteBuffer getValue(BytesProperty property) {
+    return decodeBytes(properties.get(id).getOrDefault(property.index(), BigInteger.ONE));
+  }
+
+  @Override
+  public void setValue(BytesProperty property, ByteBuffer value) {
+    properties.get(id).put(property.index(), encodeBytes(value));
+  }
+
+  @Override
+  public BytesMessages getMessages(BytesChannel channel) {
+    return new Messages(getReceived(channel.index(), id));
+  }
+
+  @Override
+  public void sendToNeighbors(BytesChannel channel, ByteBuffer value) {
+    addNeighborMessages(channel.index(), encodeBytes(value));
+  }
+
+  @Override
+  public void sendAlongEdge(BytesChannel channel, int edgeIndex, ByteBuffer value) {
+    sendMessage(channel, getOutEdges().get(edgeIndex).target(), value);
+  }
+
+  @Override
+  public void sendMessage(BytesChannel channel, long targetId, ByteBuffer value) {
+    addMessage(channel.index(), targetId, encodeBytes(value));
+  }
+
+  /** Returns the bytes as a number. A leading 1 keeps their length. */
+  private static Number encodeBytes(ByteBuffer value) {
+    return new BigInteger(
+        ByteBuffer.allocate(1 + value.remaining()).put((byte) 1).put(value.duplicate()).array());
+  }
+
+  private static ByteBuffer decodeBytes(Number value) {
+    return ByteBuffer.wrap(((BigInteger) value).toByteArray()).position(1).slice();
+  }
+
+  private record Messages(List<Number> values)
+      implements LongMessages, DoubleMessages, BytesMessages {
+    @Override
+    public ByteBuffer getBytes(int index) {
+      return decodeBytes(values.get(index));
+    }
+
     @Override
     public int getCount() {
       return values.size();
