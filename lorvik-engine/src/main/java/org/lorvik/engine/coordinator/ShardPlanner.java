@@ -28,6 +28,8 @@ final class ShardPlanner {
   // How long a placement is assumed to last if no idle worker is about to change it.
   private static final int HORIZON_SUPERSTEP_COUNT = 100;
   private static final double TRANSFER_MILLIS = 0.02;
+  // The rest is for frames, log chunks that wait for the disk, and scratch space.
+  private static final double PARTITION_MEMORY_FRACTION = 0.85;
   private static final double MOVE_OVERHEAD_MILLIS = 200;
 
   private final ActiveJob job;
@@ -48,7 +50,9 @@ final class ShardPlanner {
       workerIndexes.put(worker.getIncarnation(), index);
       capacities.add(
           new WorkerCapacity(
-              speeds[index], job.getMemoryLimit(worker), usableWorkers.contains(worker)));
+              speeds[index],
+              (long) (job.getMemoryLimit(worker) * PARTITION_MEMORY_FRACTION),
+              usableWorkers.contains(worker)));
     }
   }
 

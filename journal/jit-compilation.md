@@ -1,0 +1,40 @@
+# Off-heap access and the JIT compiler
+
+All timings are medians of PageRank supersteps with 200M edges on 4 workers with 4 threads, on a loaded machine. The disassembly and the profiles
+decided; the timings are a guide.
+
+## Bounds checks
+
+`NativeMemory` first used one constant segment over the whole address space, on the guess that its bounds check would vanish. It did not. The
+compiler kept a compare per access and, worse, tried to eliminate the checks with a prologue of about 100 instructions before each loop. Slices
+average a few iterations, so the kernel, of 2,198 instructions, ran at about 1 ns per edge.
+
+The segment now starts 2^61 bytes before address 0, and the address is masked. For any int index the offset is then provably in range, and the
+constants fold away. Together with one memory arena on huge pages and a branch-free read of the combined message: 83 to 58 ms.
+
+## Inlining
+
+An access is several hundred bytes of bytecode and about ten calls deep.
+
+| Attempt | Result |
+|---|---|
+| Eight lanes in eight local variables, in one method | Exceeded the inlining size limit: the weighted kernel called `getDouble` per edge |
+| Lanes in an array, with a loop of eight | Inlined once and unrolled; less code |
+| The same, as it then ran in some processes | Inlined into the partition loop, past the limits. `maxAlignMask` was 24% of the profile, and supersteps took 126 ms instead of 60. |
+| **A method handle that is no constant, before each hot loop** (`CompilationBarrier`) | Each loop compiles alone. The slow case has not been seen since. |
+
+`-XX:-ClipInlining` lifts the size limit for users' programs, whose `computeVertex` may have many accesses. It did not change the compiler's time.
+
+## sun.misc.Unsafe
+
+The guess was that the segment API makes warm-up slow, and with it the first recovery of a process. CPU time of one of 8 workers, for a job of 36
+supersteps with one crash:
+
+| Access | C2 compiler, whole job | C2, during recovery | Compute thread, during recovery |
+|---|---|---|---|
+| Segment, `-XX:-ClipInlining` | 3,418 ms | 391 ms | 339 ms |
+| Segment | 3,228 ms | 334 ms | 318 ms |
+| `Unsafe` | 3,969 ms | 515 ms | 381 ms |
+
+No gain, so the supported API stays. The compiler is busy for seconds whatever the access, and a worker's first replay runs partly interpreted. A
+training run with a crash for the AOT cache is the untried next step.
