@@ -96,7 +96,7 @@ public final class Worker implements WorkerEvents {
   @Override
   public void onMemoryExhausted(String message) {
     if (job != null) {
-      job.failJob(message);
+      job.reportMemoryLimit(message);
     }
   }
 

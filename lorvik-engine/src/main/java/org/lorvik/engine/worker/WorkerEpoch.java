@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.job.Failures;
-import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -98,15 +98,16 @@ final class WorkerEpoch {
       if (receiver.addFrame(frame)) {
         advanceCommands();
       }
-    } catch (JobFailedException exception) {
-      failJob(String.valueOf(exception.getMessage()));
+    } catch (MemoryLimitException exception) {
+      reportMemoryLimit(String.valueOf(exception.getMessage()));
     }
   }
 
-  void failJob(String message) {
+  void reportMemoryLimit(String message) {
     sendMessage(
         WorkerMessage.newBuilder()
-            .setFailure(Failure.newBuilder().setKind(Failure.Kind.JOB_FAILED).setMessage(message)));
+            .setFailure(
+                Failure.newBuilder().setKind(Failure.Kind.MEMORY_LIMIT).setMessage(message)));
   }
 
   void reportUnreachablePeer(long peerIncarnation) {

@@ -79,9 +79,9 @@ final class WorkerJob {
     }
   }
 
-  void failJob(String message) {
+  void reportMemoryLimit(String message) {
     if (epoch != null) {
-      epoch.failJob(message);
+      epoch.reportMemoryLimit(message);
     }
   }
 
