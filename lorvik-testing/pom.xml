@@ -23,4 +23,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- A short-lived coordinator spends about 40% of its CPU time on C2 and profiling. -->
+            <LORVIK_COORDINATOR_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LORVIK_COORDINATOR_JAVA_OPTIONS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -35,7 +35,20 @@ final class DeterminismTest {
       cluster.addWorkers(4, "--threads", 3);
       assertThat(hashOutputs(cluster, input, 5)).isEqualTo(expected);
       assertThat(hashOutputs(cluster, shuffledInput, 5)).isEqualTo(expected);
-      cluster.addWorkers(11, "--threads", 2);
+      // These workers never use C2, which is cheaper and also varies the compiled code.
+      try (RunningCommand command =
+          RunningCommand.startWithEnvironment(
+              Map.of("LORVIK_WORKER_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"),
+              "cluster",
+              "add-workers",
+              "--cluster",
+              cluster.getDirectory(),
+              "--count",
+              11,
+              "--threads",
+              2)) {
+        command.awaitExit().requireSuccess();
+      }
       assertThat(hashOutputs(cluster, input, 16)).isEqualTo(expected);
     }
   }
