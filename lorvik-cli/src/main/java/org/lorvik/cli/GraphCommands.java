@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikClient;
@@ -45,7 +46,11 @@ final class GraphCommands {
       throws IOException, InterruptedException {
     checkUsage(directory != null || cluster != null, "a URI or --cluster is required");
     Set<String> locations = new TreeSet<>();
-    listJobs(cluster).stream().flatMap(GraphCommands::getLocations).forEach(locations::add);
+    // The locations of a job that has failed may be invalid.
+    listJobs(cluster).stream()
+        .filter(job -> job.state() != JobState.FAILED || job.vertexCount() > 0)
+        .flatMap(GraphCommands::getLocations)
+        .forEach(locations::add);
     List<GraphDirectory.Summary> graphs = new ArrayList<>();
     int exitCode = 0;
     try (RoutingStorage storage = new RoutingStorage()) {

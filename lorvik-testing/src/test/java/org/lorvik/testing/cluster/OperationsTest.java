@@ -5,6 +5,7 @@ import static org.lorvik.testing.cluster.InProcessCommand.runInProcess;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -13,6 +14,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterStatus;
+import org.lorvik.client.JobRequest;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.LorvikClient;
 
 /** An operator's commands, on a cluster with TLS. */
 final class OperationsTest {
@@ -99,6 +103,24 @@ final class OperationsTest {
     assertThat(cluster.runOnCluster("cluster", "dashboard").stdout())
         .isEqualTo(
             "https://127.0.0.1:" + file.coordinators().getFirst().httpPort() + "/#token=" + token);
+  }
+
+  @Test
+  void retainsLast200FinishedJobs() throws Exception {
+    LorvikClient client = cluster.createClient();
+    String runningId =
+        cluster.submitJob(
+            TestGraphs.writeTriangle(directory),
+            directory.resolve("a"),
+            TestGraphs.getEndlessArguments());
+    List<String> ids = new ArrayList<>();
+    for (int index = 0; index < 201; index++) {
+      ids.add(client.submitJob(JobRequest.createRun("P", "/input", directory + "/b")));
+      client.cancelJob(ids.getLast());
+    }
+    ids.set(0, runningId);
+    assertThat(client.listJobs()).extracting(JobStatus::id).isEqualTo(ids);
+    client.cancelJob(runningId);
   }
 
   private Path importGraph(String name) throws Exception {
