@@ -41,9 +41,8 @@ record GraphDirectory(Storage storage, String location) {
       throw new LorvikException(location + " is not a stored graph: it has no " + MANIFEST_NAME);
     }
     Set<String> ownNames = new HashSet<>(List.of(MANIFEST_NAME, LAYOUTS_NAME, "_SUCCESS"));
-    StoredGraph.readManifest(storage, getManifestLocation())
-        .getColumnsList()
-        .forEach(column -> ownNames.addAll(column.getFileNamesList()));
+    ownNames.addAll(
+        StoredGraph.listFileNames(StoredGraph.readManifest(storage, getManifestLocation())));
     List<FileStatus> children = storage.listDirectory(location);
     for (FileStatus child : children) {
       if (!ownNames.contains(child.getName())) {

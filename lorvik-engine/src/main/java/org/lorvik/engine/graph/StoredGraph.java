@@ -7,14 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.GraphManifestOrBuilder;
 import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.StringFile;
 import org.lorvik.formats.IdType;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
@@ -76,6 +79,16 @@ public final class StoredGraph {
   public static GraphManifest readManifest(Storage storage, String location) throws IOException {
     return Sections.readMessageFile(
         storage, location, SectionKind.MANIFEST, GraphManifest.parser());
+  }
+
+  /** Returns the names of the data files that {@code manifest} describes. */
+  public static List<String> listFileNames(GraphManifestOrBuilder manifest) {
+    return Stream.concat(
+            manifest.getColumnsList().stream()
+                .flatMap(column -> column.getFileNamesList().stream()),
+            manifest.getProperties().getDictionaryFilesList().stream().map(StringFile::getName))
+        .distinct()
+        .toList();
   }
 
   /** Returns the manifest name of a normalized key, such as {@code out-combined}. */

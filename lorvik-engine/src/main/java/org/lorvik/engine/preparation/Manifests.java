@@ -7,7 +7,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobLocations;
@@ -20,7 +19,6 @@ import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.StagePlan;
-import org.lorvik.engine.proto.StringFile;
 import org.lorvik.storage.Durability;
 
 /** Assembles, locates and writes the manifests of a graph and its layouts. */
@@ -94,7 +92,9 @@ final class Manifests {
       // Only the files of accepted attempts become shared. Another job may read them from now on.
       String directory =
           JobLocations.getLayoutDirectory(context.spec().getRun().getInput().getLocation());
-      context.storage().moveFiles(reference.getDataDirectory(), directory, listFileNames(manifest));
+      context
+          .storage()
+          .moveFiles(reference.getDataDirectory(), directory, StoredGraph.listFileNames(manifest));
       reference.setDataDirectory(directory);
     }
     Sections.writeMessageFile(
@@ -121,22 +121,13 @@ final class Manifests {
     output
         .addDirectoriesBuilder()
         .setLocation(reference.getDataDirectory())
-        .addAllFileNames(listFileNames(manifest));
+        .addAllFileNames(StoredGraph.listFileNames(manifest));
     // The manifest moves last, so a directory that has it is complete.
     output
         .addDirectoriesBuilder()
         .setLocation(attemptDirectory)
         .addFileNames(getFileName(manifest.getName()));
     return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
-  }
-
-  private static List<String> listFileNames(GraphManifest.Builder manifest) {
-    return Stream.concat(
-            manifest.getColumnsList().stream()
-                .flatMap(column -> column.getFileNamesList().stream()),
-            manifest.getProperties().getDictionaryFilesList().stream().map(StringFile::getName))
-        .distinct()
-        .toList();
   }
 
   private static long computeIdentity(GraphManifest.Builder manifest) {

@@ -63,6 +63,18 @@ final class OperationsTest {
   }
 
   @Test
+  void deletesGraphWithStringIds() throws Exception {
+    Path graph = directory.resolve("graph");
+    Path input = Files.writeString(directory.resolve("edges.txt"), "a b\nb c\n");
+    cluster
+        .runOnCluster(
+            "import", "--input", input, "--output", graph, "--input-option", "id_type=string")
+        .requireSuccess();
+    runInProcess("graph", "delete", graph, "--no-cluster").requireSuccess();
+    assertThat(graph).doesNotExist();
+  }
+
+  @Test
   void deletesNothingButStoredGraphs() throws Exception {
     Path graph = importGraph("graph");
     Path notes = Files.writeString(graph.resolve("graph-notes.txt"), "text");
