@@ -1,10 +1,12 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -22,6 +24,7 @@ final class Membership {
   private static final long QUARANTINE_MILLIS = 30_000;
   // When every worker is silent, the coordinator's own network is the likelier cause.
   private static final int TOTAL_SILENCE_FACTOR = 3;
+  private static final int LONG_PAUSE_DIVISOR = 8;
 
   private static final class Member {
     final WorkerInfo info;
@@ -40,6 +43,7 @@ final class Membership {
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
   private final Map<String, Long> quarantineEndMillis = new HashMap<>();
+  private final Set<Long> exitedIncarnations = new HashSet<>();
   private long version;
   private long lastJoinMillis;
   private long lastTickMillis;
@@ -79,6 +83,11 @@ final class Membership {
 
   boolean isLive(long incarnation) {
     return members.containsKey(incarnation);
+  }
+
+  /** Returns whether this leader evicted the worker because its process had ended. */
+  boolean hasExited(long incarnation) {
+    return exitedIncarnations.contains(incarnation);
   }
 
   boolean areAllConnected() {
@@ -172,6 +181,9 @@ final class Membership {
     if (member == null) {
       return;
     }
+    if (hasExited) {
+      exitedIncarnations.add(incarnation);
+    }
     LOGGER.warn("evicting worker {}: {}", member.info.getId(), cause);
     closeConnection(member);
     context.proposeCommand(
@@ -213,7 +225,11 @@ final class Membership {
     long shortestSilence = Long.MAX_VALUE;
     for (Member member : members.values()) {
       if (member.lastHeardMillis < now) {
-        member.lastHeardMillis = Math.min(now, member.lastHeardMillis + pausedMillis);
+        // After a long pause, a worker may be trying the other members, which takes a new timeout.
+        member.lastHeardMillis =
+            pausedMillis > timeout / LONG_PAUSE_DIVISOR
+                ? now
+                : Math.min(now, member.lastHeardMillis + pausedMillis);
       }
       shortestSilence = Math.min(shortestSilence, now - member.lastHeardMillis);
     }

@@ -174,15 +174,16 @@ final class StageDriver {
     lostAttempts.removeIf(this::countCrash);
   }
 
-  /** Counts an attempt whose worker is gone, and returns whether its fate is known. */
+  /** Counts an attempt whose worker has exited, and returns whether its fate is known. */
   private boolean countCrash(Attempt attempt) {
     if (job.membership.isLive(attempt.incarnation())) {
       return job.membership.getConnectionId(attempt.incarnation()) != Membership.NO_CONNECTION;
     }
-    if (lostCounts.merge(attempt.taskIndex(), 1, Integer::sum) == MAX_LOST_ATTEMPT_COUNT) {
+    if (job.membership.hasExited(attempt.incarnation())
+        && lostCounts.merge(attempt.taskIndex(), 1, Integer::sum) == MAX_LOST_ATTEMPT_COUNT) {
       job.failJob(
-          "task %d of stage '%s' was running on %d workers when they were lost"
-              .formatted(attempt.taskIndex(), getStage().getName(), MAX_LOST_ATTEMPT_COUNT));
+          "%d worker processes in a row exited while they ran task %d of stage '%s'"
+              .formatted(MAX_LOST_ATTEMPT_COUNT, attempt.taskIndex(), getStage().getName()));
     }
     return true;
   }
