@@ -111,10 +111,15 @@ final class FaultInjector {
           cluster.links.isolateHost(member.host, duration, directions != 1, directions != 2);
       case CHANGE_LEADER -> cluster.log.electLeader();
       case STORAGE_OUTAGE -> cluster.storage.startOutage(duration, directions == 1 ? 0.1 : 1);
-      case DAMAGE_CHECKPOINT ->
-          cluster.storage.files.listAllFiles().stream()
-              .filter(location -> location.contains("/checkpoint-") && queue.drawBoolean(0.5))
-              .forEach(cluster.storage::damageFile);
+      case DAMAGE_CHECKPOINT -> {
+        cluster.storage.files.listAllFiles().stream()
+            .filter(location -> location.contains("/checkpoint-") && queue.drawBoolean(0.5))
+            .forEach(cluster.storage::damageFile);
+        // Only a recovery reads a checkpoint.
+        if (directions == 1) {
+          restartWorker(worker, duration);
+        }
+      }
       case POWER_OFF_CLUSTER -> {
         cluster.coordinators.forEach(
             each -> restartCoordinator(each, queue.random.nextLong(duration)));
