@@ -1,0 +1,2 @@
+/** The local clustering coefficient as a Lorvik program, and a client that submits it. */
+package com.example.clustering;
