@@ -57,7 +57,9 @@ record PreparedJob(Storage storage, RunSpec run, ProgramClass programClass, Prep
   }
 
   private ProgramClass.Instance createMaster() {
-    return programClass.createInstance();
+    ProgramClass.Instance master = programClass.createInstance();
+    master.schema().resolveVertices(graph.getGraphDescriptor());
+    return master;
   }
 
   /** Replaces a worker, and takes a checkpoint afterwards if one is due. */

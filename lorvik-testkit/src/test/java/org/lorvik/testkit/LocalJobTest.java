@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.testkit.ScriptedProgram.runWith;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import org.lorvik.api.Master;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.api.VertexSet;
 import org.lorvik.engine.memory.NativeAllocator;
 
 final class LocalJobTest {
@@ -56,6 +58,29 @@ final class LocalJobTest {
       job.addEdge(random.nextInt(300), random.nextInt(1 + random.nextInt(300)));
     }
     assertThat(job.setPartitionCount(7).assertDeterministic().getSuperstepCount()).isEqualTo(9);
+  }
+
+  @Test
+  void resolvesRequiredVerticesForTheMaster() {
+    LocalResult result =
+        runWith(
+            ring::runJob,
+            schema -> {
+              schema.addLongProperty("value");
+              VertexSet sources = schema.requireVertices(List.of("3", "5"), "source");
+              return new VertexProgram() {
+                @Override
+                public void computeVertex(Vertex vertex) {
+                  vertex.voteToHalt();
+                }
+
+                @Override
+                public void computeMaster(Master master) {
+                  master.setSummary("source_count", Integer.toString(sources.getSize()));
+                }
+              };
+            });
+    assertThat(result.getSummary()).isEqualTo(Map.of("source_count", "2"));
   }
 
   @Test

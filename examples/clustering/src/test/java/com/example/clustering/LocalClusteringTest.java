@@ -20,7 +20,8 @@ final class LocalClusteringTest {
     LocalResult result = triangleWithTail.setUndirected(true).assertDeterministic();
 
     assertEquals(Map.of(1L, 1.0, 2L, 1.0, 3L, 1.0 / 3, 4L, 0.0), result.getDoubleValues());
-    assertEquals(7.0 / 12, Double.parseDouble(result.getSummary().get("average_coefficient")), 1e-12);
+    assertEquals(
+        7.0 / 12, Double.parseDouble(result.getSummary().get("average_coefficient")), 1e-12);
   }
 
   @Test
