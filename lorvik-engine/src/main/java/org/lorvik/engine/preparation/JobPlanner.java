@@ -29,6 +29,8 @@ final class JobPlanner {
   private static final int SPLITS_PER_TASK = 8;
   private static final int ESTIMATED_BYTES_PER_EDGE = 12;
 
+  private static final String GRAPH_FILE_PATTERN = "graph-(ids|edges)-\\d{5}-[0-9a-f]{16}-.*";
+
   private JobPlanner() {}
 
   static NextStep planFirstStage(TaskContext context) throws IOException {
@@ -48,8 +50,15 @@ final class JobPlanner {
     ManifestReference reference =
         Manifests.createSharedReference(StoredGraph.GRAPH_NAME, input.getLocation());
     // GraphInput reports a missing input: some formats name their files by a common prefix.
-    if (!storage.getStatus(input.getLocation()).map(FileStatus::isDirectory).orElse(false)
-        || storage.getStatus(reference.getLocation()).isEmpty()) {
+    if (!storage.getStatus(input.getLocation()).map(FileStatus::isDirectory).orElse(false)) {
+      return planImport(context, input);
+    }
+    if (storage.getStatus(reference.getLocation()).isEmpty()) {
+      if (storage.listDirectory(input.getLocation()).stream()
+          .anyMatch(file -> file.getName().matches(GRAPH_FILE_PATTERN))) {
+        throw new JobFailedException(
+            "file " + reference.getLocation() + " is missing; import the graph again");
+      }
       return planImport(context, input);
     }
     if (!spec.hasRun()) {

@@ -222,6 +222,13 @@ class GraphPreparationTest {
   }
 
   @Test
+  void storedGraphWithoutItsManifestIsRefused() throws IOException {
+    InputSpec input = cluster.importGraph(cluster.writeInput("1 2\n"));
+    cluster.files.deleteRecursively("mem:/graph/graph.manifest");
+    assertRefused(input, REQUIREMENTS, "mem:/graph/graph.manifest is missing");
+  }
+
+  @Test
   void optionsThatConflictWithAStoredGraphAreRefused() throws IOException {
     InputSpec input = cluster.importGraph(cluster.writeInput("1 2\n"));
     assertRefused(
