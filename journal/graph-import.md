@@ -59,3 +59,19 @@ Sorting was 40 to 50% of the first version's profile. Untried: 8-byte records wh
 ## Skew
 
 9M vertices, 12M edges, a hub with 3M in-neighbours, and 16 MB for each of 5 tasks: the sampled off-heap peak was 75 MB, for `out-combined` and for `both-plain`.
+
+## Cleanup
+
+Rejected attempts left their files in `layouts/`. Deleting the files that the manifest does not name is unsafe: after a failover a stage can run again,
+while another job already reads the first result, and a late planning step can still publish it. So attempts write to a staging directory, the planning step
+moves the accepted files before it writes the manifest, and nothing shared is ever deleted. The coordinator deletes the last runs once the graph is committed.
+
+## Partition costs
+
+Out-edges plus vertices ignored what a hub receives. The cost is now the layout's entries, plus 4 for each vertex, import and export slot.
+The factor 4 is a guess, not a measurement, and the entries of partials are estimated from their section's size.
+
+## Unwritable output
+
+Storage reports a missing bucket and an outage with the same exception type, so the first planning step cannot classify a failed probe of the output by itself.
+It fails the job if the probe fails 3 times while the cluster's own storage accepts writes. An outage of only the output's storage at that moment fails the job too, before any work.
