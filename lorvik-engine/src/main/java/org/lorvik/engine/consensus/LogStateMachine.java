@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -18,6 +20,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -26,6 +29,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.storage.CorruptFileException;
 
@@ -51,6 +55,7 @@ final class LogStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final Listener listener;
   private TermIndex configurationEntry = HighWaterMarks.NO_ENTRY;
+  private volatile @Nullable RaftStorageDirectory directory;
 
   LogStateMachine(Listener listener) {
     this.listener = listener;
@@ -61,12 +66,23 @@ final class LogStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, storage);
     snapshots.init(storage);
+    directory = storage.getStorageDir();
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
-  /** Called before a snapshot from the leader is installed. */
+  /**
+   * Called after a snapshot from the leader was received, and before it replaces the old one. Ratis
+   * does not sync it, so a power loss would leave an empty file in place of the purged log.
+   */
   @Override
   public void pause() {
+    try (Stream<Path> paths = Files.walk(requireNonNull(directory).getTmpDir().toPath())) {
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot sync the received snapshot", exception);
+    }
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -74,6 +90,7 @@ final class LogStateMachine extends BaseStateMachine {
 
   @Override
   public void reinitialize() throws IOException {
+    syncPath(requireNonNull(directory).getRoot().toPath());
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
@@ -102,9 +119,7 @@ final class LogStateMachine extends BaseStateMachine {
     }
     FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
     // Ratis purges the log next, so the renames must be durable.
-    try (FileChannel directory = FileChannel.open(file.getParentFile().toPath())) {
-      directory.force(true);
-    }
+    syncPath(file.getParentFile().toPath());
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(info, entry));
     return entry.getIndex();
   }
@@ -134,6 +149,12 @@ final class LogStateMachine extends BaseStateMachine {
   @Override
   public void close() {
     listener.onFailure(new IOException("the Raft server has stopped"));
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   private void loadSnapshot() throws IOException {
