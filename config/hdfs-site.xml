@@ -23,6 +23,9 @@
   <property name="dfs.namenode.safemode.replication.min" value="1"/>
   <property name="dfs.namenode.safemode.extension" value="0"/>
 
+  <!-- The copies that replace a lost machine's replicas survive a power loss too. -->
+  <property name="dfs.datanode.synconclose" value="true"/>
+
   <!-- The same timeouts as the client, so that it learns which DataNode of a pipeline is silent. -->
   <property name="dfs.client.socket-timeout" value="3000"/>
   <property name="dfs.datanode.socket.write.timeout" value="10000"/>

@@ -8,7 +8,6 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.lorvik.storage.AtomicOutput;
-import org.lorvik.storage.Durability;
 import org.lorvik.storage.TemporaryNames;
 
 /** Writes an HDFS file under a temporary name and renames it on commit. */
@@ -16,21 +15,18 @@ final class HdfsOutput extends AtomicOutput {
   private final DistributedFileSystem fileSystem;
   private final Path path;
   private final Path temporaryPath;
-  private final Durability durability;
   private final FSDataOutputStream stream;
   private final byte[] buffer = new byte[64 << 10];
 
-  HdfsOutput(String location, DistributedFileSystem fileSystem, Path path, Durability durability)
-      throws IOException {
+  HdfsOutput(String location, DistributedFileSystem fileSystem, Path path) throws IOException {
     super(location);
     this.fileSystem = fileSystem;
     this.path = path;
-    this.durability = durability;
     temporaryPath = new Path(path.getParent(), TemporaryNames.createName());
     // An erasure-coded file ignores hsync, so the file is replicated in any directory.
     var builder = fileSystem.createFile(temporaryPath).recursive().replicate();
     // hsync covers only the last block; syncBlock covers the others.
-    stream = (durability == Durability.DURABLE ? builder.syncBlock() : builder).build();
+    stream = builder.syncBlock().build();
   }
 
   @Override
@@ -44,9 +40,9 @@ final class HdfsOutput extends AtomicOutput {
 
   @Override
   protected void publishContent() throws IOException {
-    if (durability == Durability.DURABLE) {
-      stream.hsync();
-    }
+    // Temporary files are synced too. The NameNode records their blocks durably, and would stay in
+    // safe mode after a power loss if the DataNodes had lost them.
+    stream.hsync();
     stream.close();
     fileSystem.rename(temporaryPath, path, Options.Rename.OVERWRITE);
   }

@@ -103,7 +103,7 @@ public final class HdfsStorage extends RemoteStorage {
 
   @Override
   protected StorageOutput openOutput(String location, Durability durability) throws IOException {
-    return new HdfsOutput(location, getFileSystem(location), toPath(location), durability);
+    return new HdfsOutput(location, getFileSystem(location), toPath(location));
   }
 
   @Override
