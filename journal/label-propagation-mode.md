@@ -23,3 +23,9 @@ Ranges cover all runs. All variants ended with the same number of labels (28,669
 The majority test is the one large gain: iteration 10 costs about 1.5 ns per message with it and 7 without. The middle message beats the current
 label on cnr-2000 (1.5 against 2.2 ns in iteration 10, best runs), where many vertices alternate between two labels. The pairwise case is within the noise.
 Wrong guess: that mispredicted ties dominate the first iterations. Removing that branch gained nothing. Those iterations stay at 6 to 10 ns per message.
+
+## Reading rows in place
+
+The engine copies a vertex's messages to an array before the program reads them. Reading them straight from the layout, when no value is absent,
+removed that loop and gained nothing: the vertex loop took 6.5 times as many profile samples as the unchanged import staging, against 6.1 with the
+copy. It was dropped.
