@@ -1,6 +1,5 @@
 package org.lorvik.engine.placement;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ public final class RecoveryPlanner {
   // too many.
   private static final int MIN_ADOPTER_COUNT = 8;
   private static final double ADOPTER_COUNT_GROWTH = 1.2;
+  private static final int MAX_WORSE_COUNT = 3;
   private static final double[] LEVELING_WEIGHTS = {0, 0.5, 0.8, 1};
 
   private final PartitionSizes sizes;
@@ -53,20 +53,27 @@ public final class RecoveryPlanner {
   /** Tries several numbers of adopters and ways to share, and returns the cheapest in the model. */
   public Optional<List<Placement>> minimizeLostTime(RecoveryModel model) {
     int maxCount = Math.min(candidates.length, distributor.getPartitionCount());
-    List<List<Placement>> plans = new ArrayList<>();
-    scatterEvenly().ifPresent(plans::add);
+    Optional<List<Placement>> best = scatterEvenly();
+    double bestMillis = best.map(plan -> predictTotalMillis(model, plan)).orElse(0.0);
+    int worseCount = 0;
+    // The total is roughly convex in the number of adopters, so the search ends soon after its
+    // minimum.
     for (int count = maxCount;
-        count >= Math.max(1, Math.min(maxCount, MIN_ADOPTER_COUNT));
+        count >= Math.max(1, Math.min(maxCount, MIN_ADOPTER_COUNT))
+            && worseCount++ < MAX_WORSE_COUNT;
         count = (int) (count / ADOPTER_COUNT_GROWTH)) {
       for (double levelingWeight : LEVELING_WEIGHTS) {
-        distributor.distributeRuns(computeShares(count, levelingWeight)).ifPresent(plans::add);
+        Optional<List<Placement>> plan =
+            distributor.distributeRuns(computeShares(count, levelingWeight));
+        double millis = plan.isPresent() ? predictTotalMillis(model, plan.get()) : Double.NaN;
+        if (plan.isPresent() && (best.isEmpty() || millis <= bestMillis)) {
+          best = plan;
+          bestMillis = millis;
+          worseCount = 0;
+        }
       }
     }
-    double[] totals = plans.stream().mapToDouble(plan -> predictTotalMillis(model, plan)).toArray();
-    return IntStream.range(0, totals.length)
-        .boxed()
-        .min(Comparator.comparingDouble(index -> totals[index]))
-        .map(plans::get);
+    return best;
   }
 
   public double predictStallMillis(RecoveryModel model, List<Placement> plan) {
