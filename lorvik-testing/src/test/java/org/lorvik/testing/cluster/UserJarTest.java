@@ -2,19 +2,23 @@ package org.lorvik.testing.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.cli.cluster.ProcessIdentity;
 
 /** Ships a program that is not on the cluster's class path. */
 final class UserJarTest {
   @TempDir private Path directory;
 
   @Test
-  void runsUploadedProgramWithParameters() throws Exception {
+  void runsUploadedProgramAndUnloadsIt() throws Exception {
     Path source =
         Files.writeString(
             directory.resolve("Scale.java"),
@@ -55,6 +59,25 @@ final class UserJarTest {
               "--param",
               "factor=7");
       assertThat(output.readValues()).isEqualTo(Map.of(1L, "7", 2L, "14", 3L, "21"));
+      for (ProcessIdentity process : cluster.findLiveProcesses().values()) {
+        Polling.waitUntil(
+            "process " + process.pid() + " has unloaded the jar",
+            () -> !listLiveClasses(process).contains("JarClassLoader"));
+      }
+    }
+  }
+
+  /** Returns the classes that have instances after a full garbage collection. */
+  private static String listLiveClasses(ProcessIdentity process) throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    try (InputStream output =
+        new ProcessBuilder(jcmd, Long.toString(process.pid()), "GC.class_histogram")
+            .redirectErrorStream(true)
+            .start()
+            .getInputStream()) {
+      String histogram = new String(output.readAllBytes(), StandardCharsets.UTF_8);
+      assertThat(histogram).contains("org.lorvik.engine");
+      return histogram;
     }
   }
 
