@@ -28,6 +28,8 @@ record Scenario(
     List<JobPlan> jobs) {
 
   static final long AMPLE_MEMORY_BYTES = 64 << 20;
+  // The coordinator places partitions in only this part of a worker's memory.
+  private static final double PLANNED_MEMORY_FRACTION = 0.85;
 
   /** How the program departs from its workload. */
   enum Defect {
@@ -78,7 +80,7 @@ record Scenario(
             .toList());
   }
 
-  /** Returns this scenario with workers that each hold about half of the largest job. */
+  /** Returns this scenario with so little memory that two workers just hold the largest job. */
   Scenario limitMemory() {
     long memoryBytes =
         jobs.stream()
@@ -90,7 +92,7 @@ record Scenario(
     return new Scenario(
         coordinatorCount,
         Math.max(2, workerCount),
-        memoryBytes,
+        (long) Math.ceil(memoryBytes / PLANNED_MEMORY_FRACTION),
         logBudgetBytes,
         maxLatency,
         maxWorkDuration,
