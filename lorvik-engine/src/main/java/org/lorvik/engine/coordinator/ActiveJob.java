@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.placement.Placement;
 import org.lorvik.engine.proto.Command;
@@ -62,7 +63,8 @@ final class ActiveJob {
 
   /** Returns the estimated size of the partitions that {@code worker} may own. */
   long getMemoryLimit(WorkerInfo worker) {
-    return memoryLimits.getOrDefault(new WorkerSize(worker), worker.getMemoryBytes());
+    return memoryLimits.getOrDefault(
+        new WorkerSize(worker), MemoryReserve.getPartitionBytes(worker.getMemoryBytes()));
   }
 
   /** Records that the worker's partitions did not fit, although their estimate did. */

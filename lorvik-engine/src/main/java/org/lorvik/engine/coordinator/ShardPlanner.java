@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.MovePlanner;
 import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.placement.Placement;
@@ -28,8 +29,6 @@ final class ShardPlanner {
   // How long a placement is assumed to last if no idle worker is about to change it.
   private static final int HORIZON_SUPERSTEP_COUNT = 100;
   private static final double TRANSFER_MILLIS = 0.02;
-  // The rest is for frames, log chunks that wait for the disk, and scratch space.
-  private static final double PARTITION_MEMORY_FRACTION = 0.85;
   private static final double MOVE_OVERHEAD_MILLIS = 200;
 
   private final ActiveJob job;
@@ -50,9 +49,7 @@ final class ShardPlanner {
       workerIndexes.put(worker.getIncarnation(), index);
       capacities.add(
           new WorkerCapacity(
-              speeds[index],
-              (long) (job.getMemoryLimit(worker) * PARTITION_MEMORY_FRACTION),
-              usableWorkers.contains(worker)));
+              speeds[index], job.getMemoryLimit(worker), usableWorkers.contains(worker)));
     }
   }
 
@@ -127,14 +124,20 @@ final class ShardPlanner {
     if (capacities.stream().noneMatch(WorkerCapacity::acceptsWork)) {
       return "every live worker is draining";
     }
-    long availableBytes =
-        capacities.stream()
-                .filter(WorkerCapacity::acceptsWork)
-                .mapToLong(WorkerCapacity::memoryBytes)
-                .sum()
-            - sizes.getMemoryBytes(
-                kept.stream().filter(run -> capacities.get(run.worker()).acceptsWork()).toList());
-    long requiredBytes = sizes.getMemoryBytes(unplaced);
+    int usableCount = 0;
+    long availableBytes = 0;
+    for (int worker = 0; worker < workers.size(); worker++) {
+      if (capacities.get(worker).acceptsWork()) {
+        usableCount++;
+        availableBytes += workers.get(worker).getMemoryBytes();
+      }
+    }
+    long keptBytes =
+        sizes.getMemoryBytes(
+            kept.stream().filter(run -> capacities.get(run.worker()).acceptsWork()).toList());
+    availableBytes -= MemoryReserve.getRequiredBytes(keptBytes, 0);
+    long requiredBytes =
+        MemoryReserve.getRequiredBytes(sizes.getMemoryBytes(unplaced), usableCount);
     return "not enough memory: the partitions require %d bytes, and the workers have %d bytes available%s"
         .formatted(
             requiredBytes,

@@ -4,9 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +35,8 @@ public final class Failures {
           createFailure(Failure.Kind.DAMAGED_FILE, "file " + exception.getFile() + " is missing");
       case CorruptFileException _, EOFException _ ->
           createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage());
-      case AccessDeniedException exception ->
-          createFailure(Failure.Kind.JOB_FAILED, "permission denied: " + exception.getFile());
-      case FileAlreadyExistsException _, NotDirectoryException _ ->
-          createFailure(Failure.Kind.JOB_FAILED, "not a directory: " + throwable.getMessage());
+      case IOException _ when throwable.getCause() instanceof AccessDeniedException cause ->
+          createFailure(Failure.Kind.JOB_FAILED, "permission denied: " + cause.getFile());
       case IOException _ -> createFailure(Failure.Kind.STORAGE_UNAVAILABLE, throwable.getMessage());
       case CancellationException _ -> createFailure(Failure.Kind.JOB_FAILED, "the job has ended");
       default -> {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -46,7 +47,7 @@ final class WorkerNode implements WorkerNetwork {
             .setHost("simulated")
             .setPort(host)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
-            .setMemoryBytes(cluster.scenario.workerMemoryBytes())
+            .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.scenario.workerMemoryBytes(), 1))
             .build();
     this.worker =
         new Worker(
