@@ -49,8 +49,13 @@ final class SparseInbox {
   void addRun(int partitionIndex, PartitionTopology topology, List<MessageRun> runs) {
     MessageList list = lists[partitionIndex];
     if (keySpace == KeySpace.ID) {
-      for (int index = 0; index < list.getCount(); index++) {
-        list.setMessage(index, topology.findVertexIndex(list.getKey(index)), list.getValue(index));
+      // Messages to one vertex are often consecutive.
+      for (int index = 0; index < list.getCount(); ) {
+        long id = list.getKey(index);
+        long vertexIndex = topology.findVertexIndex(id);
+        for (; index < list.getCount() && list.getKey(index) == id; index++) {
+          list.setMessage(index, vertexIndex, list.getValue(index));
+        }
       }
     }
     if (list.getCount() > 0) {
