@@ -27,6 +27,9 @@ Seconds per class with `taskset` on 2 cores, where two classes run at once. The 
 | `UserJarTest` | 8 | 11 |
 | Sum | 877 | 602 |
 
+One call got slower in process, and the table includes it: `job list` on a stopped cluster. The likely cause is that the JVM reused a cached connection,
+so the client waited 20 s for a failover instead of giving up after 2 s. That call has its own JVM again.
+
 ## Not tried
 
 What remains is mostly the cold start of servers, which have no AOT cache in tests: about 3 CPU seconds for a coordinator and 1 for a worker.

@@ -52,7 +52,9 @@ final class ClusterLifecycleTest {
       cluster.runOnCluster("cluster", "stop").requireSuccess();
       assertThat(processes).hasSize(2 + coordinatorCount).noneMatch(ProcessIdentity::isAlive);
       cluster.runOnCluster("cluster", "stop").requireSuccess();
-      assertThat(cluster.runOnCluster("job", "list").stderr()).contains("no coordinator answers");
+      // In this JVM, a cached connection would make the client wait for a failover.
+      assertThat(runCommand("job", "list", "--cluster", cluster.getDirectory()).stderr())
+          .contains("no coordinator answers");
 
       List<ServerSocket> sockets = new ArrayList<>();
       try {

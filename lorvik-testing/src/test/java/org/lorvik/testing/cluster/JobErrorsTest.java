@@ -94,7 +94,6 @@ final class JobErrorsTest {
     Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\nmalformed\n");
     CommandResult result =
         cluster.runOnCluster("run", "wcc", "--input", input, "--output", directory.resolve(output));
-    // The planner may fill 85% of the 32 MiB.
     assertThat(getErrorMessage(result, 1))
         .contains("cannot write the output", output, expectedCause);
     assertThat(directory.toFile().list()).containsExactly("edges.txt");
@@ -129,9 +128,8 @@ final class JobErrorsTest {
             1,
             "--worker-memory",
             "32M");
-    // The planner may fill 85% of the 32 MiB.
     assertThat(getErrorMessage(result, 1))
-        .containsPattern("require \\d+ bytes.* 28521267 bytes available");
+        .containsPattern("require \\d+ bytes.* 33554432 bytes available");
   }
 
   @Test
