@@ -50,3 +50,31 @@ No run gave a wrong value. SIGKILL keeps the page cache, so no local test can fi
 
 ## Runs
 
+Local campaigns ran on a shared, overloaded 32-core machine, with the default heartbeat timeout.
+
+| Commit | First seed | Jobs | With two or more faults | Workers lost (during a recovery) | Violations |
+|---|---|---|---|---|---|
+| Before 6b20380 | 1 | 112 | 102 | 283 (68) | 0 |
+| 2f2096b | 1000 | 276 | 254 | 749 (165) | 0 |
+| 23de593 | 2000 | 219 | 203 | 563 (103) | 0 |
+
+The 63 real-process tests passed at b741c8d, the longest class in 61 s, and at 23de593 on 2 cores in 7 minutes.
+
+Separate machines: 19 two-core virtual machines, with 14 workers and DataNodes, 3 coordinators, a NameNode and the client. Graphs had 2 million
+vertices. Six minutes of 36 random faults (partitions, also one-way and between workers only; pauses; power losses) came first. Then two
+workers and a coordinator were destroyed, the coordinator was replaced, all coordinators lost power, and every server lost power three times,
+twice within seconds of a job's completion.
+
+| Commit | Jobs | Workers lost | Result |
+|---|---|---|---|
+| 6b20380 | 50 | 35 | The first two violations above. The 49 completed outputs were whole when read again after the last power loss |
+| Shortly before b741c8d, with both fixes | 48 | 46 | No violation. A further power loss, aimed at an import, ended in a completed job whose output was not compared |
+
+Limits of this evidence:
+
+- In the second run, the final read of the outputs was stopped by a time limit after 32 of the 48 jobs, all whole. It did not reach the two
+  jobs that completed just before a power loss, so that evidence comes from the first run.
+- The second run did not look at whether the replaced coordinator restarted, so the snapshot fix is not confirmed.
+- These histories do not contain the faults, so false evictions are not checked there.
+- The client reads each output three times between jobs, so many faults hit an idle or loading cluster: the runs had only 12 and 9
+  recoveries. Longer jobs would test recovery better.
