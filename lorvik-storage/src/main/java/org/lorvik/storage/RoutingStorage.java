@@ -12,11 +12,17 @@ import java.util.Optional;
 
 /** Selects the backend by the location's scheme. S3 and HDFS are loaded on first use. */
 public final class RoutingStorage implements Storage, AutoCloseable {
+  private static final int REMOTE_REQUEST_CONCURRENCY = 8;
   private final FileStorage fileStorage = new FileStorage();
   private final Map<String, Storage> remoteBackends = new HashMap<>();
   private boolean isClosed;
 
   public RoutingStorage() {}
+
+  @Override
+  public int getRequestConcurrency(String location) {
+    return location.startsWith("file:") ? 1 : REMOTE_REQUEST_CONCURRENCY;
+  }
 
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {

@@ -40,6 +40,11 @@ public interface Storage {
   /** Deletes a file or a directory tree. A missing location is not an error. */
   void deleteRecursively(String location) throws IOException;
 
+  /** Returns how many concurrent requests one client needs to hide the latency at a location. */
+  default int getRequestConcurrency(String location) {
+    return 1;
+  }
+
   /** Reads a small file. */
   default byte[] readFile(String location) throws IOException {
     try (InputStream input = openStream(location, 0)) {

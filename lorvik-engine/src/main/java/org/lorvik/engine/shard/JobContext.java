@@ -23,6 +23,7 @@ final class JobContext implements AutoCloseable {
   final BufferPool pool;
   final ParallelExecutor executor;
   final boolean keepsLog;
+  final String inputLocation;
   final RunSpec run;
   final StoredGraph graph;
   final ProgramSchema schema;
@@ -42,6 +43,7 @@ final class JobContext implements AutoCloseable {
     this.pool = pool;
     this.executor = executor;
     this.isCancelled = isCancelled;
+    this.inputLocation = configuration.getRun().getInput().getLocation();
     this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;
     this.run = configuration.getRun();
     this.graph = StoredGraph.open(storage, configuration.getGraphDescriptor());
@@ -60,7 +62,23 @@ final class JobContext implements AutoCloseable {
 
   /** Runs a parallel loop that stops early once the job has ended. */
   void runLoop(int count, ParallelExecutor.LoopBody body) {
-    executor.runLoop(
+    runLoop(executor, count, body);
+  }
+
+  /** Runs a loop that mostly waits for {@code location}. It must ignore its thread index. */
+  void runStorageLoop(String location, int count, ParallelExecutor.LoopBody body) {
+    int concurrency = storage.getRequestConcurrency(location);
+    if (concurrency <= executor.getThreadCount()) {
+      runLoop(count, body);
+      return;
+    }
+    try (ParallelExecutor threads = ParallelExecutor.create(concurrency)) {
+      runLoop(threads, count, body);
+    }
+  }
+
+  private void runLoop(ParallelExecutor threads, int count, ParallelExecutor.LoopBody body) {
+    threads.runLoop(
         count,
         (threadIndex, index) -> {
           if (isCancelled.getAsBoolean()) {

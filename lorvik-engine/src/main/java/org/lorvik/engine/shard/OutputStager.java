@@ -43,12 +43,13 @@ final class OutputStager {
                 () -> new TopCollector(context.run.getTopCount(), context.schema.isOutputDouble()))
             .limit(context.executor.getThreadCount())
             .toList();
+    context.runStorageLoop(
+        directory,
+        nonEmpty.size(),
+        (_, index) -> writeFile(nonEmpty.get(index), directory + "/" + names.get(index)));
     context.runLoop(
         nonEmpty.size(),
-        (threadIndex, index) -> {
-          writeFile(nonEmpty.get(index), directory + "/" + names.get(index));
-          collectors.get(threadIndex).addPartition(nonEmpty.get(index));
-        });
+        (threadIndex, index) -> collectors.get(threadIndex).addPartition(nonEmpty.get(index)));
     List<TopValue> rows = collectors.stream().flatMap(each -> each.getRows().stream()).toList();
     return OutputManifest.newBuilder()
         .addDirectories(StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))

@@ -169,7 +169,10 @@ final class Shard implements AutoCloseable {
     completedSuperstep = checkpoint == null ? -1 : checkpoint.getSuperstep();
     CheckpointReader reader =
         checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
-    context.runLoop(partitions.length, (_, index) -> loadPartition(index, reader));
+    context.runStorageLoop(
+        checkpoint == null ? context.inputLocation : checkpoint.getDirectory(),
+        partitions.length,
+        (_, index) -> loadPartition(index, reader));
   }
 
   private void loadPartition(int index, @Nullable CheckpointReader reader) throws IOException {
