@@ -1,0 +1,151 @@
+package org.lorvik.engine.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.graph.Sections;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.log.MessageLog;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.ManifestReference;
+import org.lorvik.engine.proto.SectionColumn;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** Frames carry 32 bits of a slot. Only manifests exist here, so the slot space costs no memory. */
+class LargeSlotTest {
+  private static final int SOURCE_SLOT_COUNT = 100_000;
+  private static final int TARGET_PARTITION_COUNT = 3;
+
+  /**
+   * The partitions with odd indexes are the sources. They span the slots 2^31, 2^32 and 3 * 2^31.
+   */
+  private static final List<Integer> SLOT_COUNTS =
+      List.of(
+          (int) ((1L << 31) - SOURCE_SLOT_COUNT / 2), SOURCE_SLOT_COUNT,
+          (int) ((1L << 31) - SOURCE_SLOT_COUNT), SOURCE_SLOT_COUNT,
+          (int) ((1L << 31) - SOURCE_SLOT_COUNT), SOURCE_SLOT_COUNT);
+
+  private final BufferPool pool = new BufferPool();
+
+  @Test
+  void replaysSlotsBeyond32Bits() throws IOException {
+    LayoutKey key = LayoutKey.getDefaultInstance();
+    BoundChannel channel =
+        new BoundChannel(0, new ChannelSpec("values", null, key, null, true), key, null, null);
+    StoredGraph graph = createGraph(key);
+    long[] firstSlots = graph.getFirstSlots(key);
+    int[] sources = {1, 3, 5};
+    Random random = new Random(1);
+    try (ParallelExecutor executor = ParallelExecutor.create(3);
+        ExchangeContext context = new ExchangeContext(graph, List.of(channel), pool, executor);
+        DenseInbox inbox = new DenseInbox(context, channel, TARGET_PARTITION_COUNT)) {
+      long[][] imports = new long[TARGET_PARTITION_COUNT][];
+      for (int target = 0; target < imports.length; target++) {
+        imports[target] =
+            Arrays.stream(sources)
+                .mapToObj(source -> LongStream.range(firstSlots[source], firstSlots[source + 1]))
+                .flatMapToLong(slots -> slots)
+                .filter(_ -> random.nextInt(4) == 0)
+                .toArray();
+        inbox.addPartition(target, imports[target]);
+      }
+      inbox.buildIndex();
+
+      List<NativeBuffer> payloads = new ArrayList<>();
+      for (int source : sources) {
+        payloads.addAll(replaySource(context, inbox, source, firstSlots[source]));
+      }
+      inbox.receiveParts(payloads.stream().map(Part::parsePayload).toList());
+      payloads.forEach(NativeBuffer::close);
+
+      for (int target = 0; target < imports.length; target++) {
+        try (NativeBuffer values = NativeBuffer.allocateLongs(imports[target].length, 0)) {
+          inbox.copyImports(target, values.getAddress());
+          assertThat(values.getSegment().toArray(ValueLayout.JAVA_LONG)).isEqualTo(imports[target]);
+        }
+      }
+    } finally {
+      pool.freeUnusedBuffers();
+    }
+  }
+
+  /** Logs each slot's global number as its value, and returns the payloads for {@code inbox}. */
+  private List<NativeBuffer> replaySource(
+      ExchangeContext context, DenseInbox inbox, int partition, long firstSlot) throws IOException {
+    BoundChannel channel = context.channels.getFirst();
+    NativeBuffer chunk = pool.acquireBuffer(ColumnCodec.getMaxEncodedSize(SOURCE_SLOT_COUNT));
+    try (NativeBuffer values = NativeBuffer.allocateLongs(SOURCE_SLOT_COUNT, 0)) {
+      for (int index = 0; index < SOURCE_SLOT_COUNT; index++) {
+        NativeMemory.setLong(values.getAddress(), index, firstSlot + index);
+      }
+      ColumnCodec.encodeColumn(
+          values.getAddress(),
+          SOURCE_SLOT_COUNT,
+          channel.spec().getAbsentBits(),
+          chunk.getAddress());
+    }
+    LogSegment segment = new MessageLog(0).addSegment(0);
+    segment.addChunk(Part.Type.PACKED_VALUES.getChunkKey(0, channel.index()), chunk);
+
+    ShardAssignment shard =
+        ShardAssignment.newBuilder().setFirstPartition(partition).setPartitionCount(1).build();
+    List<NativeBuffer> subscription =
+        inbox.planSubscription(shard).stream().map(Part.Builder::buildPayload).toList();
+    List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
+    try (ExportVector vector = new ExportVector(context, channel, shard)) {
+      vector.beginReplay(parts);
+      vector.replayPartition(0, 0, segment, segment);
+      return parts.stream().map(vector::buildPayload).toList();
+    } finally {
+      subscription.forEach(NativeBuffer::close);
+      segment.releaseSegment();
+    }
+  }
+
+  private static StoredGraph createGraph(LayoutKey key) throws IOException {
+    Storage storage = new InMemoryStorage();
+    GraphDescriptor descriptor =
+        GraphDescriptor.newBuilder()
+            .addManifests(
+                writeManifest(
+                    storage, StoredGraph.GRAPH_NAME, SectionKind.VERTEX_IDS, SectionKind.TARGETS))
+            .addManifests(
+                writeManifest(storage, StoredGraph.getLayoutName(key), SectionKind.EXPORTS))
+            .build();
+    return StoredGraph.open(storage, descriptor.toByteString());
+  }
+
+  private static ManifestReference writeManifest(Storage storage, String name, SectionKind... kinds)
+      throws IOException {
+    GraphManifest.Builder manifest = GraphManifest.newBuilder().setName(name);
+    for (SectionKind kind : kinds) {
+      manifest.addColumns(
+          SectionColumn.newBuilder().setKind(kind).addAllElementCounts(SLOT_COUNTS));
+    }
+    String location = "mem:/" + name;
+    Sections.writeMessageFile(
+        storage, location, Durability.DURABLE, SectionKind.MANIFEST, manifest.build());
+    return ManifestReference.newBuilder().setName(name).setLocation(location).build();
+  }
+}
