@@ -75,7 +75,7 @@ final class BenchmarkCluster implements AutoCloseable {
     LorvikClient client = processes.createClient();
     String jobId = client.submitJob(request);
     List<JobEvent> events = new ArrayList<>();
-    String victimId = "";
+    String killedWorkerId = "";
     EventPage page = new EventPage(List.of(), 0, false);
     while (!page.ended()) {
       page = client.getEventPage(jobId, page.nextIndex(), Duration.ofSeconds(1));
@@ -84,9 +84,10 @@ final class BenchmarkCluster implements AutoCloseable {
         events.add(event);
         if (crash != null && event.getType().equals(JobTrace.SUPERSTEP_COMPLETED)) {
           // Selecting the worker early keeps a request out of the kill's latency.
-          victimId = victimId.isEmpty() ? selectVictim(processes, crash) : victimId;
-          if (event.getLong("superstep") == crash.superstep() && !victimId.isEmpty()) {
-            processes.destroyProcess(victimId);
+          killedWorkerId =
+              killedWorkerId.isEmpty() ? selectWorkerToKill(processes, crash) : killedWorkerId;
+          if (event.getLong("superstep") == crash.superstep() && !killedWorkerId.isEmpty()) {
+            processes.destroyProcess(killedWorkerId);
           }
         }
       }
@@ -97,7 +98,7 @@ final class BenchmarkCluster implements AutoCloseable {
     }
     Map<String, Long> peakMemoryBytes = new TreeMap<>();
     for (ClusterStatus.Worker worker : processes.listLiveWorkers()) {
-      if (!worker.id().equals(victimId)) {
+      if (!worker.id().equals(killedWorkerId)) {
         peakMemoryBytes.put(worker.id(), readPeakMemoryBytes(worker.pid()));
       }
     }
@@ -105,7 +106,7 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   /** Returns an empty id if no worker has partitions, because the job has ended. */
-  private static String selectVictim(TestCluster processes, Crash crash)
+  private static String selectWorkerToKill(TestCluster processes, Crash crash)
       throws InterruptedException {
     List<ClusterStatus.Worker> owners =
         processes.listLiveWorkers().stream()

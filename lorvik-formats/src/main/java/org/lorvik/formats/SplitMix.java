@@ -1,8 +1,8 @@
 package org.lorvik.formats;
 
 /** The SplitMix64 generator. Its sequence is fixed here, so graphs do not change with the JDK. */
-final class SplitMix {
-  private static final long INCREMENT = 0x9E3779B97F4A7C15L;
+public final class SplitMix {
+  public static final long INCREMENT = 0x9E3779B97F4A7C15L;
 
   private long state;
 
@@ -12,7 +12,11 @@ final class SplitMix {
 
   /** Returns element {@code index} of the sequence of {@code seed}. */
   static long computeHash(long seed, long index) {
-    long value = seed + (index + 1) * INCREMENT;
+    return mixBits(seed + (index + 1) * INCREMENT);
+  }
+
+  /** A bijection in which every input bit affects every output bit. */
+  public static long mixBits(long value) {
     value = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
     value = (value ^ value >>> 27) * 0x94D049BB133111EBL;
     return value ^ value >>> 31;
@@ -30,7 +34,7 @@ final class SplitMix {
 
   long nextLong() {
     state += INCREMENT;
-    return computeHash(state, -1);
+    return mixBits(state);
   }
 
   long nextLong(long bound) {

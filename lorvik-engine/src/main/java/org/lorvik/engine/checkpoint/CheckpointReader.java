@@ -58,7 +58,7 @@ public final class CheckpointReader {
     }
     try (NativeBuffer state = NativeBuffer.allocate(size)) {
       storage.readFully(file.getLocation(), offset, state.getSegment());
-      int checksum = NativeMemory.computeChecksum(state.getAddress(), size);
+      int checksum = NativeMemory.computeChecksum(state.getSegment());
       if (checksum != prefix.getInt(entry + 2 * Long.BYTES)) {
         throw new CorruptFileException(file.getLocation(), "wrong checksum of partition " + id);
       }

@@ -45,7 +45,7 @@ public final class ShardSnapshot implements AutoCloseable {
     long offset = prefix.capacity();
     for (NativeBuffer state : states) {
       prefix.putLong(offset).putLong(state.getSize());
-      prefix.putInt(NativeMemory.computeChecksum(state.getAddress(), state.getSize()));
+      prefix.putInt(NativeMemory.computeChecksum(state.getSegment()));
       offset += state.getSize();
     }
     try (StorageOutput output = storage.createFile(file.getLocation(), Durability.DURABLE)) {

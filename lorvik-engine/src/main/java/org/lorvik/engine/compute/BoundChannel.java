@@ -60,10 +60,7 @@ public record BoundChannel(
 
   /** Returns the edge lists, OUT or IN, along which sendToNeighbors delivers. */
   List<EdgeDirection> getEdgeDirections() {
-    EdgeDirection direction = getLayoutKey().getDirection();
-    return direction == EdgeDirection.BOTH
-        ? List.of(EdgeDirection.OUT, EdgeDirection.IN)
-        : List.of(direction);
+    return StoredGraph.splitDirection(getLayoutKey().getDirection());
   }
 
   /** Returns whether a superstep whose record has {@code denseChannels} uses export vectors. */

@@ -59,7 +59,7 @@ final class BytesColumn implements AutoCloseable {
     for (int index = 0; index < wordCount; index++) {
       long word = WordCodec.readWord(value, index);
       setLong(words, index, word);
-      hash = SplitMix.addToHash(hash, word);
+      hash = Digests.addToHash(hash, word);
     }
     if (arena.getSize() > 2 * chooseArenaSize()) {
       compactArena();

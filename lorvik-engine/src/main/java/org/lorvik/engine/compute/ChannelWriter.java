@@ -42,7 +42,7 @@ final class ChannelWriter {
         return;
       }
     }
-    digest = SplitMix.addToHash(digest, bits + vertex);
+    digest = Digests.addToHash(digest, bits + vertex);
     // The column holds one value per vertex, and none that could reduce to "no message".
     if (values == 0
         || bits == absentBits
@@ -56,7 +56,7 @@ final class ChannelWriter {
   }
 
   void sendMessage(KeySpace keySpace, long key, long bits) {
-    digest = SplitMix.addToHash(SplitMix.addToHash(digest, key), bits);
+    digest = Digests.addToHash(Digests.addToHash(digest, key), bits);
     outbox.getMessages(keySpace).addMessage(key, bits);
   }
 

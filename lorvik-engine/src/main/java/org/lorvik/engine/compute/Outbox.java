@@ -94,7 +94,7 @@ public final class Outbox {
     }
   }
 
-  /** Returns an array that a layout's rows index: padding, the own values, room for imports. */
+  /** Returns an array that a layout's rows index: padding, the own values, space for imports. */
   long copyOwnValues(ScratchBuffer scratch, int importCount) {
     int vertexCount = topology.getVertexCount();
     long array = scratch.reserveLongs(1L + vertexCount + importCount);

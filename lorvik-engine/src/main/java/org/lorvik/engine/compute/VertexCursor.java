@@ -27,6 +27,7 @@ import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.program.SuperstepValues;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.formats.SplitMix;
 
 /** The flyweight that a program sees: one object per partition and superstep. */
 final class VertexCursor extends SuperstepValues implements Vertex {
@@ -42,7 +43,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private final Partition partition;
   private final BytesAccess bytesAccess;
   private final long jobSeed;
-  private final SplitMix random = new SplitMix();
+  private final VertexRandom random = new VertexRandom();
   private long bytesDigest;
   private int seededVertex = -1;
   private int vertex;
@@ -86,10 +87,10 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   PartitionResult finishPartition(int computedVertexCount) {
     long digest = topology.getPartition() + bytesDigest;
     for (ChannelWriter writer : writers) {
-      digest = SplitMix.addToHash(digest, writer.finishOutbox());
+      digest = Digests.addToHash(digest, writer.finishOutbox());
     }
     for (long bits : contributions) {
-      digest = SplitMix.addToHash(digest, bits);
+      digest = Digests.addToHash(digest, bits);
     }
     return new PartitionResult(contributions, SplitMix.mixBits(digest), computedVertexCount);
   }
@@ -138,7 +139,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   @Override
   public void setValue(BytesProperty property, ByteBuffer value) {
     long hash = bytesAccess.setValue(partition, property.index(), vertex, value);
-    bytesDigest = SplitMix.addToHash(SplitMix.addToHash(bytesDigest, vertex), hash);
+    bytesDigest = Digests.addToHash(Digests.addToHash(bytesDigest, vertex), hash);
   }
 
   @Override

@@ -62,7 +62,7 @@ record Part(Type type, int channel, int offset, int count, long data) {
         address + HEADER_BYTES);
   }
 
-  /** Returns a payload with its header written and room for {@code dataBytes}. */
+  /** Returns a payload with its header written and capacity for {@code dataBytes}. */
   static NativeBuffer createPayload(
       BufferPool pool, Type type, int channel, int offset, int count, long dataBytes) {
     NativeBuffer payload = pool.acquireBuffer(HEADER_BYTES + dataBytes);

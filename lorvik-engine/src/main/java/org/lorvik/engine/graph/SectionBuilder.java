@@ -58,7 +58,7 @@ public final class SectionBuilder implements AutoCloseable {
     Sections.writeHeader(section, kind, index);
     output.write(section);
     size = Sections.HEADER_BYTES;
-    return Sections.computeChecksum(section);
+    return NativeMemory.computeChecksum(section);
   }
 
   @Override

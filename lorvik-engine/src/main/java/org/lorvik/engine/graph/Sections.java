@@ -6,8 +6,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.zip.CRC32C;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Durability;
@@ -26,7 +26,6 @@ public final class Sections {
 
   private static final int MAGIC = 0x474b564c; // "LVKG"
   private static final int VERSION = 1;
-  private static final int MAX_CHECKSUM_CHUNK_BYTES = 1 << 30;
   private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
 
   private Sections() {}
@@ -78,7 +77,7 @@ public final class Sections {
     if (section.getAtIndex(INT, 2) != kind.getNumber() || section.getAtIndex(INT, 3) != index) {
       throw new CorruptFileException(location, "expected section %s %d".formatted(kind, index));
     }
-    if (computeChecksum(section) != checksum) {
+    if (NativeMemory.computeChecksum(section) != checksum) {
       throw new CorruptFileException(
           location, "checksum mismatch in section %s %d".formatted(kind, index));
     }
@@ -102,7 +101,7 @@ public final class Sections {
     MemorySegment file = MemorySegment.ofArray(new byte[sectionBytes + Integer.BYTES]);
     writeHeader(file, kind, 0);
     file.asSlice(HEADER_BYTES).copyFrom(MemorySegment.ofArray(payload));
-    file.set(INT, sectionBytes, computeChecksum(file.asSlice(0, sectionBytes)));
+    file.set(INT, sectionBytes, NativeMemory.computeChecksum(file.asSlice(0, sectionBytes)));
     try (StorageOutput output = storage.createFile(location, durability)) {
       output.write(file);
       output.commit();
@@ -127,15 +126,6 @@ public final class Sections {
     section.setAtIndex(INT, 1, VERSION);
     section.setAtIndex(INT, 2, kind.getNumber());
     section.setAtIndex(INT, 3, index);
-  }
-
-  static int computeChecksum(MemorySegment section) {
-    CRC32C checksum = new CRC32C();
-    for (long offset = 0; offset < section.byteSize(); offset += MAX_CHECKSUM_CHUNK_BYTES) {
-      long length = Math.min(MAX_CHECKSUM_CHUNK_BYTES, section.byteSize() - offset);
-      checksum.update(section.asSlice(offset, length).asByteBuffer());
-    }
-    return (int) checksum.getValue();
   }
 
   /** Rounds the size of an array up, so that the next array of its section is aligned. */

@@ -56,7 +56,7 @@ public final class LogSegment {
     }
     LogDisk.LogFile source = Objects.requireNonNull(file);
     source.readBytes(chunk.offset, destination);
-    if (NativeMemory.computeChecksum(address, chunk.size) != chunk.checksum) {
+    if (NativeMemory.computeChecksum(destination) != chunk.checksum) {
       throw new CorruptFileException(source.getName(), "wrong checksum at offset " + chunk.offset);
     }
     return address;
@@ -81,7 +81,7 @@ public final class LogSegment {
     for (Chunk chunk : chunks.values()) {
       NativeBuffer content = Objects.requireNonNull(chunk.content);
       chunk.offset = offset;
-      chunk.checksum = NativeMemory.computeChecksum(content.getAddress(), chunk.size);
+      chunk.checksum = NativeMemory.computeChecksum(content.getSegment());
       target.writeBytes(offset, content.getSegment());
       offset += chunk.size;
       chunk.freeContent();

@@ -17,7 +17,7 @@ public final class BufferPool {
     synchronized (this) {
       address = getFreeAddresses(capacity).pollLast();
     }
-    if (address == null && !NativeAllocator.hasRoomFor(capacity)) {
+    if (address == null && !NativeAllocator.canAllocateBytes(capacity)) {
       // Buffers of other sizes must not fail a job.
       freeUnusedBuffers();
     }

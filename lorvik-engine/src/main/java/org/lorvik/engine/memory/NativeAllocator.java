@@ -52,7 +52,7 @@ public final class NativeAllocator {
     }
   }
 
-  static boolean hasRoomFor(long size) {
+  static boolean canAllocateBytes(long size) {
     return size <= limitBytes - ALLOCATED_BYTES.get();
   }
 

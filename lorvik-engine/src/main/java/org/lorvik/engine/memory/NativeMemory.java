@@ -76,11 +76,11 @@ public final class NativeMemory {
   }
 
   /** Returns the CRC32C of the bytes. */
-  public static int computeChecksum(long address, long byteCount) {
+  public static int computeChecksum(MemorySegment bytes) {
     CRC32C checksum = new CRC32C();
-    for (long offset = 0; offset < byteCount; offset += MAX_BUFFER_BYTES) {
-      long length = Math.min(MAX_BUFFER_BYTES, byteCount - offset);
-      checksum.update(getSegment(address + offset, length).asByteBuffer());
+    for (long offset = 0; offset < bytes.byteSize(); offset += MAX_BUFFER_BYTES) {
+      long length = Math.min(MAX_BUFFER_BYTES, bytes.byteSize() - offset);
+      checksum.update(bytes.asSlice(offset, length).asByteBuffer());
     }
     return (int) checksum.getValue();
   }

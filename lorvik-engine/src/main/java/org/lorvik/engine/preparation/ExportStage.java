@@ -18,7 +18,7 @@ import org.lorvik.engine.proto.SortedRun;
 final class ExportStage implements PreparationStage {
   /**
    * Returns ascending bases for slot numbers that are known before the slots are counted: each
-   * partition has room for its largest possible slot count.
+   * partition has capacity for its largest possible slot count.
    */
   static long[] getProvisionalFirstSlots(StoredGraph graph, LayoutKey key) {
     long[] firstIndexes = graph.getFirstVertexIndexes();

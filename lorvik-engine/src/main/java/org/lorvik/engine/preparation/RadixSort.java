@@ -19,7 +19,7 @@ final class RadixSort {
     this.recordBytes = (long) fieldCount * Long.BYTES;
   }
 
-  /** Sorts {@code count} records in place. {@code scratch} has room for as many. */
+  /** Sorts {@code count} records in place. {@code scratch} has the same capacity. */
   void sortRecords(long records, long scratch, int count) {
     sortFromField(records, scratch, count, 0);
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages that are prefixed with their length as a big-endian int. */
 final class MessageCodec extends LengthFieldBasedFrameDecoder {
-  /** A 64 MiB message, with room for the Raft request that may contain it. */
+  /** A 64 MiB message, plus the overhead of the Raft request that may contain it. */
   static final int MAX_MESSAGE_BYTES = 72 << 20;
 
   /** Receives messages on an I/O thread. An exception closes the connection. */

@@ -54,7 +54,10 @@ final class SuperstepRun {
     return !ownTargets.isEmpty();
   }
 
-  /** Returns whether the log has room and, for a dense superstep, every target has subscribed. */
+  /**
+   * Returns whether the log is not backlogged and, for a dense superstep, every target has
+   * subscribed.
+   */
   boolean canDeliver() {
     if (job.logWriter.isBacklogged()) {
       return false;

@@ -1,0 +1,21 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.formats.SplitMix.INCREMENT;
+import static org.lorvik.formats.SplitMix.mixBits;
+
+import java.util.random.RandomGenerator;
+
+/** A SplitMix64 sequence that, unlike the JDK's generators, can be reseeded per vertex. */
+final class VertexRandom implements RandomGenerator {
+  private long state;
+
+  void setSeed(long jobSeed, long vertexId, int superstep) {
+    state = mixBits(mixBits(mixBits(jobSeed + INCREMENT) + vertexId) + superstep);
+  }
+
+  @Override
+  public long nextLong() {
+    state += INCREMENT;
+    return mixBits(state);
+  }
+}
