@@ -44,8 +44,18 @@ final class MemberMonitor {
   }
 
   List<MemberStatus> listMembers() {
+    MemberStatus local = getLocalStatus();
+    // A paused leader's last answer is still cached when its successor is elected.
     return statusesById.values().stream()
-        .map(status -> status.id().equals(localId) ? getLocalStatus() : status)
+        .map(
+            status ->
+                status.id().equals(localId)
+                    ? local
+                    : new MemberStatus(
+                        status.id(),
+                        status.pid(),
+                        status.isLeader() && !local.isLeader(),
+                        status.isAlive()))
         .toList();
   }
 
