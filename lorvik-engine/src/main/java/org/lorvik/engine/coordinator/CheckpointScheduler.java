@@ -95,6 +95,8 @@ final class CheckpointScheduler {
         () -> {
           pending = null;
           logPressure = 0;
+          job.speeds.setCheckpointMillis(
+              (double) (job.context.getNowMillis() - pendingStartMillis));
           if (job.data.getCheckpoint().equals(manifest)) {
             owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
             deleteOlderCheckpoints(manifest.getDirectory());

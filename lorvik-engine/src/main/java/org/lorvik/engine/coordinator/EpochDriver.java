@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.program.ProgramClass;
@@ -84,6 +85,9 @@ final class EpochDriver {
     }
     List<ShardAssignment> movedShards = current.getReadyMove();
     if (!movedShards.isEmpty()) {
+      if (collectOwners(movedShards).equals(collectOwners(job.data.getShardsList()))) {
+        job.speeds.countOptionalMove();
+      }
       proposeEpoch(StartEpoch.newBuilder().addAllShards(movedShards));
     } else if (!current.getPauseReason().isEmpty()) {
       job.showState(JobState.PAUSED, current.getPauseReason());
@@ -150,6 +154,10 @@ final class EpochDriver {
             .setPredictedMs(plan.predictedMillis())
             .setDiscardsCheckpoint(!damagedCheckpoint.isEmpty()));
     damagedCheckpoint = "";
+  }
+
+  private static Set<Long> collectOwners(List<ShardAssignment> shards) {
+    return shards.stream().map(ShardAssignment::getIncarnation).collect(Collectors.toSet());
   }
 
   private boolean hasLostWorker() {

@@ -95,9 +95,8 @@ final class ShardPlanner {
 
   /** Returns better balanced shards, if there are any. Every owner must be alive. */
   Optional<List<ShardAssignment>> planMoves() {
-    // A move waits for a checkpoint and a load. Its gain must repay that twice.
-    double moveMillis =
-        MOVE_OVERHEAD_MILLIS + (job.speeds.getLoadFactor() + 2) * job.speeds.getSuperstepMillis();
+    // A move must repay its cost twice.
+    double moveMillis = MOVE_OVERHEAD_MILLIS + job.speeds.getMoveMillis();
     return new MovePlanner(
             sizes, capacities, job.data.getShardsList().stream().map(this::convertShard).toList())
         .planMoves(2 * moveMillis / HORIZON_SUPERSTEP_COUNT)

@@ -1,5 +1,7 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ final class WorkerSpeeds {
   private static final double DECAY = 0.9;
   // A worker's own speed counts only if it is far from the mean, over enough long supersteps.
   private static final double MIN_DEVIATION = 1.15;
-  private static final int MIN_SAMPLE_COUNT = 8;
+  private static final int WINDOW_LENGTH = 20;
   private static final double MIN_BUSY_MILLIS = 100;
 
   /** Sums of cost and of time, in which older samples decay. */
@@ -21,23 +23,52 @@ final class WorkerSpeeds {
     double cost;
     double millis;
     double weight;
-    int sampleCount;
 
     void addSample(double sampleCost, double sampleMillis) {
       cost = cost * DECAY + sampleCost;
       millis = millis * DECAY + sampleMillis;
       weight = weight * DECAY + 1;
-      sampleCount++;
     }
   }
 
   private final Map<Long, Average> busyTimes = new HashMap<>();
+  private final Map<Long, ArrayDeque<Double>> recentSpeeds = new HashMap<>();
   private final Average superstepTimes = new Average();
   private double loadMillis;
+  private double checkpointMillis;
+  private int optionalMoveCount;
 
   /** Records the time that a worker spent on a superstep of all its partitions, without waits. */
   void addBusyTime(long incarnation, double cost, double millis) {
     busyTimes.computeIfAbsent(incarnation, _ -> new Average()).addSample(cost, millis);
+    ArrayDeque<Double> speeds = recentSpeeds.computeIfAbsent(incarnation, _ -> new ArrayDeque<>());
+    if (millis < MIN_BUSY_MILLIS || cost == 0) {
+      speeds.clear();
+      return;
+    }
+    speeds.add(cost / millis);
+    if (speeds.size() > WINDOW_LENGTH) {
+      speeds.remove();
+    }
+  }
+
+  /** Records how long the last checkpoint took to commit. */
+  void setCheckpointMillis(double millis) {
+    checkpointMillis = millis;
+  }
+
+  /** Records a move that neither emptied a worker nor employed an idle one. */
+  void countOptionalMove() {
+    optionalMoveCount++;
+  }
+
+  /**
+   * Returns what a move must repay: a checkpoint and a load. It doubles with each optional move,
+   * since repeated ones show that the speeds do not predict the gain.
+   */
+  double getMoveMillis() {
+    return Math.scalb(
+        checkpointMillis + (getLoadFactor() + 1) * getSuperstepMillis(), optionalMoveCount);
   }
 
   /** Records a whole superstep, which includes the waits for the network. */
@@ -51,7 +82,7 @@ final class WorkerSpeeds {
   }
 
   double getSuperstepMillis() {
-    return superstepTimes.sampleCount == 0 ? 0 : superstepTimes.millis / superstepTimes.weight;
+    return superstepTimes.weight == 0 ? 0 : superstepTimes.millis / superstepTimes.weight;
   }
 
   /** Returns the time to load a partition, in supersteps of that partition. */
@@ -78,21 +109,34 @@ final class WorkerSpeeds {
     double threadSpeed = isMeasured ? cost / threadMillis : NOMINAL_THREAD_SPEED;
     double busyFraction =
         isMeasured ? slowestMillis / Math.max(slowestMillis, getSuperstepMillis()) : 1;
+    double typicalSpeed =
+        workers.stream()
+            .mapToDouble(this::getBestThreadSpeed)
+            .filter(speed -> speed > 0)
+            .average()
+            .orElse(0);
     return workers.stream()
         .mapToDouble(
-            worker -> busyFraction * estimateSpeed(worker, threadSpeed * worker.getThreadCount()))
+            worker ->
+                busyFraction
+                    * threadSpeed
+                    * worker.getThreadCount()
+                    * getDeviation(worker, typicalSpeed))
         .toArray();
   }
 
-  private double estimateSpeed(WorkerInfo worker, double meanSpeed) {
-    Average busy = busyTimes.get(worker.getIncarnation());
-    if (busy == null
-        || busy.cost == 0
-        || busy.sampleCount < MIN_SAMPLE_COUNT
-        || busy.millis < MIN_BUSY_MILLIS * busy.weight) {
-      return meanSpeed;
-    }
-    double speed = busy.cost / busy.millis;
-    return Math.max(speed / meanSpeed, meanSpeed / speed) < MIN_DEVIATION ? meanSpeed : speed;
+  private double getDeviation(WorkerInfo worker, double typicalSpeed) {
+    double speed = getBestThreadSpeed(worker);
+    boolean isTypical =
+        speed == 0 || Math.max(speed / typicalSpeed, typicalSpeed / speed) < MIN_DEVIATION;
+    return isTypical ? 1 : speed / typicalSpeed;
+  }
+
+  /** Returns the best speed in a full window, or 0. Noise only ever slows a superstep down. */
+  private double getBestThreadSpeed(WorkerInfo worker) {
+    ArrayDeque<Double> speeds = recentSpeeds.get(worker.getIncarnation());
+    return speeds == null || speeds.size() < WINDOW_LENGTH
+        ? 0
+        : Collections.max(speeds) / worker.getThreadCount();
   }
 }
