@@ -5,6 +5,8 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import org.lorvik.engine.job.JobFailedException;
+
 /**
  * Losslessly packs a column of 64-bit values as differences from a base, with random access.
  *
@@ -17,10 +19,18 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 public final class ColumnCodec {
   private static final int BLOCK_LENGTH = 64;
   private static final int HEADER_BYTES = 20;
+  // Offsets are int32, so an encoded column is below 2 GiB.
+  private static final int MAX_COUNT = 250_000_000;
 
   private ColumnCodec() {}
 
+  /** Returns the capacity that encoding needs, or fails the job if {@code count} is too large. */
   public static long getMaxEncodedSize(int count) {
+    if (count > MAX_COUNT) {
+      throw new JobFailedException(
+          "a partition has %d vertices or export slots, but the limit is %d; import with more --partitions"
+              .formatted(count, MAX_COUNT));
+    }
     return getDataOffset(count) + (long) count * Long.BYTES;
   }
 

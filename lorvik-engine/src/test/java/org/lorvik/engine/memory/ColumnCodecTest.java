@@ -1,6 +1,7 @@
 package org.lorvik.engine.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.Random;
@@ -8,8 +9,18 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.job.JobFailedException;
 
 class ColumnCodecTest {
+  @Test
+  void refusesColumnWhoseOffsetsCouldOverflow() {
+    assertThat(ColumnCodec.getMaxEncodedSize(250_000_000)).isLessThan(Integer.MAX_VALUE);
+    assertThatThrownBy(() -> ColumnCodec.getMaxEncodedSize(250_000_001))
+        .isInstanceOf(JobFailedException.class)
+        .hasMessageContaining("--partitions");
+  }
+
   @Property(tries = 500, seed = "1")
   void decodesEveryValueSequentiallyAndByIndex(
       @ForAll long seed,
