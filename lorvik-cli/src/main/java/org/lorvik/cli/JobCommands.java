@@ -79,7 +79,11 @@ final class JobCommands {
   @Command(
       name = "wait",
       description = "Shows progress until a job ends. Exits with 0 only if it completed.")
-  void waitForJob(@Mixin JobArguments job) throws InterruptedException {
+  void waitForJob(
+      @Mixin JobArguments job,
+      @Option(names = "--follow", description = "Has no effect, as wait always follows the job.")
+          boolean unusedIsFollowing)
+      throws InterruptedException {
     LorvikClient client = job.cluster.createClient();
     JobStatus status = JobMonitor.followJob(client, job.id, event -> {});
     if (job.isJson) {

@@ -42,7 +42,8 @@ final class JobQueueTest {
           .allMatch(job -> job.state() == JobState.QUEUED);
 
       cluster.runOnCluster("job", "cancel", endlessId).requireSuccess();
-      assertThat(cluster.runOnCluster("job", "wait", endlessId).exitCode()).isEqualTo(1);
+      assertThat(cluster.runOnCluster("job", "wait", endlessId, "--follow").exitCode())
+          .isEqualTo(1);
       cluster.awaitCompletion(jobIds.getLast());
 
       List<JobStatus> jobs =
