@@ -36,6 +36,21 @@ Three of the first tests were wrong, and were replaced with the same or stricter
   holds the import, and destroys two.
 - The damaged-log test reused a worker id that was in quarantine, and so had no log. It now picks a current owner.
 
+## Review of the changed fault tests
+
+The verdicts are model-labelled, by a reviewer who wrote none of these changes. The first three originals were never committed, so each of
+those verdicts compares the present test with the description above.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| Waiting for SIGSTOP | As strict | The fault is now certain to precede the next step. No assertion depends on the wait |
+| Crash during an import | Stricter | It loses two workers, requires both losses in `LOADING`, and checks every promise. Only one of the two is running when it is killed |
+| Damaged log on a current owner | As strict | It requires a log to damage, exactly two evictions, and a cause that names the file |
+| Scarce memory divided by 0.85 (7470c2f) | As strict by itself | The planner had the same bytes as before its reserve |
+| `WorkerNode` adds the reserve (905cfa0) | **Weaker, with 7470c2f; corrected** | The size was scaled twice, so the planner had 18% more than the scenario meant. The division in `Scenario` is removed |
+| A restart after checkpoint damage (c9c272c) | Stricter | It adds a fault and two replayed seeds, and removes nothing. Seeds with that fault get other schedules, and the extra exit counts towards the five below |
+| Import failures reworded (2dd12c6) | **Weaker in effect; kept** | The check is unchanged, but the new message matches its exception for five exits, so 5 traced seeds pass with a failed job. The engine's rule is intended, and the failure is visible. The check counts all injected exits, not those during that task, so it would miss a job that fails too early |
+
 ## Violations found
 
 | Found by | Violation | Fix |

@@ -39,8 +39,8 @@ matches the one for partitions, which the outcome check accepts if at least five
 The simulator had one bug of its own: `FAIL_ALLOCATION` added a worker while the count was held below the minimum (seeds 3095, 6815 and 7263).
 
 The second run of 100,000 seeds failed 15, all as jobs that stayed `PAUSED` for lack of memory. The planner had just begun to reserve 15% of each worker's
-memory, so the scarce-memory scenario no longer gave two workers room for the job. The scenario now divides its size by 0.85, which leaves the planner the
-same bytes as before. This is a change to the test, and nobody else has reviewed it yet.
+memory, so the scarce-memory scenario no longer gave two workers room for the job. `WorkerNode` now adds the reserve to the scenario's size, which leaves the planner the
+same bytes as before. For a while the scenario added it too; promise-check.md has the review.
 
 No seed gave a wrong value, a hang or a native memory leak. The runs without faults match `NaiveModel` on all 12 graphs, for every program but the
 order-dependent one, whose message order, rounding and random values the API does not specify.

@@ -28,8 +28,6 @@ record Scenario(
     List<JobPlan> jobs) {
 
   static final long AMPLE_MEMORY_BYTES = 64 << 20;
-  // The coordinator places partitions in only this part of a worker's memory.
-  private static final double PLANNED_MEMORY_FRACTION = 0.85;
 
   /** How the program departs from its workload. */
   enum Defect {
@@ -92,7 +90,7 @@ record Scenario(
     return new Scenario(
         coordinatorCount,
         Math.max(2, workerCount),
-        (long) Math.ceil(memoryBytes / PLANNED_MEMORY_FRACTION),
+        memoryBytes,
         logBudgetBytes,
         maxLatency,
         maxWorkDuration,
