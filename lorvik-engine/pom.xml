@@ -95,6 +95,16 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One JVM per 8 cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
+          <systemPropertyVariables>
+            <lorvik.forkNumber>${surefire.forkNumber}</lorvik.forkNumber>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
         <version>3.10.3</version>

@@ -26,9 +26,15 @@ public final class RuntimeFixtures {
 
   private static final int UNKNOWN_FIELD_NUMBER = 9999;
 
-  /** Below the ephemeral range, so that no client socket takes a port between two binds. */
+  /**
+   * Below the ephemeral range, so that no client socket takes a port between two binds. Each
+   * Surefire fork has its own range of 2000 ports.
+   */
   private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+      new AtomicInteger(
+          10_000
+              + 2000 * (Integer.getInteger("lorvik.forkNumber", 0) % 11)
+              + ThreadLocalRandom.current().nextInt(1500));
 
   private RuntimeFixtures() {}
 

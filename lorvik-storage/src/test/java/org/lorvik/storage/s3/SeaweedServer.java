@@ -2,6 +2,7 @@ package org.lorvik.storage.s3;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A SeaweedFS process on loopback. */
 final class SeaweedServer implements AutoCloseable {
@@ -48,7 +50,7 @@ final class SeaweedServer implements AutoCloseable {
     List<ServerSocket> reservations = new ArrayList<>();
     for (String service : List.of("s3", "master", "volume", "filer")) {
       for (String option : List.of(".port=", ".port.grpc=")) {
-        reservations.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+        reservations.add(reservePort());
         command.add("-" + service + option + reservations.getLast().getLocalPort());
       }
     }
@@ -63,6 +65,20 @@ final class SeaweedServer implements AutoCloseable {
             .redirectOutput(new File("target/seaweedfs.log"))
             .start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+  }
+
+  /** Below the ephemeral range, so that no other test's socket takes it before the server binds. */
+  private static ServerSocket reservePort() throws IOException {
+    while (true) {
+      try {
+        return new ServerSocket(
+            ThreadLocalRandom.current().nextInt(10_000, 30_000),
+            1,
+            InetAddress.getLoopbackAddress());
+      } catch (BindException _) {
+        // The port is in use.
+      }
+    }
   }
 
   static boolean isInstalled() {
