@@ -6,21 +6,43 @@ import java.net.ServerSocket;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.LorvikException;
 
 /**
  * Chooses coordinator ports at random below Linux's ephemeral range, so that no outgoing connection
- * or worker takes one between the choice and the bind, or while the coordinator is down.
+ * or worker takes one between the choice and the bind, or while the coordinator is down. Clusters
+ * with disjoint values of {@code LORVIK_PORT_RANGE} cannot take each other's ports either.
  */
 public final class LoopbackPorts {
   static final String HOST = "127.0.0.1";
 
-  private static final int FIRST_PORT = 12_000;
-  private static final int END_PORT = 32_000;
+  private static final String DEFAULT_RANGE = "12000-31999";
+  private static final Pattern RANGE_PATTERN = Pattern.compile("([1-9]\\d{0,4})-(\\d{1,5})");
+  private static final int MAX_PORT = 65_535;
   private static final int MAX_ATTEMPT_COUNT = 1000;
 
   private final Set<Integer> assignedPorts = new HashSet<>();
+  private final int firstPort;
+  private final int lastPort;
+
+  public LoopbackPorts() {
+    this(System.getenv().getOrDefault("LORVIK_PORT_RANGE", DEFAULT_RANGE));
+  }
+
+  LoopbackPorts(String range) {
+    Matcher matcher = RANGE_PATTERN.matcher(range);
+    boolean matches = matcher.matches();
+    firstPort = matches ? Integer.parseInt(matcher.group(1)) : 0;
+    lastPort = matches ? Integer.parseInt(matcher.group(2)) : 0;
+    if (!matches || firstPort > lastPort || lastPort > MAX_PORT) {
+      throw new LorvikException(
+          "LORVIK_PORT_RANGE must be a port range such as %s, but is '%s'"
+              .formatted(DEFAULT_RANGE, range));
+    }
+  }
 
   /** Returns a coordinator with free ports. */
   public Coordinator createCoordinator(String id) {
@@ -49,13 +71,13 @@ public final class LoopbackPorts {
 
   private int choosePort() {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
+      int port = ThreadLocalRandom.current().nextInt(firstPort, lastPort + 1);
       if (isFree(port) && assignedPorts.add(port)) {
         return port;
       }
     }
     throw new LorvikException(
-        "no port from " + FIRST_PORT + " to " + END_PORT + " is free on " + HOST);
+        "no port from " + firstPort + " to " + lastPort + " is free on " + HOST);
   }
 
   private static boolean isFree(int port) {

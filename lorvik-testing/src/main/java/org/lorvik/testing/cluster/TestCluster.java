@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.lorvik.cli.cluster.ClusterDirectory;
@@ -24,6 +26,14 @@ import org.lorvik.storage.RoutingStorage;
 
 /** A cluster started by {@code cluster start}. It stops when it is closed or this JVM exits. */
 public final class TestCluster implements AutoCloseable {
+  // Each cluster has its own ports, below the default range, so that no other cluster takes those
+  // of a killed coordinator.
+  private static final int FIRST_PORT = 4000;
+  private static final int PORT_RANGE_SIZE = 20;
+  private static final int PORT_RANGE_COUNT = 400;
+  private static final AtomicInteger NEXT_PORT_RANGE_INDEX =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_RANGE_COUNT));
+
   private final Path directory;
   private final Thread shutdownHook = new Thread(this::stopProcesses);
 
@@ -36,15 +46,20 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster startCluster(Path directory, int workerCount, Object... options)
       throws IOException, InterruptedException {
     TestCluster cluster = new TestCluster(directory);
-    runCommand(
+    int firstPort =
+        FIRST_PORT + NEXT_PORT_RANGE_INDEX.getAndIncrement() % PORT_RANGE_COUNT * PORT_RANGE_SIZE;
+    try (RunningCommand command =
+        RunningCommand.startWithEnvironment(
+            Map.of("LORVIK_PORT_RANGE", firstPort + "-" + (firstPort + PORT_RANGE_SIZE - 1)),
             "cluster",
             "start",
             "--directory",
             directory,
             "--workers",
             workerCount,
-            List.of(options))
-        .requireSuccess();
+            List.of(options))) {
+      command.awaitExit().requireSuccess();
+    }
     return cluster;
   }
 
