@@ -100,7 +100,7 @@
           <!-- One JVM per 8 cores, and at least one. -->
           <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
-            <lorvik.forkNumber>${surefire.forkNumber}</lorvik.forkNumber>
+            <lorvik.forkNumber>$${surefire.forkNumber}</lorvik.forkNumber>
           </systemPropertyVariables>
         </configuration>
       </plugin>

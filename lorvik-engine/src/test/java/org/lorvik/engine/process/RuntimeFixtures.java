@@ -32,8 +32,8 @@ public final class RuntimeFixtures {
    */
   private static final AtomicInteger NEXT_PORT =
       new AtomicInteger(
-          10_000
-              + 2000 * (Integer.getInteger("lorvik.forkNumber", 0) % 11)
+          12_000
+              + 2000 * (Integer.getInteger("lorvik.forkNumber", 0) % 10)
               + ThreadLocalRandom.current().nextInt(1500));
 
   private RuntimeFixtures() {}
