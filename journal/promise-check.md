@@ -72,6 +72,7 @@ Local campaigns ran on a shared, overloaded 32-core machine, with the default he
 | Before 6b20380 | 1 | 112 | 102 | 283 (68) | 0 |
 | 2f2096b | 1000 | 276 | 254 | 749 (165) | 0 |
 | 23de593 | 2000 | 219 | 203 | 563 (103) | 0 |
+| 5e4bc5b, after the last fixes | 3000 | 222 | 206 | 605 (110) | 0 |
 
 The 63 real-process tests passed at b741c8d, the longest class in 61 s, and at 23de593 on 2 cores in 7 minutes.
 
@@ -93,3 +94,19 @@ Limits of this evidence:
 - These histories do not contain the faults, so false evictions are not checked there.
 - The client reads each output three times between jobs, so many faults hit an idle or loading cluster: the runs had only 12 and 9
   recoveries. Longer jobs would test recovery better.
+
+## The search for flaky tests
+
+Up to three builds ran at once on 32 cores. The real-process and benchmark tests ran 6 times, the engine's 4 times and storage's 3 times.
+Two tests failed, once each, both on a port that another process held:
+
+- `DamagedDiskTest` could not bind. Maven had evaluated the fork number to nothing, so the engine's new parallel JVMs shared one port range.
+- `ClusterLifecycleTest` reached a foreign server on its stopped coordinator's port. That was most likely a concurrent build's engine test,
+  whose range overlapped then.
+
+Each engine JVM and each test cluster now has its own range, and neither failure recurred. So few runs cannot exclude a rare failure.
+Builds that run at once can still collide. These timing assumptions remain, and none failed:
+
+- The consensus tests expect a leader to stay, with an election timeout of 500 ms.
+- `DamagedDiskTest` copies the directory of a running member.
+- `CrashRecoveryTest` and `BenchmarkCommandTest` poll and then kill, so the job must outlast the delay.

@@ -60,6 +60,8 @@ After the last fix, on the engine of the commit "Sync temporary files on HDFS", 
 | 59,465 | Leader changes |
 | 59,307 | Stale frames rejected |
 
+At 5e4bc5b, with the memory reserve added only once, the new seeds 100,000 to 259,999 all pass.
+
 Seeds 0 to 999 took 18 s on 2 cores of a shared machine, which is only a guide.
 
 ## Removing one rule at a time
