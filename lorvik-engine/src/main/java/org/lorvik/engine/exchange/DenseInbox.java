@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -62,8 +63,8 @@ final class DenseInbox implements AutoCloseable {
   }
 
   /** Computes the union of the partitions' imports. */
-  void buildIndex() {
-    context.executor.runLoop(
+  void buildIndex(ParallelExecutor executor) {
+    executor.runLoop(
         getWindowCount(),
         (_, window) ->
             firstWindowEntries[window + 1] =
@@ -74,8 +75,8 @@ final class DenseInbox implements AutoCloseable {
     }
     int entryCount = firstWindowEntries[getWindowCount()];
     slots = storage.reserveExactBytes((long) entryCount * Integer.BYTES);
-    context.executor.runLoop(getWindowCount(), (_, window) -> resolveWindow(window));
-    stage = new ImportStage(importLists, entryCount, context.executor);
+    executor.runLoop(getWindowCount(), (_, window) -> resolveWindow(window));
+    stage = new ImportStage(importLists, entryCount, executor);
     closeImportLists();
   }
 

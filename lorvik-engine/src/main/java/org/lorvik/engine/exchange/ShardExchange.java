@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
+import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.log.LogSegment;
@@ -43,13 +44,13 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Reads a loaded partition's imports. Called once per partition, from any thread. */
   public void addPartition(int partitionIndex, PartitionTopology topology) {
-    // Channels with the same layout share one list of imports, which can be taken only once.
+    // Channels with the same layout share one list of imports.
     Map<LayoutKey, long[]> imports = new HashMap<>();
     for (DenseInbox inbox : denseInboxes) {
       inbox.addPartition(
           partitionIndex,
           imports.computeIfAbsent(
-              inbox.getLayoutKey(), key -> topology.getLayout(key).takeImports()));
+              inbox.getLayoutKey(), key -> topology.getLayout(key).readImports()));
     }
   }
 
@@ -60,7 +61,12 @@ public final class ShardExchange implements AutoCloseable {
   }
 
   public void buildInboxes() {
-    denseInboxes.forEach(DenseInbox::buildIndex);
+    buildInboxes(context.executor);
+  }
+
+  /** Completes the exchange on {@code executor}. It may run while other shards use the context. */
+  public void buildInboxes(ParallelExecutor executor) {
+    denseInboxes.forEach(inbox -> inbox.buildIndex(executor));
   }
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */

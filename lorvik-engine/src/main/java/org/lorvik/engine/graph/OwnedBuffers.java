@@ -38,12 +38,6 @@ final class OwnedBuffers {
     return Sections.getPayloadAddress(addBuffer(table.loadSection(kind, partition)).getAddress());
   }
 
-  void freeBuffer(NativeBuffer buffer) {
-    if (buffers.remove(buffer)) {
-      buffer.close();
-    }
-  }
-
   void freeBuffers() {
     buffers.forEach(NativeBuffer::close);
     buffers.clear();

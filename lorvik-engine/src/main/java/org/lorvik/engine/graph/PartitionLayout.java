@@ -26,7 +26,7 @@ public final class PartitionLayout implements AutoCloseable {
   private final @Nullable SlicedRows partials;
   private final @Nullable SlicedRows slicedRows;
   private final @Nullable PlainRows plainRows;
-  private @Nullable NativeBuffer importsSection;
+  private final NativeBuffer importsSection;
 
   PartitionLayout(OwnedBuffers buffers, SectionTable table, int partition, LayoutKey key)
       throws IOException {
@@ -66,15 +66,9 @@ public final class PartitionLayout implements AutoCloseable {
     return importCount;
   }
 
-  /** Returns the ascending global slots that this partition reads, and frees them. Call it once. */
-  public long[] takeImports() {
-    NativeBuffer section = importsSection;
-    if (section == null) {
-      throw new IllegalStateException("the imports were already taken or freed");
-    }
-    try (NativeBuffer imports = DeltaCoding.decodeValues(section, importCount)) {
-      importsSection = null;
-      buffers.freeBuffer(section);
+  /** Returns the ascending global slots that this partition reads. Thread-safe. */
+  public long[] readImports() {
+    try (NativeBuffer imports = DeltaCoding.decodeValues(importsSection, importCount)) {
       return imports.getSegment().toArray(ValueLayout.JAVA_LONG_UNALIGNED);
     }
   }
@@ -89,7 +83,6 @@ public final class PartitionLayout implements AutoCloseable {
 
   @Override
   public void close() {
-    importsSection = null;
     buffers.freeBuffers();
   }
 }

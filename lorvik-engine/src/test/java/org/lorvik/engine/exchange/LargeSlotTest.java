@@ -70,7 +70,7 @@ class LargeSlotTest {
                 .toArray();
         inbox.addPartition(target, imports[target]);
       }
-      inbox.buildIndex();
+      inbox.buildIndex(executor);
 
       List<NativeBuffer> payloads = new ArrayList<>();
       for (int source : sources) {

@@ -122,7 +122,7 @@ final class GraphDecoder {
     List<Edge> edges = new ArrayList<>();
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
       try (PartitionLayout layout = graph.loadLayout(partition, key)) {
-        long[] imports = layout.takeImports();
+        long[] imports = layout.readImports();
         assertThat(imports).isSorted().doesNotHaveDuplicates().hasSize(layout.getImportCount());
         int vertexCount = getVertexCount(partition);
         Map<List<Long>, Integer> directCounts = new HashMap<>();
