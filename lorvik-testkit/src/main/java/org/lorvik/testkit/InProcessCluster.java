@@ -99,7 +99,7 @@ final class InProcessCluster implements AutoCloseable {
         CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
     for (ShardSet worker : workers) {
       try (ShardSnapshot snapshot = worker.takeSnapshots(superstep).getFirst()) {
-        manifest.addFiles(snapshot.writeFile(job.storage(), request));
+        manifest.addAllBlocks(ShardSnapshot.writeFile(List.of(snapshot), job.storage(), request));
       }
       worker.releaseLog(superstep);
     }
@@ -119,7 +119,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   private ShardSet createWorker() {
-    return new ShardSet(job.storage(), pool, executor, MEMORY_LOG, () -> false);
+    return new ShardSet(job.storage(), pool, executor, MEMORY_LOG, () -> 0, () -> false);
   }
 
   private void loadShard(int worker) throws IOException {

@@ -2,14 +2,15 @@ package org.lorvik.engine.checkpoint;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import org.lorvik.engine.proto.CheckpointFile;
+import org.lorvik.engine.proto.CheckpointBlock;
 
 /**
- * A checkpoint file is little-endian: a header, an index, and each partition's state.
+ * A checkpoint file has one block per shard of a worker. A block is little-endian: a header, an
+ * index, and each partition's state.
  *
  * <p>The header has six int32: magic number, version, a hash of the checkpoint directory's last two
  * names (the job and the attempt), superstep, first partition and partition count. The index has
- * the offset (int64), size (int64) and CRC32C (int32) of each partition's state.
+ * the offset in the block (int64), size (int64) and CRC32C (int32) of each partition's state.
  */
 final class CheckpointFormat {
   static final int HEADER_BYTES = 24;
@@ -19,16 +20,20 @@ final class CheckpointFormat {
 
   private CheckpointFormat() {}
 
+  static String getLocation(String directory, int fileNumber) {
+    return directory + "/partitions-" + fileNumber;
+  }
+
   /** Returns a buffer for the header and the index, positioned after the written header. */
-  static ByteBuffer createPrefix(String directory, int superstep, CheckpointFile file) {
+  static ByteBuffer createPrefix(String directory, int superstep, CheckpointBlock block) {
     int identityStart = directory.lastIndexOf('/', directory.lastIndexOf('/') - 1);
-    return ByteBuffer.allocate(HEADER_BYTES + file.getPartitionCount() * INDEX_ENTRY_BYTES)
+    return ByteBuffer.allocate(HEADER_BYTES + block.getPartitionCount() * INDEX_ENTRY_BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(MAGIC)
         .putInt(FORMAT_VERSION)
         .putInt(directory.substring(identityStart + 1).hashCode())
         .putInt(superstep)
-        .putInt(file.getFirstPartition())
-        .putInt(file.getPartitionCount());
+        .putInt(block.getFirstPartition())
+        .putInt(block.getPartitionCount());
   }
 }

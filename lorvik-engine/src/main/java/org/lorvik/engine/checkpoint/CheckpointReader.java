@@ -9,7 +9,7 @@ import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.proto.CheckpointFile;
+import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.storage.CorruptFileException;
@@ -19,7 +19,7 @@ import org.lorvik.storage.Storage;
 public final class CheckpointReader {
   private final Storage storage;
   private final CheckpointManifest manifest;
-  private final Map<String, ByteBuffer> prefixes = new HashMap<>();
+  private final Map<CheckpointBlock, ByteBuffer> prefixes = new HashMap<>();
 
   public CheckpointReader(Storage storage, CheckpointManifest manifest) {
     this.storage = storage;
@@ -41,43 +41,44 @@ public final class CheckpointReader {
 
   private void readState(Partition partition) throws IOException {
     int id = partition.getTopology().getPartition();
-    CheckpointFile file =
-        manifest.getFilesList().stream()
+    CheckpointBlock block =
+        manifest.getBlocksList().stream()
             .filter(entry -> id >= entry.getFirstPartition())
             .filter(entry -> id < entry.getFirstPartition() + entry.getPartitionCount())
             .findFirst()
             .orElseThrow();
-    ByteBuffer prefix = readPrefix(file);
+    String location = CheckpointFormat.getLocation(manifest.getDirectory(), block.getFileNumber());
+    ByteBuffer prefix = readPrefix(location, block);
     int entry =
         CheckpointFormat.HEADER_BYTES
-            + (id - file.getFirstPartition()) * CheckpointFormat.INDEX_ENTRY_BYTES;
+            + (id - block.getFirstPartition()) * CheckpointFormat.INDEX_ENTRY_BYTES;
     long offset = prefix.getLong(entry);
     long size = prefix.getLong(entry + Long.BYTES);
-    if (offset < 0 || size <= 0 || size > file.getSize() - offset) {
-      throw new CorruptFileException(file.getLocation(), "wrong index entry of partition " + id);
+    if (offset < 0 || size <= 0 || size > block.getSize() - offset) {
+      throw new CorruptFileException(location, "wrong index entry of partition " + id);
     }
     try (NativeBuffer state = NativeBuffer.allocate(size)) {
-      storage.readFully(file.getLocation(), offset, state.getSegment());
+      storage.readFully(location, block.getOffset() + offset, state.getSegment());
       int checksum = NativeMemory.computeChecksum(state.getSegment());
       if (checksum != prefix.getInt(entry + 2 * Long.BYTES)) {
-        throw new CorruptFileException(file.getLocation(), "wrong checksum of partition " + id);
+        throw new CorruptFileException(location, "wrong checksum of partition " + id);
       }
       partition.decodeState(state);
     }
   }
 
-  private synchronized ByteBuffer readPrefix(CheckpointFile file) throws IOException {
-    ByteBuffer prefix = prefixes.get(file.getLocation());
+  private synchronized ByteBuffer readPrefix(String location, CheckpointBlock block)
+      throws IOException {
+    ByteBuffer prefix = prefixes.get(block);
     if (prefix == null) {
       ByteBuffer expected =
-          CheckpointFormat.createPrefix(manifest.getDirectory(), manifest.getSuperstep(), file);
+          CheckpointFormat.createPrefix(manifest.getDirectory(), manifest.getSuperstep(), block);
       prefix = ByteBuffer.allocate(expected.capacity()).order(expected.order());
-      storage.readFully(file.getLocation(), 0, MemorySegment.ofBuffer(prefix));
+      storage.readFully(location, block.getOffset(), MemorySegment.ofBuffer(prefix));
       if (!expected.flip().equals(prefix.slice(0, CheckpointFormat.HEADER_BYTES))) {
-        throw new CorruptFileException(
-            file.getLocation(), "wrong magic number, version or identity");
+        throw new CorruptFileException(location, "wrong magic number, version or identity");
       }
-      prefixes.put(file.getLocation(), prefix);
+      prefixes.put(block, prefix);
     }
     return prefix;
   }

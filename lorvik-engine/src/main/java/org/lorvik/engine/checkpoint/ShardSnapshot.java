@@ -3,12 +3,14 @@ package org.lorvik.engine.checkpoint;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.proto.CheckpointFile;
+import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.Storage;
@@ -32,30 +34,44 @@ public final class ShardSnapshot implements AutoCloseable {
     }
   }
 
-  /** Writes the file durably, and returns its manifest entry. */
-  public CheckpointFile writeFile(Storage storage, TakeCheckpoint request) throws IOException {
-    CheckpointFile file =
-        CheckpointFile.newBuilder()
+  /** Writes one durable file for all {@code snapshots}, and returns their manifest entries. */
+  public static List<CheckpointBlock> writeFile(
+      List<ShardSnapshot> snapshots, Storage storage, TakeCheckpoint request) throws IOException {
+    int fileNumber = snapshots.getFirst().firstPartition;
+    String location = CheckpointFormat.getLocation(request.getDirectory(), fileNumber);
+    List<CheckpointBlock> blocks = new ArrayList<>();
+    try (StorageOutput output = storage.createFile(location, Durability.DURABLE)) {
+      long offset = 0;
+      for (ShardSnapshot snapshot : snapshots) {
+        CheckpointBlock.Builder block = snapshot.writeBlock(output, request);
+        blocks.add(block.setFileNumber(fileNumber).setOffset(offset).build());
+        offset += block.getSize();
+      }
+      output.commit();
+    }
+    return blocks;
+  }
+
+  private CheckpointBlock.Builder writeBlock(StorageOutput output, TakeCheckpoint request)
+      throws IOException {
+    CheckpointBlock.Builder block =
+        CheckpointBlock.newBuilder()
             .setFirstPartition(firstPartition)
-            .setPartitionCount(states.length)
-            .setLocation(request.getDirectory() + "/partitions-" + firstPartition)
-            .build();
+            .setPartitionCount(states.length);
     ByteBuffer prefix =
-        CheckpointFormat.createPrefix(request.getDirectory(), request.getSuperstep(), file);
+        CheckpointFormat.createPrefix(
+            request.getDirectory(), request.getSuperstep(), block.build());
     long offset = prefix.capacity();
     for (NativeBuffer state : states) {
       prefix.putLong(offset).putLong(state.getSize());
       prefix.putInt(NativeMemory.computeChecksum(state.getSegment()));
       offset += state.getSize();
     }
-    try (StorageOutput output = storage.createFile(file.getLocation(), Durability.DURABLE)) {
-      output.write(MemorySegment.ofBuffer(prefix.flip()));
-      for (NativeBuffer state : states) {
-        output.write(state.getSegment());
-      }
-      output.commit();
+    output.write(MemorySegment.ofBuffer(prefix.flip()));
+    for (NativeBuffer state : states) {
+      output.write(state.getSegment());
     }
-    return file.toBuilder().setSize(offset).build();
+    return block.setSize(offset);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobLocations;
@@ -8,12 +9,14 @@ import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.placement.Placement;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobOutcome;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -32,7 +35,7 @@ final class ActiveJob {
   final JobDataOrBuilder data;
   final ComputeCounts computeCounts;
   final WorkerSpeeds speeds = new WorkerSpeeds();
-  private @Nullable PartitionSizes partitionSizes;
+  private @Nullable PartitionCosts partitionCosts;
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
   private StateChanged proposedState;
   private boolean isOutcomeProposed;
@@ -50,15 +53,16 @@ final class ActiveJob {
     return data.getSpec().getRun();
   }
 
-  /** Returns the sizes of the prepared graph's partitions. */
-  PartitionSizes getPartitionSizes() {
-    if (partitionSizes == null) {
-      partitionSizes =
-          new PartitionSizes(
-              data.getGraph().getPartitionCostsList(),
-              data.getGraph().getPartitionMemoryBytesList());
+  /** Returns the costs of the prepared graph's partitions. */
+  PartitionCosts getPartitionCosts() {
+    if (partitionCosts == null) {
+      partitionCosts = new PartitionCosts(data.getGraph());
     }
-    return partitionSizes;
+    return partitionCosts;
+  }
+
+  PartitionSizes getPartitionSizes() {
+    return getPartitionCosts().getSizes();
   }
 
   /** Returns the estimated size of the partitions that {@code worker} may own. */
@@ -90,6 +94,13 @@ final class ActiveJob {
 
   CoordinatorMessage.Builder createMessage() {
     return CoordinatorMessage.newBuilder().setTerm(context.term).setJobNumber(data.getNumber());
+  }
+
+  Configure.Builder createConfiguration(List<ShardAssignment> shards) {
+    return Configure.newBuilder()
+        .setRun(getRun())
+        .setGraphDescriptor(data.getGraph().getGraphDescriptor())
+        .addAllShards(shards);
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {

@@ -3,7 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.proto.CheckpointFile;
+import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CommitCheckpoint;
@@ -24,19 +24,19 @@ final class CheckpointScheduler {
 
   private final ActiveJob job;
   private final EpochOwners owners;
+  private final MoveScheduler moves;
   private CheckpointManifest.@Nullable Builder pending;
   private long pendingStartMillis;
   private boolean isFailing;
   private int lastStartedSuperstep;
   private double logPressure;
-  private long plannedVersion = -1;
-  private List<ShardAssignment> plannedMove = List.of();
-  private boolean isMoveUrgent;
+
   private boolean isMoveReady;
 
-  CheckpointScheduler(ActiveJob job, EpochOwners owners) {
+  CheckpointScheduler(ActiveJob job, EpochOwners owners, MoveScheduler moves) {
     this.job = job;
     this.owners = owners;
+    this.moves = moves;
     this.lastStartedSuperstep = job.replicated.getCheckpointSuperstep();
   }
 
@@ -55,7 +55,7 @@ final class CheckpointScheduler {
 
   /** Returns the shards of a move whose checkpoint has committed at this barrier, or none. */
   List<ShardAssignment> getReadyMove() {
-    return isMoveReady ? plannedMove : List.of();
+    return isMoveReady ? moves.getPreparedMove() : List.of();
   }
 
   /** Called while every shard waits after {@code superstep}. Returns whether the next may start. */
@@ -65,17 +65,15 @@ final class CheckpointScheduler {
       return true;
     }
     boolean isDue = superstep / interval > Math.max(0, lastStartedSuperstep) / interval;
-    if (plannedVersion != job.membership.getVersion() || (isDue && pending == null)) {
-      planMove();
-    }
+    moves.updatePlan(isDue && pending == null);
     if (pending == null
         && superstep > lastStartedSuperstep
-        && (isDue || isMoveUrgent || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
+        && (isDue || moves.needsCheckpoint() || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
       startCheckpoint(superstep);
       isDue = false;
     }
     // Moving at any other barrier would leave the logs of the moved partitions on the old owner.
-    boolean canMove = !plannedMove.isEmpty() && lastStartedSuperstep == superstep;
+    boolean canMove = lastStartedSuperstep == superstep && !moves.getPreparedMove().isEmpty();
     if (pending == null) {
       isMoveReady = canMove;
       return !canMove;
@@ -83,8 +81,9 @@ final class CheckpointScheduler {
     return logPressure <= WAITING_PRESSURE && (isOverdue() || !(isDue || canMove));
   }
 
-  void addFiles(List<CheckpointFile> files) {
-    if (pending == null || pending.addAllFiles(files).getFilesCount() < job.data.getShardsCount()) {
+  void addBlocks(List<CheckpointBlock> blocks) {
+    if (pending == null
+        || pending.addAllBlocks(blocks).getBlocksCount() < job.data.getShardsCount()) {
       return;
     }
     CheckpointManifest manifest = pending.build();
@@ -102,14 +101,6 @@ final class CheckpointScheduler {
             deleteOlderCheckpoints(manifest.getDirectory());
           }
         });
-  }
-
-  private void planMove() {
-    plannedVersion = job.membership.getVersion();
-    plannedMove = new ShardPlanner(job).planMoves().orElse(List.of());
-    isMoveUrgent =
-        !plannedMove.isEmpty()
-            && owners.getIncarnations().stream().anyMatch(job.context.state::isDraining);
   }
 
   private void startCheckpoint(int superstep) {

@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.RecoveryCompleted;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
 /**
@@ -30,6 +31,7 @@ final class EpochBarrier {
   private final RecordSequence records;
   private final EpochOwners owners;
   private final ShardProgress progress;
+  private final MoveScheduler moves;
   private final CheckpointScheduler checkpoints;
   private final long startNanos;
   private final Set<Long> awaitedOwners;
@@ -50,7 +52,8 @@ final class EpochBarrier {
     this.owners = owners;
     this.progress =
         new ShardProgress(job.data.getShardsList(), job.replicated.getCheckpointSuperstep());
-    this.checkpoints = new CheckpointScheduler(job, owners);
+    this.moves = new MoveScheduler(job, owners);
+    this.checkpoints = new CheckpointScheduler(job, owners, moves);
     this.startNanos = startNanos;
     this.awaitedOwners = new HashSet<>(owners.getIncarnations());
     this.isRecovering = job.data.getRecoveringShardsCount() > 0;
@@ -85,19 +88,21 @@ final class EpochBarrier {
     return (isHeld ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
   }
 
-  void handleMessage(long incarnation, WorkerMessage message) {
+  void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    long incarnation = worker.getIncarnation();
     if (message.hasFailure()) {
       storageErrors.putIfAbsent(incarnation, message.getFailure().getMessage());
       checkpoints.markFailing();
     } else if (message.hasSuperstepDone()) {
       addProgress(message.getSuperstepDone());
       if (isNormalSuperstep(message.getSuperstepDone().getReports(0).getSuperstep())) {
-        job.speeds.addBusyTime(
-            incarnation, owners.getCost(incarnation), message.getSuperstepDone().getBusyMs());
+        owners.addMeasurements(worker, message.getSuperstepDone());
       }
+    } else if (message.hasPreloaded()) {
+      moves.confirmPreload(incarnation);
     } else if (message.hasCheckpointWritten()) {
       storageErrors.remove(incarnation);
-      checkpoints.addFiles(message.getCheckpointWritten().getFilesList());
+      checkpoints.addBlocks(message.getCheckpointWritten().getBlocksList());
     } else if (awaitedOwners.remove(incarnation)) {
       storageErrors.remove(incarnation);
       addProgress(message.getSynced());

@@ -58,7 +58,7 @@ final class EpochDriver {
     if (message.hasPeerUnreachable()) {
       handleUnreachablePeer(current, worker, message.getPeerUnreachable());
     } else if (!message.hasFailure() || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
-      current.handleMessage(worker.getIncarnation(), message);
+      current.handleMessage(worker, message);
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.DAMAGED_CHECKPOINT) {

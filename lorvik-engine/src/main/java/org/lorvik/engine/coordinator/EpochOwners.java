@@ -2,12 +2,16 @@ package org.lorvik.engine.coordinator;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /** The workers that own shards in one epoch, and the connections on which they were configured. */
 final class EpochOwners {
@@ -15,6 +19,7 @@ final class EpochOwners {
   private final long epoch;
   private final Map<Long, Long> connectionIds = new LinkedHashMap<>();
   private final Map<Long, Double> costs = new HashMap<>();
+  private final Map<Integer, Integer> firstPartitionsByShard = new HashMap<>();
   private long checkedVersion = -1;
 
   EpochOwners(ActiveJob job) {
@@ -24,6 +29,7 @@ final class EpochOwners {
       connectionIds.put(
           shard.getIncarnation(), job.membership.getConnectionId(shard.getIncarnation()));
       int first = shard.getFirstPartition();
+      firstPartitionsByShard.put(shard.getId(), first);
       costs.merge(
           shard.getIncarnation(),
           (double) job.getPartitionSizes().getCost(first, first + shard.getPartitionCount()),
@@ -35,9 +41,19 @@ final class EpochOwners {
     return epoch;
   }
 
-  /** Returns the cost of an owner's partitions. */
-  double getCost(long incarnation) {
-    return costs.getOrDefault(incarnation, 0.0);
+  /** Learns an owner's speed and its partitions' costs from a normal superstep. */
+  void addMeasurements(WorkerInfo owner, Progress progress) {
+    job.speeds.addBusyTime(
+        owner.getIncarnation(),
+        costs.getOrDefault(owner.getIncarnation(), 0.0),
+        progress.getBusyMs());
+    Map<Integer, List<Integer>> microsByFirstPartition = new HashMap<>();
+    for (ShardReport report : progress.getReportsList()) {
+      microsByFirstPartition.put(
+          firstPartitionsByShard.get(report.getShard()), report.getComputeMicrosList());
+    }
+    job.getPartitionCosts()
+        .addSample(microsByFirstPartition, progress.getBusyMs() * owner.getThreadCount());
   }
 
   Set<Long> getIncarnations() {
@@ -64,11 +80,7 @@ final class EpochOwners {
   }
 
   void broadcastConfiguration() {
-    Configure.Builder configuration =
-        Configure.newBuilder()
-            .setRun(job.getRun())
-            .setGraphDescriptor(job.data.getGraph().getGraphDescriptor())
-            .addAllShards(job.data.getShardsList());
+    Configure.Builder configuration = job.createConfiguration(job.data.getShardsList());
     for (long incarnation : connectionIds.keySet()) {
       configuration.addOwners(
           Objects.requireNonNull(job.context.state.getWorkers().get(incarnation)));

@@ -3,8 +3,8 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointCommitted;
-import org.lorvik.engine.proto.CheckpointFile;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CommitCheckpoint;
@@ -199,7 +199,7 @@ final class ReplicatedJob {
     }
     CheckpointManifest manifest = commit.getManifest();
     data.setCheckpoint(manifest);
-    long bytes = manifest.getFilesList().stream().mapToLong(CheckpointFile::getSize).sum();
+    long bytes = manifest.getBlocksList().stream().mapToLong(CheckpointBlock::getSize).sum();
     addEvent(
         timeMs,
         JobEvent.newBuilder()

@@ -31,6 +31,10 @@ final class ShardPlanner {
   private static final double TRANSFER_MILLIS = 0.02;
   private static final double MOVE_OVERHEAD_MILLIS = 200;
 
+  // What a worker that has not run the job yet loses to opening the graph and to the JIT compiler.
+  private static final double COLD_START_MILLIS = 2000;
+  private static final double MIN_COLD_SPEED_FACTOR = 0.01;
+
   private final ActiveJob job;
   private final PartitionSizes sizes;
   private final List<WorkerInfo> workers;
@@ -68,8 +72,9 @@ final class ShardPlanner {
     if (job.data.getShardsCount() == 0) {
       unplaced.add(new Placement(0, job.data.getGraph().getPartitionCostsCount(), -1));
     }
-    RecoveryPlanner planner = new RecoveryPlanner(sizes, capacities, kept, unplaced);
     RecoveryModel model = createModel(kept);
+    RecoveryPlanner planner =
+        new RecoveryPlanner(sizes, slowColdWorkers(model, kept, unplaced), kept, unplaced);
     Optional<List<Placement>> placed =
         switch (kept.isEmpty()
             ? RecoveryStrategy.EVEN_SCATTER
@@ -103,8 +108,32 @@ final class ShardPlanner {
         .map(runs -> assignShards(runs, true));
   }
 
+  /** Returns the capacities with each idle worker's speed reduced by its cold start. */
+  private List<WorkerCapacity> slowColdWorkers(
+      RecoveryModel model, List<Placement> kept, List<Placement> unplaced) {
+    if (kept.isEmpty()
+        || job.getRun().getRecoveryStrategy() != RecoveryStrategy.PLANNED
+        || job.speeds.getSuperstepMillis() == 0) {
+      return capacities;
+    }
+    Set<Integer> owners = collectOwners(kept);
+    double warmSpeed = owners.stream().mapToDouble(worker -> capacities.get(worker).speed()).sum();
+    double warmMillis =
+        (model.loadFactor() + model.redoSuperstepCount())
+            * (double) sizes.getCost(unplaced)
+            / warmSpeed;
+    double factor = Math.max(MIN_COLD_SPEED_FACTOR, 1 - COLD_START_MILLIS / warmMillis);
+    return IntStream.range(0, capacities.size())
+        .mapToObj(worker -> capacities.get(worker).scaleSpeed(owners.contains(worker) ? 1 : factor))
+        .toList();
+  }
+
+  private static Set<Integer> collectOwners(List<Placement> runs) {
+    return runs.stream().map(Placement::worker).collect(Collectors.toSet());
+  }
+
   private RecoveryModel createModel(List<Placement> kept) {
-    Set<Integer> owners = kept.stream().map(Placement::worker).collect(Collectors.toSet());
+    Set<Integer> owners = collectOwners(kept);
     boolean hasIdleWorker =
         IntStream.range(0, capacities.size())
             .anyMatch(worker -> capacities.get(worker).acceptsWork() && !owners.contains(worker));

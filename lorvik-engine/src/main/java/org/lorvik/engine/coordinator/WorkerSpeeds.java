@@ -17,6 +17,9 @@ final class WorkerSpeeds {
   private static final double MIN_DEVIATION = 1.15;
   private static final int WINDOW_LENGTH = 20;
   private static final double MIN_BUSY_MILLIS = 100;
+  // Long supersteps average their noise out, so fewer of them make a full window.
+  private static final int MIN_WINDOW_LENGTH = 4;
+  private static final double FULL_WINDOW_MILLIS = 30_000;
 
   /** Sums of cost and of time, in which older samples decay. */
   private static final class Average {
@@ -63,12 +66,12 @@ final class WorkerSpeeds {
   }
 
   /**
-   * Returns what a move must repay: a checkpoint and a load. It doubles with each optional move,
-   * since repeated ones show that the speeds do not predict the gain.
+   * Returns what a move must repay: a checkpoint, and new inboxes. It doubles with each optional
+   * move, since repeated ones show that the speeds do not predict the gain.
    */
   double getMoveMillis() {
     return Math.scalb(
-        checkpointMillis + (getLoadFactor() + 1) * getSuperstepMillis(), optionalMoveCount);
+        checkpointMillis + Math.min(loadMillis, 2 * getSuperstepMillis()), optionalMoveCount);
   }
 
   /** Records a whole superstep, which includes the waits for the network. */
@@ -135,7 +138,10 @@ final class WorkerSpeeds {
   /** Returns the best speed in a full window, or 0. Noise only ever slows a superstep down. */
   private double getBestThreadSpeed(WorkerInfo worker) {
     ArrayDeque<Double> speeds = recentSpeeds.get(worker.getIncarnation());
-    return speeds == null || speeds.size() < WINDOW_LENGTH
+    int requiredCount =
+        Math.clamp(
+            (long) (FULL_WINDOW_MILLIS / getSuperstepMillis()), MIN_WINDOW_LENGTH, WINDOW_LENGTH);
+    return speeds == null || speeds.size() < requiredCount
         ? 0
         : Collections.max(speeds) / worker.getThreadCount();
   }

@@ -21,7 +21,7 @@ public final class PartitionSizes {
     return getCost(run.firstPartition(), run.getEndPartition());
   }
 
-  long getCost(List<Placement> runs) {
+  public long getCost(List<Placement> runs) {
     return runs.stream().mapToLong(this::getCost).sum();
   }
 

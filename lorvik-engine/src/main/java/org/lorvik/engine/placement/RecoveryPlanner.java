@@ -63,8 +63,7 @@ public final class RecoveryPlanner {
             && worseCount++ < MAX_WORSE_COUNT;
         count = (int) (count / ADOPTER_COUNT_GROWTH)) {
       for (double levelingWeight : LEVELING_WEIGHTS) {
-        Optional<List<Placement>> plan =
-            distributor.distributeRuns(computeShares(count, levelingWeight));
+        Optional<List<Placement>> plan = distributor.packRuns(computeShares(count, levelingWeight));
         double millis = plan.isPresent() ? predictTotalMillis(model, plan.get()) : Double.NaN;
         if (plan.isPresent() && (best.isEmpty() || millis <= bestMillis)) {
           best = plan;

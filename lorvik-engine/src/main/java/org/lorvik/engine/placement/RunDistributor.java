@@ -2,6 +2,7 @@ package org.lorvik.engine.placement;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +10,8 @@ import java.util.stream.IntStream;
 
 /** Cuts runs of partitions into contiguous pieces for workers, within the workers' memory. */
 final class RunDistributor {
+  private static final int BISECTION_COUNT = 7;
+
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
   private final WorkerLoads keptLoads;
@@ -63,7 +66,7 @@ final class RunDistributor {
         remainingShare -= shares[worker];
         for (; next < partitions.length; next++) {
           int partition = partitions[next];
-          long cost = sizes.getCost(partition, partition + 1);
+          long cost = getCost(next);
           long bytes = sizes.getMemoryBytes(partition, partition + 1);
           if (cost / 2.0 > quota || usedBytes[worker] + bytes > workers.get(worker).memoryBytes()) {
             break;
@@ -76,6 +79,72 @@ final class RunDistributor {
       }
     }
     return next == partitions.length ? Optional.of(runs) : Optional.empty();
+  }
+
+  /**
+   * Minimizes the largest ratio of a worker's cost to its share, which matters where a share is
+   * only a few partitions. Some workers may get nothing.
+   */
+  Optional<List<Placement>> packRuns(double[] shares) {
+    int[] order =
+        IntStream.range(0, shares.length)
+            .filter(worker -> shares[worker] > 0)
+            .boxed()
+            .sorted(Comparator.comparingDouble(worker -> shares[worker]))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    Optional<List<Placement>> best = fillQuotas(shares, order, Double.POSITIVE_INFINITY);
+    double low = (double) totalCost / Arrays.stream(shares).sum();
+    double high = Double.POSITIVE_INFINITY;
+    for (int count = 0; best.isPresent() && count < BISECTION_COUNT; ) {
+      double scale = Double.isInfinite(high) ? 2 * low : (low + high) / 2;
+      Optional<List<Placement>> plan = fillQuotas(shares, order, scale);
+      if (plan.isPresent()) {
+        best = plan;
+        high = scale;
+      } else {
+        low = scale;
+      }
+      count += Double.isInfinite(high) ? 0 : 1;
+    }
+    return best;
+  }
+
+  /**
+   * Gives each next partition, and what fits after it, to the unused worker with the smallest quota
+   * that holds it.
+   */
+  private Optional<List<Placement>> fillQuotas(double[] shares, int[] order, double scale) {
+    double[] quotas = new double[order.length];
+    for (int index = 0; index < order.length; index++) {
+      quotas[index] = shares[order[index]] * scale;
+    }
+    BitSet usedIndexes = new BitSet();
+    List<Placement> runs = new ArrayList<>();
+    for (int next = 0; next < partitions.length; ) {
+      int position = Arrays.binarySearch(quotas, Math.nextDown((double) getCost(next)));
+      int index = usedIndexes.nextClearBit(position < 0 ? ~position : position);
+      if (index >= order.length) {
+        return Optional.empty();
+      }
+      usedIndexes.set(index);
+      int worker = order[index];
+      double freeCost = quotas[index];
+      long freeBytes = workers.get(worker).memoryBytes() - keptLoads.memoryBytes[worker];
+      for (; next < partitions.length; next++) {
+        freeCost -= getCost(next);
+        freeBytes -= sizes.getMemoryBytes(partitions[next], partitions[next] + 1);
+        if (freeCost < 0 || freeBytes < 0) {
+          break;
+        }
+        appendPartition(runs, partitions[next], worker);
+      }
+    }
+    return Optional.of(runs);
+  }
+
+  private long getCost(int index) {
+    return sizes.getCost(partitions[index], partitions[index] + 1);
   }
 
   private static void appendPartition(List<Placement> runs, int partition, int worker) {

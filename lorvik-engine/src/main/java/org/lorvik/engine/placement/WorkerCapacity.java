@@ -6,4 +6,8 @@ package org.lorvik.engine.placement;
  * @param speed the partition cost that it processes per millisecond of a superstep
  * @param acceptsWork false for a worker that must get no more partitions
  */
-public record WorkerCapacity(double speed, long memoryBytes, boolean acceptsWork) {}
+public record WorkerCapacity(double speed, long memoryBytes, boolean acceptsWork) {
+  public WorkerCapacity scaleSpeed(double factor) {
+    return new WorkerCapacity(speed * factor, memoryBytes, acceptsWork);
+  }
+}

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.PartitionRunner;
@@ -22,6 +23,7 @@ final class JobContext implements AutoCloseable {
   final Storage storage;
   final BufferPool pool;
   final ParallelExecutor executor;
+  final LongSupplier clock;
   final boolean keepsLog;
   final String inputLocation;
   final RunSpec run;
@@ -37,11 +39,13 @@ final class JobContext implements AutoCloseable {
       Storage storage,
       BufferPool pool,
       ParallelExecutor executor,
+      LongSupplier clock,
       BooleanSupplier isCancelled)
       throws IOException {
     this.storage = storage;
     this.pool = pool;
     this.executor = executor;
+    this.clock = clock;
     this.isCancelled = isCancelled;
     this.inputLocation = configuration.getRun().getInput().getLocation();
     this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;

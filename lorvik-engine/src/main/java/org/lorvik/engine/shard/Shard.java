@@ -2,6 +2,7 @@ package org.lorvik.engine.shard;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,11 +25,15 @@ import org.lorvik.engine.proto.SuperstepRecord;
 
 /** A contiguous run of partitions that were loaded together and that advance together. */
 final class Shard implements AutoCloseable {
+  private static final int MIN_MEASURED_MICROS = 5000;
+
   private final JobContext context;
 
   private final LogSink logSink;
   private final PartitionTopology[] topologies;
   private final Partition[] partitions;
+  // What each partition had computed in the shard that it came from.
+  private final int[] inheritedComputeCounts;
   private final ShardExchange exchange;
   private ShardAssignment assignment;
   private MessageLog log;
@@ -43,16 +48,18 @@ final class Shard implements AutoCloseable {
       JobContext context,
       ShardAssignment assignment,
       @Nullable CheckpointManifest checkpoint,
+      RetiredPartitions retired,
       LogSink logSink) {
     this.context = context;
     this.assignment = assignment;
     this.logSink = logSink;
     this.topologies = new PartitionTopology[assignment.getPartitionCount()];
     this.partitions = new Partition[topologies.length];
+    this.inheritedComputeCounts = new int[topologies.length];
     this.log = new MessageLog(assignment.getId());
     this.exchange = new ShardExchange(context.exchange, assignment);
     try {
-      restoreState(checkpoint);
+      restoreState(checkpoint, retired);
       exchange.buildInboxes();
     } catch (RuntimeException exception) {
       close();
@@ -72,7 +79,17 @@ final class Shard implements AutoCloseable {
     assignment = newAssignment;
     exchange.setShard(newAssignment);
     reports.clear();
-    restoreState(checkpoint);
+    restoreState(checkpoint, new RetiredPartitions(List.of()));
+  }
+
+  /** Closes this shard, but leaves its partitions to {@code retired}. */
+  void retireShard(RetiredPartitions retired) {
+    for (Partition partition : partitions) {
+      retired.addPartition(partition, completedSuperstep);
+    }
+    Arrays.fill(partitions, null);
+    Arrays.fill(topologies, null);
+    close();
   }
 
   Partition[] getPartitions() {
@@ -116,14 +133,18 @@ final class Shard implements AutoCloseable {
     checkSuperstep(previous == null ? -1 : previous.getSuperstep());
     long denseChannels = previous == null ? 0 : previous.getDenseChannels();
     exchange.receivePayloads(payloads);
+    int[] computeMicros = new int[partitions.length];
     context.runLoop(
         partitions.length,
         (threadIndex, index) -> {
+          long startNanos = context.clock.getAsLong();
           context.runners[threadIndex].runSuperstep(
               partitions[index],
               previous,
               exchange.getInputs(index, topologies[index], denseChannels));
           exchange.clearInputs(index);
+          computeMicros[index] =
+              Math.clamp((context.clock.getAsLong() - startNanos) / 1000, 0, Integer.MAX_VALUE);
         });
     reports.computeIfPresent(
         completedSuperstep,
@@ -134,7 +155,7 @@ final class Shard implements AutoCloseable {
                 .setDigest(report.getDigest())
                 .build());
     completedSuperstep++;
-    ShardReport report = buildReport();
+    ShardReport report = buildReport(computeMicros);
     reports.put(completedSuperstep, report);
     return report;
   }
@@ -165,24 +186,36 @@ final class Shard implements AutoCloseable {
     }
   }
 
-  private void restoreState(@Nullable CheckpointManifest checkpoint) {
+  private void restoreState(@Nullable CheckpointManifest checkpoint, RetiredPartitions retired) {
     completedSuperstep = checkpoint == null ? -1 : checkpoint.getSuperstep();
     CheckpointReader reader =
         checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
     context.runStorageLoop(
         checkpoint == null ? context.inputLocation : checkpoint.getDirectory(),
         partitions.length,
-        (_, index) -> loadPartition(index, reader));
+        (_, index) -> loadPartition(index, reader, retired));
   }
 
-  private void loadPartition(int index, @Nullable CheckpointReader reader) throws IOException {
+  private void loadPartition(
+      int index, @Nullable CheckpointReader reader, RetiredPartitions retired) throws IOException {
     if (topologies[index] == null) {
       int id = assignment.getFirstPartition() + index;
-      long firstVertexIndex = context.exchange.getFirstKeys(KeySpace.INDEX)[id];
-      topologies[index] =
-          new PartitionTopology(context.graph, id, firstVertexIndex, context.channels);
+      RetiredPartitions.Entry entry = retired.takeEntry(id);
+      if (entry == null) {
+        long firstVertexIndex = context.exchange.getFirstKeys(KeySpace.INDEX)[id];
+        topologies[index] =
+            new PartitionTopology(context.graph, id, firstVertexIndex, context.channels);
+      } else {
+        partitions[index] = entry.partition();
+        topologies[index] = entry.partition().getTopology();
+      }
       exchange.addPartition(index, topologies[index]);
+      if (entry != null && entry.superstep() == completedSuperstep) {
+        inheritedComputeCounts[index] = entry.partition().getComputeCount();
+        return;
+      }
     }
+    inheritedComputeCounts[index] = 0;
     Partition previous = partitions[index];
     partitions[index] =
         new Partition(topologies[index], context.schema, context.channels, context.pool);
@@ -202,14 +235,18 @@ final class Shard implements AutoCloseable {
     }
   }
 
-  private ShardReport buildReport() {
+  private ShardReport buildReport(int[] computeMicros) {
     ShardReport.Builder report =
         ShardReport.newBuilder()
             .setShard(assignment.getId())
             .setSuperstep(completedSuperstep)
             .setNetworkBytes(networkBytes)
             .setLogBytes(logBytes);
-    for (Partition partition : partitions) {
+    if (Arrays.stream(computeMicros).asLongStream().sum() >= MIN_MEASURED_MICROS) {
+      Arrays.stream(computeMicros).forEach(report::addComputeMicros);
+    }
+    for (int index = 0; index < partitions.length; index++) {
+      Partition partition = partitions[index];
       for (long bits : partition.getResult().aggregates()) {
         report.addAggregates(bits);
       }
@@ -218,7 +255,7 @@ final class Shard implements AutoCloseable {
           .setComputedVertexCount(
               report.getComputedVertexCount() + partition.getResult().computedVertexCount())
           .setHasActiveVertex(report.getHasActiveVertex() || partition.hasActiveVertex())
-          .addComputeCounts(partition.getComputeCount());
+          .addComputeCounts(partition.getComputeCount() - inheritedComputeCounts[index]);
     }
     for (int channel = 0; channel < context.channels.size(); channel++) {
       long frontierSize = 0;

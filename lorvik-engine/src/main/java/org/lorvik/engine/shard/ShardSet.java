@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,23 +38,30 @@ public final class ShardSet implements AutoCloseable {
   private final BufferPool pool;
   private final ParallelExecutor executor;
   private final LogSink logSink;
+  private final LongSupplier clock;
   private final BooleanSupplier isCancelled;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
+  private volatile BooleanSupplier isPreloadObsolete = () -> false;
   private @Nullable JobContext context;
   private @Nullable RuntimeException permanentFailure;
 
-  /** Creates an empty set. Long operations stop early once {@code isCancelled} is true. */
+  /**
+   * Creates an empty set. {@code clock} gives nanoseconds. Long operations stop early once {@code
+   * isCancelled} is true.
+   */
   public ShardSet(
       Storage storage,
       BufferPool pool,
       ParallelExecutor executor,
       LogSink logSink,
+      LongSupplier clock,
       BooleanSupplier isCancelled) {
     this.storage = storage;
     this.pool = pool;
     this.executor = executor;
     this.logSink = logSink;
-    this.isCancelled = isCancelled;
+    this.clock = clock;
+    this.isCancelled = () -> isCancelled.getAsBoolean() || isPreloadObsolete.getAsBoolean();
   }
 
   /** Keeps or loads {@code ownShards}, drops all others, and returns their progress. */
@@ -63,31 +71,52 @@ public final class ShardSet implements AutoCloseable {
       throw permanentFailure;
     }
     if (context == null) {
-      context = new JobContext(configuration, storage, pool, executor, isCancelled);
+      context = new JobContext(configuration, storage, pool, executor, clock, isCancelled);
     }
     CheckpointManifest checkpoint =
         configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
-    for (int id : List.copyOf(shards.keySet())) {
-      Shard shard = getShard(id);
-      ShardAssignment successor =
-          ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
-      if (successor == null) {
-        shards.remove(id);
-        shard.close();
-      } else if (successor.getId() != id) {
-        shards.remove(id);
-        rollBackShard(shard, successor, checkpoint);
+    try (RetiredPartitions retired = new RetiredPartitions(ownShards)) {
+      for (int id : List.copyOf(shards.keySet())) {
+        Shard shard = getShard(id);
+        ShardAssignment successor =
+            ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
+        if (successor == null) {
+          shards.remove(id);
+          shard.retireShard(retired);
+        } else if (successor.getId() != id) {
+          shards.remove(id);
+          rollBackShard(shard, successor, checkpoint);
+        }
       }
-    }
-    if (checkpoint != null) {
-      releaseLog(checkpoint.getSuperstep());
-    }
-    for (ShardAssignment assignment : ownShards) {
-      if (!shards.containsKey(assignment.getId())) {
-        shards.put(assignment.getId(), new Shard(context, assignment, checkpoint, logSink));
+      if (checkpoint != null) {
+        releaseLog(checkpoint.getSuperstep());
+      }
+      for (ShardAssignment assignment : ownShards) {
+        if (!shards.containsKey(assignment.getId())) {
+          shards.put(
+              assignment.getId(), new Shard(context, assignment, checkpoint, retired, logSink));
+        }
       }
     }
     return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
+  }
+
+  /**
+   * Replaces all shards by the ranges in {@code preload}, so that a later configuration with those
+   * ranges only restores their state. Stops early once {@code isObsolete} is true.
+   */
+  public void preloadShards(Configure preload, BooleanSupplier isObsolete) throws IOException {
+    isPreloadObsolete = isObsolete;
+    try {
+      // No real shard has a negative id.
+      configureShards(
+          preload,
+          preload.getShardsList().stream()
+              .map(shard -> shard.toBuilder().setId(-1 - shard.getFirstPartition()).build())
+              .toList());
+    } finally {
+      isPreloadObsolete = () -> false;
+    }
   }
 
   public void sendSubscriptions(int shardId, List<ShardAssignment> sources, PayloadSink sink) {

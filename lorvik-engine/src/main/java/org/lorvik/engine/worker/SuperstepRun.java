@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.exchange.Delivery;
@@ -26,8 +27,8 @@ final class SuperstepRun {
   private final List<ShardAssignment> targets;
   private final List<ShardAssignment> ownTargets;
   private final List<ShardAssignment> senders;
-  private final long startMillis;
-  private boolean isDelivered;
+  private final List<ShardAssignment> undeliveredShards;
+  private boolean isStarted;
 
   SuperstepRun(WorkerJob job, EpochPeers peers, RunSuperstep command) {
     this.job = job;
@@ -38,34 +39,40 @@ final class SuperstepRun {
     this.ownTargets = targets.stream().filter(peers::isOwn).toList();
     this.senders =
         previous == null ? List.of() : peers.selectShards(command.getSilentShards(), false);
-    this.startMillis = job.channel.scheduler.getMonotonicMillis();
-    this.isDelivered = previous == null;
+    this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
   }
 
-  long getStartMillis() {
-    return startMillis;
+  /** Returns whether this is the first call. */
+  boolean markStarted() {
+    boolean wasStarted = isStarted;
+    isStarted = true;
+    return !wasStarted;
   }
 
   boolean isDelivered() {
-    return isDelivered;
+    return undeliveredShards.isEmpty();
   }
 
-  boolean hasOwnTarget() {
-    return !ownTargets.isEmpty();
+  List<ShardAssignment> selectUndeliveredShards(Set<ShardAssignment> excludedShards) {
+    return undeliveredShards.stream().filter(shard -> !excludedShards.contains(shard)).toList();
+  }
+
+  List<ShardAssignment> getOwnTargets() {
+    return ownTargets;
   }
 
   /**
    * Returns whether the log is not backlogged and, for a dense superstep, every target has
    * subscribed.
    */
-  boolean canDeliver() {
+  boolean canDeliver(List<ShardAssignment> shards) {
     if (job.logWriter.isBacklogged()) {
       return false;
     }
     if (previous == null || previous.getDenseChannels() == 0) {
       return true;
     }
-    for (ShardAssignment shard : peers.getOwnShards()) {
+    for (ShardAssignment shard : shards) {
       Map<Integer, List<NativeBuffer>> subscriptions =
           job.subscriptions.getSubscriptions(shard.getId());
       if (!targets.stream().allMatch(target -> subscriptions.containsKey(target.getId()))) {
@@ -75,11 +82,11 @@ final class SuperstepRun {
     return true;
   }
 
-  /** Returns the work that sends each own shard's outboxes. */
-  Callable<Boolean> prepareDelivery() {
-    isDelivered = true;
+  /** Returns the work that sends the outboxes of {@code shards}. */
+  Callable<Boolean> prepareDelivery(List<ShardAssignment> shards) {
+    undeliveredShards.removeAll(shards);
     Map<Integer, Delivery> deliveries = new LinkedHashMap<>();
-    for (ShardAssignment shard : peers.getOwnShards()) {
+    for (ShardAssignment shard : shards) {
       deliveries.put(
           shard.getId(),
           new Delivery(

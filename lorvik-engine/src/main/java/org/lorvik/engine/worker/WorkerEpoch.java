@@ -1,13 +1,14 @@
 package org.lorvik.engine.worker;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.MemoryLimitException;
@@ -38,7 +39,9 @@ final class WorkerEpoch {
   private final EpochPeers peers;
   private final EpochReceiver receiver;
   private final Queue<CoordinatorMessage> commands = new ArrayDeque<>();
-  private @Nullable SuperstepRun run;
+  // Unfinished supersteps in order. There are several only in a redo.
+  private final Queue<SuperstepRun> runs = new ArrayDeque<>();
+  private long runStartMillis;
   private long busyNanos;
   private boolean isBusy;
   private boolean isClosed;
@@ -126,15 +129,14 @@ final class WorkerEpoch {
     if (isBusy || isClosed) {
       return;
     }
-    if (run != null) {
-      advanceSuperstep(run);
+    while (!commands.isEmpty() && commands.element().hasRunSuperstep()) {
+      runs.add(new SuperstepRun(job, peers, commands.remove().getRunSuperstep()));
+    }
+    if (!runs.isEmpty()) {
+      advanceSupersteps();
     } else if (!commands.isEmpty()) {
       CoordinatorMessage command = commands.remove();
-      if (command.hasRunSuperstep()) {
-        run = new SuperstepRun(job, peers, command.getRunSuperstep());
-        busyNanos = 0;
-        advanceSuperstep(run);
-      } else if (command.hasTakeCheckpoint()) {
+      if (command.hasTakeCheckpoint()) {
         takeCheckpoint(command.getTakeCheckpoint());
       } else {
         writeOutput(command.getWriteOutput());
@@ -142,18 +144,36 @@ final class WorkerEpoch {
     }
   }
 
-  private void advanceSuperstep(SuperstepRun current) {
-    if (!current.isDelivered()) {
-      if (current.canDeliver()) {
-        runStep(current.prepareDelivery(), _ -> {});
-      }
-    } else if (!current.hasOwnTarget()) {
-      run = null;
+  private void advanceSupersteps() {
+    SuperstepRun first = runs.element();
+    if (first.markStarted()) {
+      runStartMillis = job.channel.scheduler.getMonotonicMillis();
+      busyNanos = 0;
+    }
+    if (first.isDelivered() && first.getOwnTargets().isEmpty()) {
+      runs.remove();
       advanceCommands();
-    } else if (current.hasWholeInput(receiver)) {
-      run = null;
-      long endMillis = current.getStartMillis() + configuration.getRun().getMinSuperstepMs();
-      runStep(current.prepareCompute(receiver), reports -> reportSuperstep(reports, endMillis));
+    } else if (first.isDelivered() && first.hasWholeInput(receiver)) {
+      runs.remove();
+      long endMillis = runStartMillis + configuration.getRun().getMinSuperstepMs();
+      runStep(first.prepareCompute(receiver), reports -> reportSuperstep(reports, endMillis));
+    } else {
+      startNextDelivery();
+    }
+  }
+
+  /** While a redo waits for input, the shards that take no part in it deliver later supersteps. */
+  private void startNextDelivery() {
+    Set<ShardAssignment> redoingShards = new HashSet<>();
+    for (SuperstepRun run : runs) {
+      List<ShardAssignment> readyShards = run.selectUndeliveredShards(redoingShards);
+      if (!readyShards.isEmpty()) {
+        if (run.canDeliver(readyShards)) {
+          runStep(run.prepareDelivery(readyShards), _ -> {});
+        }
+        return;
+      }
+      redoingShards.addAll(run.getOwnTargets());
     }
   }
 
@@ -190,13 +210,9 @@ final class WorkerEpoch {
     }
     job.channel.submitWork(
         Scheduler.Lane.CONCURRENT,
-        () -> {
-          CheckpointManifest.Builder manifest = CheckpointManifest.newBuilder();
-          for (ShardSnapshot snapshot : snapshots) {
-            manifest.addFiles(snapshot.writeFile(job.resources.storage(), request));
-          }
-          return manifest;
-        },
+        () ->
+            CheckpointManifest.newBuilder()
+                .addAllBlocks(ShardSnapshot.writeFile(snapshots, job.resources.storage(), request)),
         manifest -> {
           freeSnapshots.run();
           sendMessage(WorkerMessage.newBuilder().setCheckpointWritten(manifest));

@@ -2,6 +2,7 @@ package org.lorvik.engine.worker;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -12,6 +13,7 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardSet;
 
@@ -27,7 +29,7 @@ final class WorkerJob {
   private final FrameGate gate;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
-  private @Nullable WorkerEpoch epoch;
+  private volatile @Nullable WorkerEpoch epoch;
 
   WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, FrameGate gate) {
     this.channel = channel;
@@ -42,6 +44,7 @@ final class WorkerJob {
             resources.pool(),
             resources.executor(),
             logWriter,
+            channel.scheduler::getMonotonicNanos,
             channel::isClosed);
   }
 
@@ -68,6 +71,10 @@ final class WorkerJob {
     } else if (message.hasConfigure()) {
       if (epoch == null || message.getEpoch() > epoch.getNumber()) {
         startEpoch(message);
+      }
+    } else if (message.hasPreload()) {
+      if (epoch == null || message.getEpoch() > epoch.getNumber()) {
+        preloadShards(message);
       }
     } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
       if (message.hasReleaseLog()) {
@@ -132,6 +139,22 @@ final class WorkerJob {
     retainSubscriptions(newEpoch.getPeers().getShardIds());
     gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
     newEpoch.loadShards();
+  }
+
+  /** Answers after a failure too: the move then loads the shards, with retries and reports. */
+  private void preloadShards(CoordinatorMessage message) {
+    closeEpoch();
+    retainSubscriptions(Set.of());
+    WorkerEpoch lastEpoch = epoch;
+    WorkerMessage.Builder answer =
+        WorkerMessage.newBuilder().setEpoch(message.getEpoch()).setPreloaded(true);
+    runOnShards(
+        () -> {
+          shards.preloadShards(message.getPreload(), () -> !Objects.equals(epoch, lastEpoch));
+          return true;
+        },
+        _ -> channel.sendMessage(answer),
+        _ -> channel.sendMessage(answer));
   }
 
   private void closeEpoch() {

@@ -24,7 +24,6 @@ import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.preparation.SequentialStageDriver;
 import org.lorvik.engine.program.ProgramSchema;
-import org.lorvik.engine.proto.CheckpointFile;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.InputSpec;
@@ -36,6 +35,7 @@ import org.lorvik.storage.InMemoryStorage;
 
 class CheckpointFileTest {
   private static final String DIRECTORY = "mem:/job/checkpoint-1";
+  private static final String LOCATION = CheckpointFormat.getLocation(DIRECTORY, 0);
 
   private final InMemoryStorage storage = new InMemoryStorage();
   private final BufferPool pool = new BufferPool();
@@ -84,36 +84,36 @@ class CheckpointFileTest {
             partition.getColumnAddress(0), index, random.nextLong() >> (seed & 63));
       }
     }
-    CheckpointFile file;
-    try (ShardSnapshot snapshot = new ShardSnapshot(saved, pool, ParallelExecutor.create(1))) {
-      file =
-          snapshot.writeFile(
-              storage, TakeCheckpoint.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).build());
+    CheckpointManifest.Builder builder =
+        CheckpointManifest.newBuilder().setDirectory(DIRECTORY).setSuperstep(4);
+    ParallelExecutor executor = ParallelExecutor.create(1);
+    try (ShardSnapshot first = new ShardSnapshot(Arrays.copyOf(saved, 2), pool, executor);
+        ShardSnapshot second = new ShardSnapshot(new Partition[] {saved[2]}, pool, executor)) {
+      builder.addAllBlocks(
+          ShardSnapshot.writeFile(
+              List.of(first, second),
+              storage,
+              TakeCheckpoint.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).build()));
     }
-    CheckpointManifest manifest =
-        CheckpointManifest.newBuilder()
-            .setDirectory(DIRECTORY)
-            .setSuperstep(4)
-            .addFiles(file)
-            .build();
+    CheckpointManifest manifest = builder.build();
     assertThat(restoreValues(manifest)).isDeepEqualTo(takeValues(saved));
     checkRejection(manifest.toBuilder().setSuperstep(5).build());
 
-    byte[] content = storage.readFile(file.getLocation());
+    byte[] content = storage.readFile(LOCATION);
     int offset = random.nextInt(random.nextBoolean() ? 100 : content.length);
-    storage.replaceContent(file.getLocation(), Arrays.copyOf(content, offset));
+    storage.replaceContent(LOCATION, Arrays.copyOf(content, offset));
     checkRejection(manifest);
     content[offset] ^= (byte) (1 << random.nextInt(8));
-    storage.replaceContent(file.getLocation(), content);
+    storage.replaceContent(LOCATION, content);
     checkRejection(manifest);
-    storage.deleteRecursively(file.getLocation());
+    storage.deleteRecursively(LOCATION);
     checkRejection(manifest);
     pool.freeUnusedBuffers();
   }
 
   private void checkRejection(CheckpointManifest manifest) {
     assertThatThrownBy(() -> restoreValues(manifest))
-        .hasMessageContaining(manifest.getFiles(0).getLocation())
+        .hasMessageContaining(LOCATION)
         .extracting(throwable -> Failures.classifyFailure(throwable).getKind())
         .isEqualTo(Failure.Kind.DAMAGED_CHECKPOINT);
   }

@@ -89,6 +89,24 @@ class PlannerTest {
   }
 
   @Test
+  void givesHeavyPartitionToFastWorkerAndOneToEachOther() {
+    List<Long> costs = new ArrayList<>(Collections.nCopies(31 * 20, 1000L));
+    costs.set(30 * 20 + 3, 2000L);
+    PartitionSizes sizes = new PartitionSizes(costs, Collections.nCopies(costs.size(), 1L));
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(30, 10));
+    workers.set(17, new WorkerCapacity(20, 1000, true));
+    RecoveryModel model = new RecoveryModel(12, 0, 0, 0);
+    RecoveryPlanner planner =
+        new RecoveryPlanner(
+            sizes, workers, placeEvenly(30, 20), List.of(new Placement(600, 20, -1)));
+
+    List<Placement> plan = planner.minimizeLostTime(model).orElseThrow();
+
+    assertThat(plan).hasSize(20).contains(new Placement(603, 1, 17));
+    assertThat(planner.predictStallMillis(model, plan)).isEqualTo(1200);
+  }
+
+  @Test
   void usesFewerAdoptersWhereTransfersDominate() {
     PartitionSizes sizes = createSizes(new Random(3), 301 * 100);
     List<Placement> kept = placeEvenly(300, 100);

@@ -1,0 +1,50 @@
+package org.lorvik.engine.shard;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** The partitions of dropped shards that a new shard on the same worker takes over. Thread-safe. */
+final class RetiredPartitions implements AutoCloseable {
+  /** A partition, which owns its topology here, and the last superstep that it completed. */
+  record Entry(Partition partition, int superstep) {}
+
+  private final List<ShardAssignment> successors;
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+
+  RetiredPartitions(List<ShardAssignment> successors) {
+    this.successors = successors;
+  }
+
+  /** Keeps the partition if a successor has it, and frees it otherwise. */
+  void addPartition(Partition partition, int superstep) {
+    int id = partition.getTopology().getPartition();
+    if (successors.stream()
+        .anyMatch(
+            shard ->
+                id >= shard.getFirstPartition()
+                    && id < shard.getFirstPartition() + shard.getPartitionCount())) {
+      entries.put(id, new Entry(partition, superstep));
+    } else {
+      freePartition(partition);
+    }
+  }
+
+  @Nullable Entry takeEntry(int id) {
+    return entries.remove(id);
+  }
+
+  @Override
+  public void close() {
+    entries.values().forEach(entry -> freePartition(entry.partition()));
+    entries.clear();
+  }
+
+  private static void freePartition(Partition partition) {
+    partition.close();
+    partition.getTopology().close();
+  }
+}
