@@ -5,6 +5,7 @@ import static org.lorvik.cli.UsageException.checkUsage;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.lorvik.client.JobRequest;
+import org.lorvik.formats.GraphGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,7 +18,9 @@ import picocli.CommandLine.Parameters;
 final class GenerateCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "MODEL",
-      description = "web (mostly local links) or rmat (skewed, without locality).")
+      description =
+          "web (mostly local links), rmat (skewed, without locality), hub (web with one very"
+              + " popular vertex) or grid (4 edges per vertex).")
   private String model = "";
 
   @Option(
@@ -68,8 +71,8 @@ final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkUsage(
-        model.equals("web") || model.equals("rmat"),
-        "MODEL must be web or rmat, but is '" + model + "'");
+        GraphGenerator.MODELS.contains(model),
+        "MODEL must be one of " + GraphGenerator.MODELS + ", but is '" + model + "'");
     checkUsage(isStoredGraph || partitionCount == 0, "--partitions requires --stored-graph");
     JobRequest request =
         JobRequest.createGenerate(model, vertexCount, edgeCount, outputLocation)

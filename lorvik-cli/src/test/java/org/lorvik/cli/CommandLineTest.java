@@ -53,7 +53,7 @@ final class CommandLineTest {
           run pagerank IO --worker-memory 99999999999T   | --worker-memory
           run pagerank IO --recovery-strategy none       | --recovery-strategy
           import --input ftp://h/i --output o            | no supported scheme
-          generate grid --vertices 1 --edges 1 --output o | web or rmat
+          generate ring --vertices 1 --edges 1 --output o | web, rmat, hub, grid
           cluster start --directory c --coordinators 2   | 1, 3 or 5
           """)
   void badUsageExitsWithTwo(String arguments, String expectedMessage) {

@@ -33,7 +33,7 @@ public final class JobRequest {
     return new JobRequest(outputLocation).setField("import_graph.location", inputLocation);
   }
 
-  /** Generates a graph of the model {@code web} or {@code rmat}. */
+  /** Generates a graph of the model {@code web}, {@code rmat}, {@code hub} or {@code grid}. */
   public static JobRequest createGenerate(
       String model, long vertexCount, long edgeCount, String outputLocation) {
     return new JobRequest(outputLocation)

@@ -1,9 +1,12 @@
 package org.lorvik.formats;
 
+import java.util.List;
 import java.util.Objects;
 
 /** Generates a graph on ids 0 to N-1 that depends only on its options. Thread-safe. */
 public final class GraphGenerator {
+  public static final List<String> MODELS = List.of("web", "rmat", "hub", "grid");
+
   private static final long MAX_COUNT = 1L << 48;
   private static final int WEIGHT_STEP_COUNT = 1_000_000;
 
@@ -29,7 +32,7 @@ public final class GraphGenerator {
   /**
    * Creates a generator of exactly {@code edgeCount} edges.
    *
-   * @param model {@code web} or {@code rmat}
+   * @param model one of {@link #MODELS}
    * @param weighted whether weights are uniform in (0, 1] instead of 1; the topology is the same
    * @param shuffledIds whether ids other than 0 are permuted, which removes locality
    */
@@ -47,9 +50,11 @@ public final class GraphGenerator {
         switch (model) {
           case "web" -> new WebModel(vertexCount, edgeCount, SplitMix.computeHash(mixedSeed, -3));
           case "rmat" -> new RmatModel(vertexCount, edgeCount);
+          case "hub" -> new HubModel(vertexCount, edgeCount, SplitMix.computeHash(mixedSeed, -3));
+          case "grid" -> new GridModel(vertexCount, edgeCount);
           default ->
               throw new IllegalArgumentException(
-                  "the model must be 'web' or 'rmat', but is '" + model + "'");
+                  "the model must be one of " + MODELS + ", but is '" + model + "'");
         };
     return new GraphGenerator(graphModel, vertexCount, mixedSeed, weighted, shuffledIds);
   }

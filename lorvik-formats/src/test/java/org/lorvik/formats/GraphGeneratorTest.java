@@ -38,6 +38,12 @@ class GraphGeneratorTest {
       return generateChunks(generator, IntStream.range(0, generator.getChunkCount()));
     }
 
+    LongStream streamInNeighbors(long target) {
+      return IntStream.range(0, targets.length)
+          .filter(index -> targets[index] == target)
+          .mapToLong(index -> sources[index]);
+    }
+
     int countReachableVertices() {
       BitSet reached = new BitSet();
       reached.set(0);
@@ -78,6 +84,22 @@ class GraphGeneratorTest {
     if (isWeb) {
       assertThat(edges.countReachableVertices()).isEqualTo(Math.min(vertexCount, edgeCount + 1));
     }
+  }
+
+  @Test
+  void hubHasAThirdOfAllVerticesAsInNeighbors() {
+    Edges edges =
+        Edges.generateAll(GraphGenerator.create("hub", 100_000, 2_500_000, 1, false, false));
+    assertThat(edges.targets).hasSize(2_500_000);
+    assertThat(edges.streamInNeighbors(50_000).distinct().count()).isBetween(33_334L, 34_000L);
+  }
+
+  @Test
+  void gridWrapsAround() {
+    Edges edges =
+        Edges.generateAll(GraphGenerator.create("grid", 360_000, 1_440_000, 1, false, false));
+    assertThat(edges.targets).hasSize(1_440_000);
+    assertThat(edges.streamInNeighbors(0)).containsExactly(1L, 600L, 359_400L, 359_999L);
   }
 
   @Test
@@ -124,8 +146,11 @@ class GraphGeneratorTest {
   @Test
   void rejectsInvalidOptions() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> GraphGenerator.create("grid", 1, 1, 1, false, false))
-        .withMessageContaining("'grid'");
+        .isThrownBy(() -> GraphGenerator.create("ring", 1, 1, 1, false, false))
+        .withMessageContaining("'ring'");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> GraphGenerator.create("grid", 9, 20, 1, false, false))
+        .withMessageContaining("must be 36");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> GraphGenerator.create("web", 0, 1, 1, false, false))
         .withMessageContaining("vertex count");
