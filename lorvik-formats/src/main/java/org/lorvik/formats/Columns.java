@@ -23,6 +23,8 @@ record Columns(int source, int target, int weight, String weightProblem) {
   private static final Pattern WEIGHT_NAME =
       Pattern.compile("(edge)?weights?|w|cost|distance|length|value|count");
   private static final Pattern VERTEX_NAME = Pattern.compile("(node|vertex)(id)?|id");
+  private static final Pattern ID_NAME_PAIR =
+      Pattern.compile("(?i:u,v|i,j|(.+)1,\\1[2]|(.+[_ ])a,\\2b)|.+([_ ]id|Id|ID),.+([_ ]id|Id|ID)");
 
   /** Returns whether the fields are the customary names of the id columns. */
   static boolean hasKnownNames(List<String> fields, InputOptions options) {
@@ -30,6 +32,11 @@ record Columns(int source, int target, int weight, String weightProblem) {
         ? !findMatches(fields, VERTEX_NAME).isEmpty()
         : !findMatches(fields, SOURCE_NAME).isEmpty()
             && !findMatches(fields, TARGET_NAME).isEmpty();
+  }
+
+  /** Returns whether two names are customary above integers, although strings could be ids too. */
+  static boolean areIdColumnNames(List<String> names) {
+    return ID_NAME_PAIR.matcher(String.join(",", names)).matches();
   }
 
   static boolean isColumnName(String option) {

@@ -155,44 +155,57 @@ final class TableDetector {
     }
   }
 
+  /** Skips a first row only on evidence that it is no edge, and otherwise asks for an option. */
   private boolean detectHeader() {
     if (options.hasValue("header")) {
       return options.isTrue("header");
     }
     List<String> first = rows.getFirst();
     if (Stream.of("source_column", "target_column", "weight_column")
-            .anyMatch(option -> Columns.isColumnName(options.getValue(option)))
-        || Columns.hasKnownNames(first, options)) {
+        .anyMatch(option -> Columns.isColumnName(options.getValue(option)))) {
       return true;
-    }
-    if (!first.stream().allMatch(field -> field.isEmpty() || NAME.matcher(field).matches())) {
-      return false;
     }
     List<List<String>> laterRows = rows.subList(1, rows.size());
-    if (laterRows.stream()
-        .filter(row -> !row.equals(first))
-        .anyMatch(row -> row.contains(first.getFirst()) || row.contains(first.getLast()))) {
-      return false;
-    }
-    // Names above numbers are a header. A single name could be a mistyped id or a title.
-    if (first.size() > 1
-        && !laterRows.isEmpty()
-        && laterRows.stream().allMatch(row -> row.size() <= first.size() && hasNumbers(row))) {
+    if (Columns.hasKnownNames(first, options)) {
+      if (first.stream().anyMatch(NUMBER.asMatchPredicate())) {
+        throw createHeaderError();
+      }
+      // Without a third name, such as "weight", the row would be a valid edge between strings.
+      layout.mayHeaderBeEdge = first.size() == 2 && !options.isVertexFile();
       return true;
     }
-    throw file.createError(
+    if (!first.stream().allMatch(field -> field.isEmpty() || NAME.matcher(field).matches())
+        || laterRows.stream()
+            .filter(row -> !row.equals(first))
+            .anyMatch(row -> row.contains(first.getFirst()) || row.contains(first.getLast()))) {
+      return false;
+    }
+    if (laterRows.isEmpty() || !laterRows.stream().allMatch(row -> isDataBelowNames(first, row))) {
+      throw createHeaderError();
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether {@code row} has weights below a word, or integers below names of id columns.
+   */
+  private boolean isDataBelowNames(List<String> names, List<String> row) {
+    return row.size() <= names.size()
+        && (row.stream().skip(2).anyMatch(NUMBER.asMatchPredicate())
+            || (!options.hasStringIds()
+                && (names.size() > 2 || Columns.areIdColumnNames(names))
+                && row.stream().limit(2).allMatch(NUMBER.asMatchPredicate())));
+  }
+
+  private InvalidInputException createHeaderError() {
+    List<String> first = rows.getFirst();
+    return file.createError(
         "the first row %s may be a header, a title or data; set the option %s"
             .formatted(
                 first.subList(0, Math.min(first.size(), 8)),
                 options.isVertexFile()
                     ? "vertex_header to true or false"
                     : "header to true or false, or skip_lines"));
-  }
-
-  /** Returns whether the row has numeric ids, or a number after its ids. */
-  private static boolean hasNumbers(List<String> row) {
-    return row.stream().limit(2).allMatch(NUMBER.asMatchPredicate())
-        || row.stream().skip(2).anyMatch(NUMBER.asMatchPredicate());
   }
 
   private boolean isNumericColumn(int index) {

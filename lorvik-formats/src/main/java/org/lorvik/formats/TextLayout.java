@@ -13,6 +13,10 @@ final class TextLayout {
   char delimiter = FieldScanner.WHITESPACE;
   Columns columns = new Columns(0, 1, 2, "");
   List<String> header = List.of();
+
+  /** Whether the header was detected by its names alone, and is a valid edge if ids are strings. */
+  boolean mayHeaderBeEdge;
+
   int minFieldCount = 2;
   int maxFieldCount = 3;
 

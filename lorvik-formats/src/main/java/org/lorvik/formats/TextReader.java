@@ -205,12 +205,24 @@ final class TextReader {
     }
   }
 
-  /** Concatenated files repeat their header, which would otherwise be a valid edge. */
   private void checkNotHeader() throws IOException {
-    if (!layout.header.isEmpty()
-        && sourceId.hasText(layout.header.get(layout.columns.source()))
-        && targetId.hasText(layout.header.get(layout.columns.target()))) {
+    if (layout.header.isEmpty()) {
+      return;
+    }
+    String sourceName = layout.header.get(layout.columns.source());
+    String targetName = layout.header.get(layout.columns.target());
+    // Concatenated files repeat their header, which would otherwise be a valid edge.
+    if (sourceId.hasText(sourceName) && targetId.hasText(targetName)) {
       throw lines.createError("the line repeats the header");
+    }
+    if (layout.mayHeaderBeEdge
+        && (sourceId.hasText(sourceName)
+            || sourceId.hasText(targetName)
+            || targetId.hasText(sourceName)
+            || targetId.hasText(targetName))) {
+      throw lines.createError(
+          "an id also occurs in the first row %s, which may be a header or data; set the option header to true or false"
+              .formatted(layout.header));
     }
   }
 

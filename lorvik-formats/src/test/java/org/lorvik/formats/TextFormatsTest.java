@@ -41,7 +41,13 @@ class TextFormatsTest {
           -9223372036854775808 9223372036854775807/+1 007 ! '' ! -9223372036854775808>9223372036854775807 1>7
           1.0,2.0,inf/3, 4,/,,/"5" ,"6","2" ! '' ! 1>2:Infinity 3>4 5>6:2.0
           sep=;/Weight;To;From/2,5;1;2/;;/;3;4 ! decimal_separator=, ! 2>1:2.5 4>3
-          user friend/1 2 ! '' ! 1>2
+          user friend/1 2 ! header=true ! 1>2
+          user friend/1 2 ! header=false id_type=string ! user>friend 1>2
+          u,v/1,2 ! '' ! 1>2
+          user_id,friend_id/1,2 ! '' ! 1>2
+          numeric_id_1,numeric_id_2/1,2 ! '' ! 1>2
+          x,y,weight/a,b,3 ! '' ! a>b:3.0
+          start end/end x ! header=false ! start>end end>x
           ,source,target/0,1,2/1,3,4 ! weight_column=none ! 1>2 3>4
           a,b,c,d/1,2,3,4 ! source_column=d target_column=2 weight_column=a ! 4>2
           1 2 3 99/4 5 6 99 ! weight_column=3 ! 1>2:3.0 4>5:6.0
@@ -103,6 +109,11 @@ class TextFormatsTest {
           src,dst/a,"b"c ! '' ! line 2: a closing quote is followed by text
           src,dst/a,"b/c,d ! '' ! line 2: a quoted field has no closing quote
           src,dst/a,b/#c,d ! '' ! line 3: text that starts with '#'
+          alice bob/1 2/3 4 ! '' ! set the option header
+          david,sid/1,2 ! '' ! set the option header
+          u,v/1,2 ! id_type=string ! set the option header
+          start end 3/a b 1 ! '' ! set the option header
+          start end/a b/b end ! '' ! line 3: an id also occurs in the first row
           x,y/a,b ! '' ! set the option header
           id,a,b/1,2,3 ! '' ! source_column and target_column
           a,b/1,2 ! source_column=c ! there is no column 'c'

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,28 @@ final class HighWaterMarks implements AutoCloseable {
       highestMark = mark.compareTo(highestMark) > 0 ? mark : highestMark;
     }
     return highestMark;
+  }
+
+  /** Like {@link #readHighestMark}, but waits while storage is unavailable. */
+  TermIndex awaitHighestMark() throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return readHighestMark();
+      } catch (IOException exception) {
+        if (!Failures.shouldRetry(Failures.classifyFailure(exception), attemptCount)) {
+          throw exception;
+        }
+        if (attemptCount == 1) {
+          LOGGER.warn("waiting for the high-water mark to be readable: {}", exception.toString());
+        }
+      }
+      try {
+        Thread.sleep(Failures.getRetryDelayMillis(attemptCount));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for " + options.markLocation());
+      }
+    }
   }
 
   /** Writes {@code entry} or a later mark, at once or else within the write interval. */

@@ -246,7 +246,7 @@ public final class ReplicatedLog implements AutoCloseable {
 
     /** The only member has nobody to catch up with, so it refuses to serve from an old disk. */
     private void checkOwnLog() throws IOException {
-      long markIndex = marks.readHighestMark().getIndex();
+      long markIndex = marks.awaitHighestMark().getIndex();
       if (lastBatchIndex < markIndex) {
         throw new IOException(
             ("the log ends at entry %d, but entry %d was committed; restore the latest directory,"

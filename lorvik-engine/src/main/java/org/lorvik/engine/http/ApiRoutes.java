@@ -1,5 +1,6 @@
 package org.lorvik.engine.http;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -32,6 +33,7 @@ import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.storage.Storage;
 
 /** Maps each path of the API to a request to the leader. */
 final class ApiRoutes {
@@ -45,13 +47,15 @@ final class ApiRoutes {
       List<JobEvent> events, boolean ended, CompletableFuture<Void> nextEvent) {}
 
   private final CoordinatorService service;
+  private final Storage storage;
   private final JarStore jarStore;
   private final ClusterFile cluster;
 
-  ApiRoutes(CoordinatorService service, JarStore jarStore, ClusterFile cluster) {
+  ApiRoutes(CoordinatorService service, Storage storage, ClusterFile cluster) {
+    this.storage = storage;
     this.cluster = cluster;
     this.service = service;
-    this.jarStore = jarStore;
+    this.jarStore = new JarStore(storage, cluster);
   }
 
   /** Returns the response's document. */
@@ -126,6 +130,13 @@ final class ApiRoutes {
 
   private Object submitJob(HttpExchange exchange) throws IOException, InterruptedException {
     JobSpec spec = JobSpecParser.parseSpec(new String(readBody(exchange, MAX_SPEC_BYTES), UTF_8));
+    Optional<String> conflict = JobAdmission.findOutputConflict(storage, spec.getOutputLocation());
+    // A repeated submission finds its own job's files, so the jobs are read after the output.
+    if (conflict.isPresent()
+        && readLeader(ClientRequests::listJobs).stream()
+            .noneMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()))) {
+      throw new HttpStatusException(HTTP_CONFLICT, conflict.get());
+    }
     return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
   }
 

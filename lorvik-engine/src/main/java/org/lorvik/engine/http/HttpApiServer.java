@@ -68,7 +68,7 @@ public final class HttpApiServer implements AutoCloseable {
       secureServer.setHttpsConfigurator(new HttpsConfigurator(cluster.deriveHttpTls().context()));
     }
     server.bind(address, 0);
-    var routes = new ApiRoutes(service, new JarStore(storage, cluster), cluster);
+    var routes = new ApiRoutes(service, storage, cluster);
     var api = new HttpApiServer(server, routes, cluster);
     server.setExecutor(api.executor);
     server.createContext("/", api::handleExchange);

@@ -7,9 +7,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.OutputChecks;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.storage.Durability;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.StorageOutput;
 
 /** Fails a job before its first stage unless its output location is empty and writable. */
@@ -25,9 +25,12 @@ final class OutputValidator {
 
   /** Throws IOException, which is retried, only if the cluster's own storage fails too. */
   static void validateOutput(TaskContext context) throws IOException {
-    retryOperation(context, () -> checkDirectory(context));
-    retryOperation(context, () -> checkEmpty(context));
-    if (context.spec().getOutputLocation().startsWith(FILE_ROOT)) {
+    String output = context.spec().getOutputLocation();
+    String stagingDirectory = context.locations().stagingDirectory();
+    retryOperation(context, () -> OutputChecks.checkDirectory(context.storage(), output));
+    retryOperation(
+        context, () -> OutputChecks.checkEmpty(context.storage(), output, stagingDirectory));
+    if (output.startsWith(FILE_ROOT)) {
       retryOperation(context, () -> checkWritableDirectory(context));
     } else {
       String location = getProbeLocation(context, context.locations().stagingDirectory());
@@ -52,24 +55,6 @@ final class OutputValidator {
                   .formatted(context.spec().getOutputLocation(), describeCause(exception)),
               exception);
         }
-      }
-    }
-  }
-
-  private static void checkDirectory(TaskContext context) throws IOException {
-    String location = context.spec().getOutputLocation();
-    if (!context.storage().getStatus(location).map(FileStatus::isDirectory).orElse(true)) {
-      throw new JobFailedException(
-          "output " + location + " is a file, expected an empty directory");
-    }
-  }
-
-  private static void checkEmpty(TaskContext context) throws IOException {
-    String location = context.spec().getOutputLocation();
-    for (FileStatus child : context.storage().listDirectory(location)) {
-      if (!context.locations().stagingDirectory().endsWith("/" + child.getName())) {
-        throw new JobFailedException(
-            "output %s is not empty: it contains %s".formatted(location, child.getName()));
       }
     }
   }

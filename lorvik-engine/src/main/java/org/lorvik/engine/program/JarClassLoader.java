@@ -4,8 +4,14 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MutableCallSite;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
@@ -21,6 +27,8 @@ final class JarClassLoader extends ClassLoader {
   private static final String API_PREFIX = VertexProgram.class.getPackageName() + ".";
 
   private final Map<String, byte[]> entries = new HashMap<>();
+  private final MutableCallSite loopCheck =
+      new MutableCallSite(MethodHandles.empty(MethodType.methodType(void.class)));
 
   JarClassLoader(byte[] jar) throws IOException {
     super(ClassLoader.getPlatformClassLoader());
@@ -33,14 +41,43 @@ final class JarClassLoader extends ClassLoader {
     }
   }
 
+  CallSite getLoopCheck() {
+    return loopCheck;
+  }
+
+  /** Makes every loop of the jar, running or future, throw CancellationException. */
+  void abortLoops(String reason) {
+    MethodHandle thrower;
+    try {
+      thrower =
+          MethodHandles.lookup()
+              .findStatic(
+                  JarClassLoader.class,
+                  "throwCancellation",
+                  MethodType.methodType(void.class, String.class));
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot find throwCancellation", exception);
+    }
+    loopCheck.setTarget(thrower.bindTo(reason));
+  }
+
+  static void throwCancellation(String reason) {
+    throw new CancellationException(reason);
+  }
+
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    if (name.startsWith(API_PREFIX)) {
-      return Class.forName(name, false, VertexProgram.class.getClassLoader());
+    if (name.startsWith(API_PREFIX) || name.equals(LoopChecks.class.getName())) {
+      return Class.forName(name, false, JarClassLoader.class.getClassLoader());
     }
     byte[] bytes = entries.get(name.replace('.', '/') + ".class");
     if (bytes == null) {
       throw new ClassNotFoundException(name);
+    }
+    try {
+      bytes = LoopChecks.insertChecks(bytes);
+    } catch (IllegalArgumentException exception) {
+      throw new ClassFormatError(name + ": " + exception.getMessage());
     }
     return defineClass(name, bytes, 0, bytes.length);
   }

@@ -5,6 +5,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.VertexProgram;
@@ -16,6 +18,8 @@ import org.lorvik.storage.Storage;
 public final class ProgramClass {
   /** One instance, for use by one thread, and what its constructor declared. */
   public record Instance(VertexProgram program, ProgramSchema schema) {}
+
+  private static final int MAX_CONSTRUCTOR_SECONDS = 300;
 
   private final ProgramSpec spec;
   private final Constructor<? extends VertexProgram> constructor;
@@ -50,20 +54,26 @@ public final class ProgramClass {
     }
   }
 
+  /** Stops the loops of a jar's code within a second after {@code hasJobEnded} becomes true. */
+  public void abortOnJobEnd(BooleanSupplier hasJobEnded) {
+    var _ = new ProgramWatchdog(constructor.getDeclaringClass(), hasJobEnded, "the job has ended");
+  }
+
   /** Calls the constructor, and checks that it declared an output and read every parameter. */
   public Instance createInstance() {
     ProgramSchema schema = new ProgramSchema();
     Parameters parameters = new Parameters(spec.getParametersMap());
     String name = spec.getClassName();
     VertexProgram program;
-    try {
+    try (var _ =
+        ProgramWatchdog.limitDuration(constructor.getDeclaringClass(), MAX_CONSTRUCTOR_SECONDS)) {
       program = constructor.newInstance(schema, parameters);
     } catch (InvocationTargetException exception) {
       if (exception.getCause() instanceof IllegalArgumentException cause) {
         throw new JobFailedException(String.valueOf(cause.getMessage()), cause);
       }
       throw describeFailure("the constructor of " + name, exception.getTargetException());
-    } catch (ReflectiveOperationException | LinkageError exception) {
+    } catch (ReflectiveOperationException | LinkageError | CancellationException exception) {
       throw describeFailure("the constructor of " + name, exception);
     }
     if (schema.getPropertyCount() == 0) {

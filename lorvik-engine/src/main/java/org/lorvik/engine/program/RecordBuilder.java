@@ -11,6 +11,9 @@ import org.lorvik.engine.proto.SuperstepRecord;
 
 /** Derives a superstep's record from the shards' reports, independently of the placement. */
 public final class RecordBuilder extends SuperstepValues implements Master {
+  /** The master runs on the leader's event thread, which answers no request meanwhile. */
+  private static final int MAX_MASTER_SECONDS = 10;
+
   // A point-to-point message costs about as much as this many gathered edges.
   private static final int SPARSE_COST_FACTOR = 16;
 
@@ -98,7 +101,7 @@ public final class RecordBuilder extends SuperstepValues implements Master {
   }
 
   private void runMaster() {
-    try {
+    try (var _ = ProgramWatchdog.limitDuration(instance.program().getClass(), MAX_MASTER_SECONDS)) {
       instance.program().computeMaster(this);
     } catch (Throwable throwable) {
       throw ProgramClass.describeFailure("computeMaster in superstep " + getSuperstep(), throwable);

@@ -53,6 +53,7 @@ final class JobContext implements AutoCloseable {
     this.graph = StoredGraph.open(storage, configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
     ProgramClass programClass = ProgramClass.load(spec, storage);
+    programClass.abortOnJobEnd(isCancelled);
     this.schema = programClass.createInstance().schema();
     this.channels = BoundChannel.bindChannels(schema, graph);
     this.runners = new PartitionRunner[executor.getThreadCount()];

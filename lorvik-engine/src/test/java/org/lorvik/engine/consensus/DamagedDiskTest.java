@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.engine.process.RuntimeFixtures.TIMEOUT_SECONDS;
+import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +138,26 @@ class DamagedDiskTest {
             .hasMessageContaining("entry 2 was committed");
         cluster.stopMembers();
       }
+    }
+  }
+
+  @Test
+  void singleMemberWaitsForStorage() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(1);
+      cluster.commitEntries(2);
+      cluster.stopMembers();
+      cluster.isStorageDown = true;
+
+      var start = new FutureTask<>(() -> cluster.startMember("c0"));
+      Thread.ofPlatform().start(start);
+      waitUntil("the mark was read twice", () -> cluster.failedStorageCallCount.get() >= 2);
+      assertThat(start).isNotDone();
+      cluster.isStorageDown = false;
+
+      start.get();
+      cluster.commitEntries(1);
+      cluster.awaitConvergence();
     }
   }
 

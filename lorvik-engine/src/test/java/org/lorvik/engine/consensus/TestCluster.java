@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -70,6 +71,7 @@ final class TestCluster implements AutoCloseable {
   /** The texts that were confirmed as applied. */
   final List<String> committedTexts = new ArrayList<>();
 
+  final AtomicInteger failedStorageCallCount = new AtomicInteger();
   volatile boolean isStorageDown;
   int snapshotInterval = 1000;
 
@@ -216,6 +218,7 @@ final class TestCluster implements AutoCloseable {
             new Class<?>[] {Storage.class},
             (_, method, arguments) -> {
               if (isStorageDown) {
+                failedStorageCallCount.incrementAndGet();
                 throw new IOException("storage is down");
               }
               try {

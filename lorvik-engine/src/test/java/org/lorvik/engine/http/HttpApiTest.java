@@ -50,6 +50,22 @@ final class HttpApiTest {
   }
 
   @Test
+  void refusesUsedOutputUnlessTheSubmissionIsRepeated() throws Exception {
+    String job =
+        "{\"submission_key\":\"%s\",\"output_location\":\"/o\",\"import_graph\":{\"location\":\"/i\"}}";
+    assertThat(sendRequest("POST", "/api/v1/jobs", job.formatted("a"), TOKEN).statusCode())
+        .isEqualTo(200);
+    coordinators.storage.writeFile("file:/o/_SUCCESS", new byte[0]);
+
+    assertThat(sendRequest("POST", "/api/v1/jobs", job.formatted("a"), TOKEN).statusCode())
+        .isEqualTo(200);
+    HttpResponse<String> refusal = sendRequest("POST", "/api/v1/jobs", job.formatted("b"), TOKEN);
+    assertThat(refusal.statusCode()).isEqualTo(409);
+    assertThat(refusal.body()).contains("file:/o is not empty");
+    assertThat(coordinators.listJobs()).hasSize(1);
+  }
+
+  @Test
   void followerAnswersServiceUnavailable() throws Exception {
     coordinators.leaderIndex = 1;
     assertThat(sendRequest("GET", "/api/v1/jobs", "", TOKEN).statusCode()).isEqualTo(503);

@@ -83,6 +83,8 @@ final class JobErrorsTest {
     Path file = Files.writeString(output.resolve("part-00000"), "earlier result");
     assertThat(runFailingJob(TestGraphs.writeTriangle(directory), List.of("wcc")))
         .contains(output.toString(), "not empty");
+    assertThat(runFailingJob(TestGraphs.writeTriangle(directory), List.of("wcc", "--detach")))
+        .contains("not empty");
     assertThat(output.toFile().list()).containsExactly("part-00000");
     assertThat(file).hasContent("earlier result");
   }

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ final class UserJarTest {
   @TempDir private Path directory;
 
   @Test
-  void runsUploadedProgramAndUnloadsIt() throws Exception {
+  void runsUploadedProgramAfterAnInfiniteLoopAndUnloadsIt() throws Exception {
     Path source =
         Files.writeString(
             directory.resolve("Scale.java"),
@@ -33,8 +34,9 @@ final class UserJarTest {
                 factor = parameters.getLong("factor");
               }
               public void computeVertex(Vertex vertex) {
+                while (factor == 0 && vertex.getSuperstep() == 1) {}
                 vertex.setValue(product, vertex.getId() * factor);
-                vertex.voteToHalt();
+                if (factor != 0) vertex.voteToHalt();
               }
             }
             """);
@@ -48,6 +50,14 @@ final class UserJarTest {
         source.toString());
     runTool("jar", "cf", jar, "-C", directory.toString(), "example");
     try (TestCluster cluster = TestCluster.startCluster(directory.resolve("cluster"), 2)) {
+      String loopingJobId =
+          cluster.submitJob(
+              TestGraphs.writeTriangle(directory),
+              directory.resolve("cancelled"),
+              List.of("--jar", jar, "--class", "example.Scale", "--param", "factor=0"));
+      cluster.awaitStatus(loopingJobId, status -> status.superstep() == 0);
+      cluster.createClient().cancelJob(loopingJobId);
+
       JobOutput output =
           cluster.runJob(
               TestGraphs.writeTriangle(directory),

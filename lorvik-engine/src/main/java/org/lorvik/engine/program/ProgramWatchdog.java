@@ -1,0 +1,59 @@
+package org.lorvik.engine.program;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/** Aborts the loops of a user's jar once a condition holds. It ignores built-in programs. */
+final class ProgramWatchdog implements AutoCloseable {
+  private final BooleanSupplier condition;
+  private final String reason;
+  private volatile boolean isClosed;
+  private volatile boolean hasAborted;
+
+  /** Tests {@code condition} every second until it holds or the watchdog is closed. */
+  ProgramWatchdog(Class<?> programClass, BooleanSupplier condition, String reason) {
+    this.condition = condition;
+    this.reason = reason;
+    if (programClass.getClassLoader() instanceof JarClassLoader loader) {
+      schedulePoll(loader);
+    }
+  }
+
+  /** Counts polls instead of reading a clock, so that a paused process does not time out. */
+  static ProgramWatchdog limitDuration(Class<?> programClass, int limitSeconds) {
+    AtomicInteger pollCount = new AtomicInteger();
+    return new ProgramWatchdog(
+        programClass,
+        () -> pollCount.incrementAndGet() >= limitSeconds,
+        "the call exceeded its limit of " + limitSeconds + " s");
+  }
+
+  /** Throws if the loops were aborted, since the program may have caught their exception. */
+  @Override
+  public void close() {
+    isClosed = true;
+    if (hasAborted) {
+      throw new CancellationException(reason);
+    }
+  }
+
+  private void schedulePoll(JarClassLoader loader) {
+    CompletableFuture.delayedExecutor(1, SECONDS, Runnable::run)
+        .execute(
+            () -> {
+              if (isClosed) {
+                return;
+              }
+              if (condition.getAsBoolean()) {
+                hasAborted = true;
+                loader.abortLoops(reason);
+              } else {
+                schedulePoll(loader);
+              }
+            });
+  }
+}
