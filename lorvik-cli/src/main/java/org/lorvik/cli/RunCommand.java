@@ -44,6 +44,7 @@ final class RunCommand implements Callable<Integer> {
           "bfs", Set.of("source"),
           "wcc", Set.of());
 
+  private static final List<String> ROUTINGS = List.of("auto", "direct", "grid");
   private static final List<String> OUTPUT_FORMATS = List.of("tsv", "csv", "parquet");
 
   private static final List<String> RECOVERY_STRATEGIES =
@@ -150,6 +151,12 @@ final class RunCommand implements Callable<Integer> {
   private String recoveryStrategy = "planned";
 
   @Option(
+      names = "--routing",
+      paramLabel = "NAME",
+      description = "auto (default), or direct or grid for tests and comparisons.")
+  private String routing = "auto";
+
+  @Option(
       names = "--min-workers",
       paramLabel = "N",
       converter = Converters.PositiveInteger.class,
@@ -181,6 +188,9 @@ final class RunCommand implements Callable<Integer> {
             + recoveryStrategy
             + "'");
     checkUsage(
+        ROUTINGS.contains(routing),
+        "--routing must be one of " + ROUTINGS + ", but is '" + routing + "'");
+    checkUsage(
         OUTPUT_FORMATS.contains(outputFormat),
         "--output-format must be one of " + OUTPUT_FORMATS + ", but is '" + outputFormat + "'");
     checkUsage(
@@ -211,6 +221,7 @@ final class RunCommand implements Callable<Integer> {
         .setField("run.checkpoint_interval", checkpointInterval)
         .setField(
             "run.recovery_strategy", recoveryStrategy.toUpperCase(Locale.ROOT).replace('-', '_'))
+        .setField("run.routing", routing.toUpperCase(Locale.ROOT))
         .setField("run.min_workers", minWorkerCount)
         .setField("run.min_superstep_ms", minSuperstepMillis);
   }

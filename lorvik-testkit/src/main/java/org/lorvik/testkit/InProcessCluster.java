@@ -129,7 +129,7 @@ final class InProcessCluster implements AutoCloseable {
     shards.sendSubscriptions(
         worker,
         configuration.getShardsList(),
-        (_, source, _, _, payload) ->
+        (_, source, _, payload) ->
             getBuffers(subscriptions.get(source.getId()), worker).add(payload));
   }
 
@@ -143,7 +143,7 @@ final class InProcessCluster implements AutoCloseable {
                 previous.getDenseChannels(),
                 targets,
                 subscriptions.get(worker),
-                (_, target, _, _, payload) -> getBuffers(inputs, target.getId()).add(payload));
+                (_, target, _, payload) -> getBuffers(inputs, target.getId()).add(payload));
         workers.get(worker).deliverOutboxes(worker, previous.getSuperstep(), delivery);
       }
       return targets.stream()

@@ -1,5 +1,6 @@
 package org.lorvik.engine.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -8,7 +9,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 /**
  * Where one shard's outboxes of one superstep go.
  *
- * @param subscriptions each target's subscription by shard id; needed if a channel is dense
+ * @param subscriptions by shard id, the subscription of each target that reads a slot
  */
 public record Delivery(
     long denseChannels,
@@ -17,9 +18,11 @@ public record Delivery(
     PayloadSink sink) {
 
   List<Part> getSubscription(ShardAssignment target) {
-    return subscriptions.getOrDefault(target.getId(), List.of()).stream()
-        .map(Part::parsePayload)
-        .filter(part -> part.type() == Part.Type.SLOTS)
-        .toList();
+    List<NativeBuffer> payloads = subscriptions.getOrDefault(target.getId(), List.of());
+    List<Part> parts = new ArrayList<>(payloads.size());
+    for (NativeBuffer payload : payloads) {
+      parts.add(Part.parsePayload(payload));
+    }
+    return parts;
   }
 }

@@ -23,8 +23,7 @@ record Part(Type type, int channel, int offset, int count, long data) {
 
   /** What the data holds. Also the kind of a log chunk. */
   enum Type {
-    /** Nothing: the transfer is empty. */
-    EMPTY,
+
     /** The low 32 bits of each subscribed slot, ascending. */
     SLOTS,
     /** One value per subscribed slot. */

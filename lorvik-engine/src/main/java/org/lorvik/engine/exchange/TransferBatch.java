@@ -20,12 +20,8 @@ final class TransferBatch {
     this.source = source;
   }
 
-  /** Adds a transfer. An empty one still has a part, so that silence differs from delay. */
   void addTransfer(ShardAssignment target, List<Part.Builder> builders) {
-    if (builders.isEmpty()) {
-      addTransfer(
-          target, List.of(() -> Part.createPayload(context.pool, Part.Type.EMPTY, 0, 0, 0, 0)));
-    }
+
     for (int index = 0; index < builders.size(); index++) {
       parts.add(new PlannedPart(target, index, builders.size(), builders.get(index)));
     }
@@ -48,7 +44,7 @@ final class TransferBatch {
           if (part.target().getIncarnation() != source.getIncarnation()) {
             remoteBytes.add(payload.getSize());
           }
-          sink.sendPayload(source.getId(), part.target(), part.index(), part.count(), payload);
+          sink.sendPayload(source.getId(), part.target(), part.index(), payload);
         });
     return remoteBytes.sum();
   }

@@ -11,6 +11,7 @@ import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.formats.OutputFormat;
 import org.lorvik.storage.Locations;
@@ -44,6 +45,7 @@ final class JobSpecParser {
     checkCondition(!run.getProgram().getClassName().isEmpty(), "program.class_name is required");
     checkCondition(
         run.getRecoveryStrategy() != RecoveryStrategy.UNRECOGNIZED, "recovery_strategy is unknown");
+    checkCondition(run.getRouting() != Routing.UNRECOGNIZED, "routing is unknown");
     checkNonNegative("checkpoint_interval", run.getCheckpointInterval());
     checkNonNegative("min_workers", run.getMinWorkers());
     checkNonNegative("min_superstep_ms", run.getMinSuperstepMs());

@@ -9,6 +9,10 @@ public final class NativeBuffer implements AutoCloseable {
   private final long address;
   private final long capacity;
   private final @Nullable BufferPool pool;
+  // The buffer whose memory this one is a slice of.
+  private @Nullable NativeBuffer parent;
+  // This buffer and its open slices.
+  private int referenceCount = 1;
   private long size;
   private boolean closed;
 
@@ -44,6 +48,15 @@ public final class NativeBuffer implements AutoCloseable {
     size = Objects.checkIndex(newSize, size + 1);
   }
 
+  /** Returns a view of some bytes, which keeps the memory allocated until it is closed too. */
+  public synchronized NativeBuffer createSlice(long offset, long length) {
+    Objects.checkFromIndexSize(offset, length, size);
+    NativeBuffer slice = new NativeBuffer(address + offset, length, length, null);
+    slice.parent = this;
+    referenceCount++;
+    return slice;
+  }
+
   public MemorySegment getSegment() {
     return NativeMemory.getSegment(address, size);
   }
@@ -54,7 +67,16 @@ public final class NativeBuffer implements AutoCloseable {
       throw new IllegalStateException("buffer of " + size + " bytes is already closed");
     }
     closed = true;
-    if (pool == null) {
+    releaseReference();
+  }
+
+  private synchronized void releaseReference() {
+    if (--referenceCount > 0) {
+      return;
+    }
+    if (parent != null) {
+      parent.releaseReference();
+    } else if (pool == null) {
       NativeAllocator.freeBytes(address, capacity);
     } else {
       pool.recycleBlock(address, capacity);

@@ -50,6 +50,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       Storage storage = resources.addResource(new RoutingStorage());
       EventThread eventThread = resources.addResource(new EventThread(BACKGROUND_THREAD_COUNT));
       Transport transport = resources.addResource(new Transport(secret, NETWORK_THREAD_COUNT));
+      transport.setHeartbeatTimeout(options.heartbeatTimeoutMillis());
       // Raft has its own thread, so that its heartbeats never wait for the workers' traffic.
       Transport raftTransport = resources.addResource(new Transport(secret, 1));
       ReplicatedLog log =

@@ -3,31 +3,59 @@ package org.lorvik.engine.protocol;
 import org.lorvik.engine.memory.NativeBuffer;
 
 /**
- * One part of a transfer between two shards. Whoever holds a frame closes its payload.
+ * What one worker sends to another. Whoever holds a frame closes its payload.
  *
- * @param senderIncarnation with {@code jobNumber} and {@code epoch}, the fencing token
- * @param superstep the superstep that consumes the messages
- * @param partCount the number of parts in this transfer
+ * @param senderIncarnation with {@code receiverIncarnation}, {@code jobNumber} and {@code epoch},
+ *     the fencing token. A relay checks it, and forwards with its own.
+ * @param round the superstep that consumes the messages, or {@link #SUBSCRIPTION_ROUND}
+ * @param sourceShard the part's source, or a shard that identifies the bundle in its round
+ * @param targetShard the part's target, or -1 for a bundle
+ * @param partIndex the part's index among those of its two shards, or the frame's in its bundle
+ * @param shardCount in a bundle's last frame, the number of source shards for which the bundle
+ *     lists every part; otherwise 0
  */
 public record Frame(
     Kind kind,
     long jobNumber,
     long epoch,
     long senderIncarnation,
-    int superstep,
+    long receiverIncarnation,
+    int round,
     int sourceShard,
     int targetShard,
     int partIndex,
-    int partCount,
+    int shardCount,
     NativeBuffer payload) {
 
   /** The largest payload that the engine sends and that a transport accepts. */
   public static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
-  /** What a transfer holds. */
+  /** The round that starts every epoch. */
+  public static final int SUBSCRIPTION_ROUND = -1;
+
+  /** What the payload holds. */
   public enum Kind {
-    SUBSCRIPTION,
-    SUBSCRIPTION_ACK,
-    MESSAGES
+    /** One part, without a copy. */
+    PART,
+    /** Small parts for the receiver's shards, and an announcement of each {@link #PART} frame. */
+    BUNDLE,
+    /** The same for the workers that the receiver is the relay of. */
+    RELAY_BUNDLE
+  }
+
+  /** Returns a frame with the same header. */
+  public Frame withPayload(NativeBuffer newPayload) {
+    return new Frame(
+        kind,
+        jobNumber,
+        epoch,
+        senderIncarnation,
+        receiverIncarnation,
+        round,
+        sourceShard,
+        targetShard,
+        partIndex,
+        shardCount,
+        newPayload);
   }
 }

@@ -72,7 +72,7 @@ final class CoordinatorConnection {
     int timeoutMillis =
         Math.min(
             MIN_HANDSHAKE_TIMEOUT_MILLIS * (1 + attemptsSinceHandshake++ / members.size()),
-            Transport.HANDSHAKE_TIMEOUT_MILLIS);
+            transport.getHandshakeTimeoutMillis());
     transport.connect(
         eventLoop,
         members.get(memberIndex),

@@ -7,7 +7,7 @@ import org.lorvik.engine.protocol.Frame;
 
 /** The big-endian header before each payload: the payload size, then the fields of the frame. */
 final class FrameHeader {
-  static final int SIZE_BYTES = 7 * Integer.BYTES + 3 * Long.BYTES;
+  static final int SIZE_BYTES = 7 * Integer.BYTES + 4 * Long.BYTES;
   private static final Frame.Kind[] KINDS = Frame.Kind.values();
 
   private FrameHeader() {}
@@ -20,11 +20,12 @@ final class FrameHeader {
         .writeLong(frame.jobNumber())
         .writeLong(frame.epoch())
         .writeLong(frame.senderIncarnation())
-        .writeInt(frame.superstep())
+        .writeLong(frame.receiverIncarnation())
+        .writeInt(frame.round())
         .writeInt(frame.sourceShard())
         .writeInt(frame.targetShard())
         .writeInt(frame.partIndex())
-        .writeInt(frame.partCount());
+        .writeInt(frame.shardCount());
   }
 
   /** Returns a frame whose payload is allocated but not yet filled. */
@@ -40,6 +41,7 @@ final class FrameHeader {
     }
     return new Frame(
         KINDS[kindIndex],
+        input.readLong(),
         input.readLong(),
         input.readLong(),
         input.readLong(),

@@ -3,12 +3,15 @@ package org.lorvik.engine.transport;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
@@ -18,9 +21,14 @@ import org.lorvik.engine.protocol.Frame;
 
 /** A worker's outbound connections: one per peer incarnation, opened by the first frame. */
 final class PeerConnections {
+  // Frames beyond this wait in a connection's queue, where a new epoch can still drop them.
+  private static final WriteBufferWaterMark WRITE_LIMITS =
+      new WriteBufferWaterMark(256 << 10, 512 << 10);
+
   private final Transport transport;
   private final LongConsumer onPeerUnreachable;
   private final Map<Long, Connection> connectionsByIncarnation = new ConcurrentHashMap<>();
+  private volatile long minEpoch = Long.MIN_VALUE;
 
   PeerConnections(Transport transport, LongConsumer onPeerUnreachable) {
     this.transport = transport;
@@ -42,15 +50,21 @@ final class PeerConnections {
     frame.payload().close();
   }
 
+  /** Drops the frames of earlier epochs that are not being written yet. */
+  void discardFramesBefore(long epoch) {
+    minEpoch = epoch;
+    connectionsByIncarnation.values().forEach(Connection::discardStaleFrames);
+  }
+
   /** Releases the queued frames, after the transport has closed. */
   void discardFrames() {
     connectionsByIncarnation.values().forEach(Connection::closeConnection);
   }
 
-  private final class Connection {
+  private final class Connection extends ChannelInboundHandlerAdapter {
     private final WorkerInfo peer;
     private final EventLoop eventLoop = transport.selectEventLoop();
-    private final Queue<Frame> queuedFrames = new ConcurrentLinkedQueue<>();
+    private final Queue<Frame> queuedFrames = new ArrayDeque<>();
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
     private boolean isClosed;
     private boolean isConnecting;
@@ -67,6 +81,29 @@ final class PeerConnections {
         }
         queuedFrames.add(frame);
       }
+      scheduleFlush();
+      return true;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (context.channel().isWritable()) {
+        scheduleFlush();
+      }
+    }
+
+    synchronized void discardStaleFrames() {
+      while (!queuedFrames.isEmpty() && queuedFrames.element().epoch() < minEpoch) {
+        queuedFrames.remove().payload().close();
+      }
+    }
+
+    private synchronized @Nullable Frame pollFrame() {
+      discardStaleFrames();
+      return queuedFrames.poll();
+    }
+
+    private void scheduleFlush() {
       if (!isFlushScheduled.getAndSet(true)) {
         try {
           eventLoop.execute(this::flushFrames);
@@ -74,7 +111,6 @@ final class PeerConnections {
           closeConnection();
         }
       }
-      return true;
     }
 
     private void flushFrames() {
@@ -87,9 +123,11 @@ final class PeerConnections {
             eventLoop,
             InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
             Transport.Protocol.FRAMES,
-            Transport.HANDSHAKE_TIMEOUT_MILLIS,
+            transport.getHandshakeTimeoutMillis(),
             authenticatedChannel -> {
               channel = authenticatedChannel;
+              authenticatedChannel.config().setWriteBufferWaterMark(WRITE_LIMITS);
+              Transport.addHandler(authenticatedChannel, this);
               writeFrames(authenticatedChannel);
             },
             () -> {
@@ -99,9 +137,13 @@ final class PeerConnections {
       }
     }
 
-    /** Writes the queued frames with one system call, without copying their payloads. */
+    /** Writes queued frames with one system call, without copying their payloads. */
     private void writeFrames(Channel target) {
-      for (Frame frame = queuedFrames.poll(); frame != null; frame = queuedFrames.poll()) {
+      while (target.isWritable()) {
+        Frame frame = pollFrame();
+        if (frame == null) {
+          break;
+        }
         var payload = frame.payload();
         var _ =
             target.write(

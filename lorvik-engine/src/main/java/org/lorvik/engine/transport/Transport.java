@@ -41,11 +41,8 @@ public final class Transport implements AutoCloseable {
     RPC
   }
 
-  /** How long sent bytes may stay unacknowledged, and how long connecting may take. */
+  /** The least time that sent bytes may stay unacknowledged, and that connecting may take. */
   static final int NETWORK_TIMEOUT_MILLIS = 3000;
-
-  /** Longer than the network timeout, because a handshake also waits for the peer's CPU. */
-  static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
   private static final boolean USES_EPOLL = Epoll.isAvailable();
@@ -57,6 +54,7 @@ public final class Transport implements AutoCloseable {
 
   private final ClusterSecret secret;
   private final EventLoopGroup eventLoops;
+  private volatile int networkTimeoutMillis = NETWORK_TIMEOUT_MILLIS;
   private volatile long nextWarningNanos = System.nanoTime();
 
   public Transport(ClusterSecret secret, int threadCount) {
@@ -66,6 +64,12 @@ public final class Transport implements AutoCloseable {
             threadCount,
             new DefaultThreadFactory("network", true),
             USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** A peer that may delay its heartbeats that long may also be that slow to read and answer. */
+  public void setHeartbeatTimeout(long timeoutMillis) {
+    networkTimeoutMillis =
+        Math.clamp(timeoutMillis / 4 * 3, NETWORK_TIMEOUT_MILLIS, Integer.MAX_VALUE / 4);
   }
 
   /**
@@ -87,7 +91,7 @@ public final class Transport implements AutoCloseable {
                             secret,
                             protocol,
                             true,
-                            HANDSHAKE_TIMEOUT_MILLIS,
+                            getHandshakeTimeoutMillis(),
                             onAccepted.apply(channel))))
             .bind(address)
             .awaitUninterruptibly();
@@ -113,7 +117,7 @@ public final class Transport implements AutoCloseable {
         connectSocket(
             eventLoop,
             address,
-            Math.min(handshakeTimeoutMillis, NETWORK_TIMEOUT_MILLIS),
+            Math.min(handshakeTimeoutMillis, networkTimeoutMillis),
             createInitializer(
                 channel ->
                     new Handshake(
@@ -143,6 +147,11 @@ public final class Transport implements AutoCloseable {
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
         .handler(handler)
         .connect(address);
+  }
+
+  /** Longer than the network timeout, because a handshake also waits for the peer's CPU. */
+  int getHandshakeTimeoutMillis() {
+    return networkTimeoutMillis / 3 * 10;
   }
 
   EventLoop selectEventLoop() {
@@ -180,7 +189,7 @@ public final class Transport implements AutoCloseable {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (USES_EPOLL) {
-          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, NETWORK_TIMEOUT_MILLIS);
+          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, networkTimeoutMillis);
         }
         channel
             .pipeline()

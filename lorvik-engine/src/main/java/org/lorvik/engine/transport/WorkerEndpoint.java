@@ -98,6 +98,16 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   }
 
   @Override
+  public void discardFramesBefore(long epoch) {
+    peers.discardFramesBefore(epoch);
+  }
+
+  @Override
+  public void setHeartbeatTimeout(long timeoutMillis) {
+    transport.setHeartbeatTimeout(timeoutMillis);
+  }
+
+  @Override
   public void close() {
     transport.close();
     peers.discardFrames();

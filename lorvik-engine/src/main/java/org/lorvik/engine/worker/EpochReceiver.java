@@ -1,80 +1,112 @@
 package org.lorvik.engine.worker;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.proto.ShardAssignment;
+import java.util.function.Consumer;
+import org.lorvik.engine.job.MemoryLimitException;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.protocol.Frame;
 
-/** The frames that a worker has received in one epoch and not yet consumed. */
+/** The frames that a worker has received in one epoch, and not yet consumed or forwarded. */
 final class EpochReceiver implements AutoCloseable {
-  private final WorkerJob job;
-  private final EpochPeers peers;
-  private final TransferAssembler subscriptionTransfers = new TransferAssembler();
-  private final TransferAssembler messageTransfers = new TransferAssembler();
-  private final Map<Integer, Integer> completeCountsBySuperstep = new HashMap<>();
-  private int consumedSuperstep = -1;
+  /** Inputs by round number. Repeated frames of a round that was taken are dropped. */
+  private static final class Inputs {
+    final Map<Integer, RoundInput> byRound = new HashMap<>();
+    final BitSet takenRounds = new BitSet();
 
-  EpochReceiver(WorkerJob job, EpochPeers peers) {
-    this.job = job;
-    this.peers = peers;
+    void addFrame(Frame frame) {
+      if (takenRounds.get(frame.round() - Frame.SUBSCRIPTION_ROUND)) {
+        frame.payload().close();
+      } else {
+        byRound.computeIfAbsent(frame.round(), _ -> new RoundInput()).addFrame(frame);
+      }
+    }
+
+    boolean isComplete(int round, int senderCount) {
+      RoundInput input = byRound.get(round);
+      return input == null ? senderCount == 0 : input.isComplete(senderCount);
+    }
+
+    List<BundleEntry> takeEntries(int round) {
+      takenRounds.set(round - Frame.SUBSCRIPTION_ROUND);
+      RoundInput input = byRound.remove(round);
+      return input == null ? new ArrayList<>() : input.takeEntries();
+    }
+
+    void closeInputs() {
+      byRound.values().forEach(RoundInput::close);
+      byRound.clear();
+    }
   }
 
-  /** Takes the frame's payload, and returns whether it completes a transfer. */
+  private final EpochPeers peers;
+  private final BufferPool pool;
+  private final Consumer<String> onMemoryLimit;
+  private final Inputs ownInputs = new Inputs();
+  private final Inputs relayInputs = new Inputs();
+  private final Map<Integer, Round> unforwardedRounds = new HashMap<>();
+
+  EpochReceiver(EpochPeers peers, BufferPool pool, Consumer<String> onMemoryLimit) {
+    this.peers = peers;
+    this.pool = pool;
+    this.onMemoryLimit = onMemoryLimit;
+  }
+
+  /** Forwards this worker's share of {@code round} as soon as its whole row has sent. */
+  void relayRound(Round round) {
+    if (round.rowSenderCount() > 0 && !round.secondHops().isEmpty()) {
+      unforwardedRounds.put(round.number(), round);
+      forwardIfComplete(round.number());
+    }
+  }
+
+  /** Takes the frame's payload, and returns whether it was for this worker's own shards. */
   boolean addFrame(Frame frame) {
-    if (frame.kind() == Frame.Kind.SUBSCRIPTION) {
-      return addSubscriptionFrame(frame);
+    if (frame.kind() != Frame.Kind.RELAY_BUNDLE) {
+      ownInputs.addFrame(frame);
+      return true;
     }
-    if (frame.kind() == Frame.Kind.SUBSCRIPTION_ACK) {
-      job.subscriptions.markAcknowledged(frame.sourceShard(), frame.targetShard());
-    } else if (frame.superstep() > consumedSuperstep) {
-      boolean isComplete = messageTransfers.addFrame(frame);
-      completeCountsBySuperstep.merge(frame.superstep(), isComplete ? 1 : 0, Integer::sum);
-      return isComplete;
-    }
-    frame.payload().close();
+    relayInputs.addFrame(frame);
+    forwardIfComplete(frame.round());
     return false;
   }
 
-  /** Returns the number of complete transfers that {@code superstep} consumes. */
-  int getCompleteTransferCount(int superstep) {
-    return completeCountsBySuperstep.getOrDefault(superstep, 0);
+  boolean hasWholeInput(Round round) {
+    return ownInputs.isComplete(round.number(), round.senderCount());
   }
 
-  /** Removes a target's whole input. The caller frees the payloads. */
-  List<NativeBuffer> takeInput(
-      int superstep, List<ShardAssignment> senders, ShardAssignment target) {
-    consumedSuperstep = superstep;
-    completeCountsBySuperstep.remove(superstep);
-    List<NativeBuffer> payloads = new ArrayList<>();
-    for (ShardAssignment sender : senders) {
-      payloads.addAll(messageTransfers.takeTransfer(superstep, sender.getId(), target.getId()));
-    }
-    return payloads;
+  /**
+   * Removes a round's parts, and returns them in source partition order. The caller closes their
+   * payloads, none of which is null.
+   */
+  List<BundleEntry> takeInput(Round round) {
+    List<BundleEntry> entries = ownInputs.takeEntries(round.number());
+    entries.removeIf(entry -> entry.payload() == null);
+    entries.sort(
+        Comparator.comparingLong(
+            entry -> (long) peers.getShardIndex(entry.sourceShard()) << 32 | entry.partIndex()));
+    return entries;
   }
 
   @Override
   public void close() {
-    subscriptionTransfers.close();
-    messageTransfers.close();
+    ownInputs.closeInputs();
+    relayInputs.closeInputs();
   }
 
-  private boolean addSubscriptionFrame(Frame frame) {
-    if (!subscriptionTransfers.addFrame(frame)) {
-      return false;
+  private void forwardIfComplete(int number) {
+    Round round = unforwardedRounds.get(number);
+    if (round != null && relayInputs.isComplete(number, round.rowSenderCount())) {
+      unforwardedRounds.remove(number);
+      try (RoundOutput output = new RoundOutput(peers, pool, round)) {
+        output.forwardEntries(relayInputs.takeEntries(number));
+      } catch (MemoryLimitException exception) {
+        onMemoryLimit.accept(String.valueOf(exception.getMessage()));
+      }
     }
-    int subscriber = frame.sourceShard();
-    int exporter = frame.targetShard();
-    job.subscriptions.addSubscription(
-        exporter,
-        subscriber,
-        subscriptionTransfers.takeTransfer(frame.superstep(), subscriber, exporter));
-    peers
-        .createSink(Frame.Kind.SUBSCRIPTION_ACK, 0)
-        .sendPayload(
-            exporter, peers.getShard(subscriber), 0, 1, job.resources.pool().acquireBuffer(0));
-    return true;
   }
 }

@@ -1,57 +1,74 @@
 package org.lorvik.engine.worker;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
 
 /**
  * The subscriptions between this worker's shards and all others. One depends only on the two
- * shards' ranges, so it lasts across epochs for as long as both exist.
+ * shards' ranges, so it lasts across epochs for as long as both exist. A pair of shards without
+ * common slots has none.
  */
 final class SubscriptionTable {
-  private record ShardPair(int exporter, int subscriber) {}
-
+  // A delivery on another thread may be reading an inner map, so those are replaced, not changed.
   private final Map<Integer, Map<Integer, List<NativeBuffer>>> receivedByExporter = new HashMap<>();
-  private final Set<ShardPair> acknowledged = new HashSet<>();
+  private final Map<Integer, BitSet> acknowledgedBySubscriber = new HashMap<>();
 
-  /** Stores a subscription to an own shard, or frees it if it is a repeat. */
-  void addSubscription(int exporter, int subscriber, List<NativeBuffer> payloads) {
-    if (getSubscriptions(exporter).putIfAbsent(subscriber, payloads) != null) {
-      payloads.forEach(NativeBuffer::close);
+  /** Stores a whole subscription round, and frees the subscriptions that it repeats. */
+  void addSubscriptions(List<BundleEntry> parts) {
+    Map<Integer, Map<Integer, List<NativeBuffer>>> addedByExporter = new HashMap<>();
+    for (BundleEntry part : parts) {
+      NativeBuffer payload = Objects.requireNonNull(part.payload());
+      if (getSubscriptions(part.targetShard()).containsKey(part.sourceShard())) {
+        payload.close();
+      } else {
+        addedByExporter
+            .computeIfAbsent(part.targetShard(), id -> new HashMap<>(getSubscriptions(id)))
+            .computeIfAbsent(part.sourceShard(), _ -> new ArrayList<>(1))
+            .add(payload);
+      }
     }
+    receivedByExporter.putAll(addedByExporter);
   }
 
-  /** Returns the subscriptions to an own shard, by subscriber. */
+  /** Returns the subscriptions to an own shard by subscriber, in a map that never changes. */
   Map<Integer, List<NativeBuffer>> getSubscriptions(int exporter) {
-    return receivedByExporter.computeIfAbsent(exporter, _ -> new HashMap<>());
+    return receivedByExporter.getOrDefault(exporter, Map.of());
   }
 
-  void markAcknowledged(int exporter, int subscriber) {
-    acknowledged.add(new ShardPair(exporter, subscriber));
+  /** Records that each of {@code exporterIds} has the subscriptions of {@code subscribers}. */
+  void markAcknowledged(List<ShardAssignment> subscribers, BitSet exporterIds) {
+    subscribers.forEach(shard -> acknowledgedBySubscriber.put(shard.getId(), exporterIds));
   }
 
   boolean isAcknowledged(int exporter, int subscriber) {
-    return acknowledged.contains(new ShardPair(exporter, subscriber));
+    BitSet exporterIds = acknowledgedBySubscriber.get(subscriber);
+    return exporterIds != null && exporterIds.get(exporter);
   }
 
   /** Forgets all other shards, and returns the payloads that the caller must free. */
-  List<NativeBuffer> retainShards(Set<Integer> shardIds) {
-    acknowledged.removeIf(
-        pair -> !shardIds.contains(pair.exporter()) || !shardIds.contains(pair.subscriber()));
+  List<NativeBuffer> retainShards(BitSet shardIds) {
+    acknowledgedBySubscriber.keySet().removeIf(subscriber -> !shardIds.get(subscriber));
     List<NativeBuffer> unused = new ArrayList<>();
-    receivedByExporter.forEach(
+    receivedByExporter.replaceAll(
         (exporter, subscriptions) -> {
-          for (int subscriber : List.copyOf(subscriptions.keySet())) {
-            if (!shardIds.contains(exporter) || !shardIds.contains(subscriber)) {
-              unused.addAll(subscriptions.remove(subscriber));
-            }
-          }
+          Map<Integer, List<NativeBuffer>> kept = new HashMap<>();
+          subscriptions.forEach(
+              (subscriber, payloads) -> {
+                if (shardIds.get(exporter) && shardIds.get(subscriber)) {
+                  kept.put(subscriber, payloads);
+                } else {
+                  unused.addAll(payloads);
+                }
+              });
+          return kept;
         });
-    receivedByExporter.keySet().retainAll(shardIds);
+    receivedByExporter.values().removeIf(Map::isEmpty);
     return unused;
   }
 }

@@ -1,5 +1,7 @@
 package org.lorvik.engine.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +15,6 @@ import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
-import org.lorvik.engine.protocol.Frame;
 
 /**
  * One worker's part of one superstep, the same in normal execution and in redo: every shard
@@ -26,7 +27,8 @@ final class SuperstepRun {
   private final @Nullable SuperstepRecord previous;
   private final List<ShardAssignment> targets;
   private final List<ShardAssignment> ownTargets;
-  private final List<ShardAssignment> senders;
+  private final List<ShardAssignment> ownSenders;
+  private final Round round;
   private final List<ShardAssignment> undeliveredShards;
   private boolean isStarted;
 
@@ -36,9 +38,11 @@ final class SuperstepRun {
     this.superstep = command.getSuperstep();
     this.previous = command.hasPrevious() ? command.getPrevious() : null;
     this.targets = peers.selectShards(command.getTargetShards(), true);
-    this.ownTargets = targets.stream().filter(peers::isOwn).toList();
-    this.senders =
+    this.ownTargets = peers.selectOwnShards(targets);
+    List<ShardAssignment> senders =
         previous == null ? List.of() : peers.selectShards(command.getSilentShards(), false);
+    this.ownSenders = peers.selectOwnShards(senders);
+    this.round = peers.planRound(superstep, senders, targets);
     this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
   }
 
@@ -61,55 +65,46 @@ final class SuperstepRun {
     return ownTargets;
   }
 
-  /**
-   * Returns whether the log is not backlogged and, for a dense superstep, every target has
-   * subscribed.
-   */
-  boolean canDeliver(List<ShardAssignment> shards) {
-    if (job.logWriter.isBacklogged()) {
-      return false;
-    }
-    if (previous == null || previous.getDenseChannels() == 0) {
-      return true;
-    }
-    for (ShardAssignment shard : shards) {
-      Map<Integer, List<NativeBuffer>> subscriptions =
-          job.subscriptions.getSubscriptions(shard.getId());
-      if (!targets.stream().allMatch(target -> subscriptions.containsKey(target.getId()))) {
-        return false;
-      }
-    }
-    return true;
+  Round getRound() {
+    return round;
   }
 
   /** Returns the work that sends the outboxes of {@code shards}. */
   Callable<Boolean> prepareDelivery(List<ShardAssignment> shards) {
     undeliveredShards.removeAll(shards);
+    RoundOutput output = new RoundOutput(peers, job.resources.pool(), round);
     Map<Integer, Delivery> deliveries = new LinkedHashMap<>();
     for (ShardAssignment shard : shards) {
       deliveries.put(
           shard.getId(),
           new Delivery(
               previous == null ? 0 : previous.getDenseChannels(),
-              senders.contains(shard) ? targets : List.of(),
-              Map.copyOf(job.subscriptions.getSubscriptions(shard.getId())),
-              peers.createSink(Frame.Kind.MESSAGES, superstep)));
+              ownSenders.contains(shard) ? targets : List.of(),
+              job.subscriptions.getSubscriptions(shard.getId()),
+              output));
     }
     return () -> {
-      deliveries.forEach((id, delivery) -> job.shards.deliverOutboxes(id, superstep - 1, delivery));
+      try (output) {
+        deliveries.forEach(
+            (id, delivery) -> job.shards.deliverOutboxes(id, superstep - 1, delivery));
+        output.sendBundles(shards.stream().filter(ownSenders::contains).toList());
+      }
       return true;
     };
   }
 
   boolean hasWholeInput(EpochReceiver receiver) {
-    return receiver.getCompleteTransferCount(superstep) == senders.size() * ownTargets.size();
+    return receiver.hasWholeInput(round);
   }
 
   /** Takes the input, and returns the work that computes each own target. */
   Callable<List<ShardReport>> prepareCompute(EpochReceiver receiver) {
     Map<Integer, List<NativeBuffer>> inputs = new LinkedHashMap<>();
     for (ShardAssignment target : ownTargets) {
-      inputs.put(target.getId(), receiver.takeInput(superstep, senders, target));
+      inputs.put(target.getId(), new ArrayList<>());
+    }
+    for (BundleEntry part : receiver.takeInput(round)) {
+      requireNonNull(inputs.get(part.targetShard())).add(requireNonNull(part.payload()));
     }
     return () -> {
       List<ShardReport> reports = new ArrayList<>();

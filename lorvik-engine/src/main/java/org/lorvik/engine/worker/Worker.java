@@ -74,6 +74,7 @@ public final class Worker implements WorkerEvents {
         LOGGER.info("worker={} registered in term {}", config.info().getId(), term);
         isMember = true;
         heartbeatTimeoutMillis = message.getWelcome().getHeartbeatTimeoutMs();
+        network.setHeartbeatTimeout(heartbeatTimeoutMillis);
         endJobs(message.getWelcome().getLastEndedJobNumber(), () -> {});
       }
       case END_JOB -> {
@@ -117,6 +118,9 @@ public final class Worker implements WorkerEvents {
           new JobChannel(
               message.getJobNumber(), config.info().getId(), incarnation, scheduler, network);
       job = new WorkerJob(channel, config, resources, gate);
+    }
+    if (message.hasConfigure()) {
+      network.discardFramesBefore(message.getEpoch());
     }
     job.handleMessage(message);
   }

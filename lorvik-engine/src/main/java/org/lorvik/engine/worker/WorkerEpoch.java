@@ -9,9 +9,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.job.Failures;
-import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -41,6 +41,9 @@ final class WorkerEpoch {
   private final Queue<CoordinatorMessage> commands = new ArrayDeque<>();
   // Unfinished supersteps in order. There are several only in a redo.
   private final Queue<SuperstepRun> runs = new ArrayDeque<>();
+  private final Round subscriptionRound;
+  // The result of the load, until it is reported.
+  private @Nullable List<ShardReport> loadedReports;
   private long runStartMillis;
   private long busyNanos;
   private boolean isBusy;
@@ -51,7 +54,9 @@ final class WorkerEpoch {
     this.number = number;
     this.configuration = configuration;
     this.peers = new EpochPeers(job.channel, number, configuration);
-    this.receiver = new EpochReceiver(job, peers);
+    this.receiver = new EpochReceiver(peers, job.resources.pool(), this::reportMemoryLimit);
+    this.subscriptionRound =
+        peers.planRound(Frame.SUBSCRIPTION_ROUND, peers.getShards(), peers.getShards());
   }
 
   long getNumber() {
@@ -62,8 +67,11 @@ final class WorkerEpoch {
     return peers;
   }
 
-  /** Loads the new shards, sends the missing subscriptions, and reports every shard's progress. */
+  /**
+   * Loads the new shards, exchanges the missing subscriptions, and reports each shard's progress.
+   */
   void loadShards() {
+    receiver.relayRound(subscriptionRound);
     Map<Integer, List<ShardAssignment>> missingExporters = new LinkedHashMap<>();
     for (ShardAssignment shard : peers.getOwnShards()) {
       missingExporters.put(
@@ -77,18 +85,15 @@ final class WorkerEpoch {
         () -> {
           List<ShardReport> reports =
               job.shards.configureShards(configuration, peers.getOwnShards());
-          missingExporters.forEach(
-              (id, exporters) ->
-                  job.shards.sendSubscriptions(
-                      id, exporters, peers.createSink(Frame.Kind.SUBSCRIPTION, 0)));
+          try (RoundOutput output =
+              new RoundOutput(peers, job.resources.pool(), subscriptionRound)) {
+            missingExporters.forEach(
+                (id, exporters) -> job.shards.sendSubscriptions(id, exporters, output));
+            output.sendBundles(peers.getOwnShards());
+          }
           return reports;
         },
-        reports ->
-            sendMessage(
-                WorkerMessage.newBuilder()
-                    .setSynced(
-                        createProgress(reports)
-                            .addAllUncommittedRecords(job.getUncommittedRecords()))));
+        reports -> loadedReports = reports);
   }
 
   void enqueueCommand(CoordinatorMessage command) {
@@ -97,12 +102,8 @@ final class WorkerEpoch {
   }
 
   void receiveFrame(Frame frame) {
-    try {
-      if (receiver.addFrame(frame)) {
-        advanceCommands();
-      }
-    } catch (MemoryLimitException exception) {
-      reportMemoryLimit(String.valueOf(exception.getMessage()));
+    if (receiver.addFrame(frame)) {
+      advanceCommands();
     }
   }
 
@@ -129,8 +130,21 @@ final class WorkerEpoch {
     if (isBusy || isClosed) {
       return;
     }
+    if (loadedReports != null && receiver.hasWholeInput(subscriptionRound)) {
+      job.subscriptions.addSubscriptions(receiver.takeInput(subscriptionRound));
+      sendMessage(
+          WorkerMessage.newBuilder()
+              .setSynced(
+                  createProgress(loadedReports)
+                      .addAllUncommittedRecords(job.getUncommittedRecords())));
+      loadedReports = null;
+    }
     while (!commands.isEmpty() && commands.element().hasRunSuperstep()) {
-      runs.add(new SuperstepRun(job, peers, commands.remove().getRunSuperstep()));
+      // No superstep starts before every owner has synced, and so has stored its subscriptions.
+      job.subscriptions.markAcknowledged(peers.getOwnShards(), peers.getShardIds());
+      SuperstepRun run = new SuperstepRun(job, peers, commands.remove().getRunSuperstep());
+      runs.add(run);
+      receiver.relayRound(run.getRound());
     }
     if (!runs.isEmpty()) {
       advanceSupersteps();
@@ -168,7 +182,7 @@ final class WorkerEpoch {
     for (SuperstepRun run : runs) {
       List<ShardAssignment> readyShards = run.selectUndeliveredShards(redoingShards);
       if (!readyShards.isEmpty()) {
-        if (run.canDeliver(readyShards)) {
+        if (!job.logWriter.isBacklogged()) {
           runStep(run.prepareDelivery(readyShards), _ -> {});
         }
         return;

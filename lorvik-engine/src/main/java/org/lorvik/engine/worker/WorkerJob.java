@@ -1,9 +1,9 @@
 package org.lorvik.engine.worker;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -128,7 +128,7 @@ final class WorkerJob {
                 _ -> onStopped.run(),
                 WorkerJob::rethrowFailure));
     closeEpoch();
-    retainSubscriptions(Set.of());
+    retainSubscriptions(new BitSet());
     runCleanup(shards::close);
   }
 
@@ -144,7 +144,7 @@ final class WorkerJob {
   /** Answers after a failure too: the move then loads the shards, with retries and reports. */
   private void preloadShards(CoordinatorMessage message) {
     closeEpoch();
-    retainSubscriptions(Set.of());
+    retainSubscriptions(new BitSet());
     WorkerEpoch lastEpoch = epoch;
     WorkerMessage.Builder answer =
         WorkerMessage.newBuilder().setEpoch(message.getEpoch()).setPreloaded(true);
@@ -177,7 +177,7 @@ final class WorkerJob {
     }
   }
 
-  private void retainSubscriptions(Set<Integer> shardIds) {
+  private void retainSubscriptions(BitSet shardIds) {
     // A delivery of the previous epoch may still be reading them.
     List<NativeBuffer> unused = subscriptions.retainShards(shardIds);
     runCleanup(() -> unused.forEach(NativeBuffer::close));

@@ -17,4 +17,10 @@ public interface WorkerNetwork {
    * be reordered. If one may have been lost, {@link WorkerEvents#onPeerUnreachable} follows.
    */
   void sendFrame(WorkerInfo peer, Frame frame);
+
+  /** Lets the network drop unsent frames of earlier epochs, without a report. */
+  void discardFramesBefore(long epoch);
+
+  /** Scales the timeouts of connections that open from now on. */
+  void setHeartbeatTimeout(long timeoutMillis);
 }

@@ -113,6 +113,7 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
         random.nextLong(),
         random.nextLong(),
         random.nextLong(),
+        random.nextLong(),
         random.nextInt(),
         random.nextInt(),
         random.nextInt(),

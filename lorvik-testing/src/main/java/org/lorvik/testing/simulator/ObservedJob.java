@@ -61,7 +61,8 @@ final class ObservedJob {
                     .setCheckpointInterval(plan.checkpointInterval())
                     .setMinWorkers(plan.minWorkers())
                     .setMinSuperstepMs(plan.minSuperstepMillis())
-                    .setRecoveryStrategy(plan.strategy()))
+                    .setRecoveryStrategy(plan.strategy())
+                    .setRouting(plan.routing()))
             .build();
     cluster.queue.scheduleEvent(
         cluster.queue.drawDuration(1000, EventQueue.SECOND), this::submitJob);

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.Routing;
 
 /**
  * The settings that a seed selects. Durations are in microseconds.
@@ -43,11 +44,13 @@ record Scenario(
       int checkpointInterval,
       int minWorkers,
       int minSuperstepMillis,
-      RecoveryStrategy strategy) {}
+      RecoveryStrategy strategy,
+      Routing routing) {}
 
   /** Returns a run on one worker without faults. */
   static Scenario createReference(Workload workload) {
-    JobPlan job = new JobPlan(workload, Defect.NONE, 0, 1, 0, RecoveryStrategy.PLANNED);
+    JobPlan job =
+        new JobPlan(workload, Defect.NONE, 0, 1, 0, RecoveryStrategy.PLANNED, Routing.DIRECT);
     return new Scenario(
         1, 1, AMPLE_MEMORY_BYTES, 1 << 30, 100, 100, 1000, List.of(), 0, 0, 0, List.of(job));
   }
@@ -132,6 +135,7 @@ record Scenario(
         queue.drawElement(List.of(0, 1, 2, 3, 3, 5, 5, 100)),
         queue.drawBoolean(0.7) ? 1 : 1 + queue.random.nextInt(workerCount),
         queue.drawElement(List.of(0, 0, 0, 20, 300)),
-        RecoveryStrategy.forNumber(queue.random.nextInt(4)));
+        RecoveryStrategy.forNumber(queue.random.nextInt(4)),
+        queue.drawElement(List.of(Routing.DIRECT, Routing.GRID)));
   }
 }

@@ -169,21 +169,23 @@ final class WorkerNode implements WorkerNetwork {
     }
   }
 
+  @Override
+  public void discardFramesBefore(long epoch) {
+    // Stale frames are delivered, which is the harder case.
+  }
+
+  @Override
+  public void setHeartbeatTimeout(long timeoutMillis) {
+    // Every scenario has the default heartbeat timeout.
+  }
+
   private void receiveFrame(Frame frame, byte[] content) {
     NativeBuffer payload = pool.acquireBuffer(content.length);
     payload.getSegment().copyFrom(MemorySegment.ofArray(content));
-    worker.onFrame(
-        new Frame(
-            frame.kind(),
-            frame.jobNumber(),
-            frame.epoch(),
-            frame.senderIncarnation(),
-            frame.superstep(),
-            frame.sourceShard(),
-            frame.targetShard(),
-            frame.partIndex(),
-            frame.partCount(),
-            payload));
+    worker.onFrame(frame.withPayload(payload));
+    if (frame.kind() == Frame.Kind.RELAY_BUNDLE) {
+      cluster.countEvent("relayed frame");
+    }
     if (frame.epoch() < process.epoch) {
       cluster.countEvent("stale frame");
       checkThat(

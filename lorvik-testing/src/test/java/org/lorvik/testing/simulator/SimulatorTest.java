@@ -31,6 +31,7 @@ class SimulatorTest {
             "move",
             "redelivery",
             "stale frame",
+            "relayed frame",
             "discarded checkpoint",
             "snapshot restore",
             "checked pause");

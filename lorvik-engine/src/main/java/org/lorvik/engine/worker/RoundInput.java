@@ -1,0 +1,69 @@
+package org.lorvik.engine.worker;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.protocol.Frame;
+
+/** Collects the frames of one round, which arrive in any order and possibly more than once. */
+final class RoundInput implements AutoCloseable {
+  private record FrameKey(int sourceShard, int targetShard, int partIndex) {}
+
+  private final Set<FrameKey> receivedFrames = new HashSet<>();
+  private List<BundleEntry> entries = new ArrayList<>();
+  private int coveredShardCount;
+  // Either is negative while frames have overtaken their announcement.
+  private int missingBundleFrameCount;
+  private int missingPartCount;
+
+  /** Takes the frame's payload. */
+  void addFrame(Frame frame) {
+    if (!receivedFrames.add(
+        new FrameKey(frame.sourceShard(), frame.targetShard(), frame.partIndex()))) {
+      frame.payload().close();
+    } else if (frame.kind() == Frame.Kind.PART) {
+      missingPartCount--;
+      entries.add(
+          new BundleEntry(
+              frame.sourceShard(), frame.targetShard(), frame.partIndex(), frame.payload()));
+    } else {
+      addBundleFrame(frame);
+    }
+  }
+
+  /** Returns whether every part of {@code senderCount} shards has arrived. */
+  boolean isComplete(int senderCount) {
+    return coveredShardCount == senderCount
+        && missingBundleFrameCount == 0
+        && missingPartCount == 0;
+  }
+
+  /** Removes the entries. The caller closes their payloads. */
+  List<BundleEntry> takeEntries() {
+    List<BundleEntry> taken = entries;
+    entries = new ArrayList<>();
+    return taken;
+  }
+
+  @Override
+  public void close() {
+    BundleEntry.closeEntries(entries);
+  }
+
+  private void addBundleFrame(Frame frame) {
+    coveredShardCount += frame.shardCount();
+    missingBundleFrameCount += frame.shardCount() > 0 ? frame.partIndex() : -1;
+    int start = entries.size();
+    try (NativeBuffer bundle = frame.payload()) {
+      BundleEntry.readEntries(bundle, entries);
+    }
+    // A relay forwards the announcements, and never sees their parts.
+    if (frame.kind() == Frame.Kind.BUNDLE) {
+      for (int index = start; index < entries.size(); index++) {
+        missingPartCount += entries.get(index).payload() == null ? 1 : 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package org.lorvik.engine.worker;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.lorvik.engine.exchange.PayloadSink;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.protocol.Frame;
+
+/** Sends large parts at once, and collects the small ones in one bundle per next hop. */
+final class RoundOutput implements PayloadSink, AutoCloseable {
+  // The size of a large part's buffer, so that both reuse the same ones.
+  private static final int MAX_FRAME_BYTES = 256 << 10;
+
+  private final EpochPeers peers;
+  private final BufferPool pool;
+  private final Round round;
+  private final Map<Integer, List<BundleEntry>> entriesByHop = new HashMap<>();
+
+  RoundOutput(EpochPeers peers, BufferPool pool, Round round) {
+    this.peers = peers;
+    this.pool = pool;
+    this.round = round;
+  }
+
+  @Override
+  public void sendPayload(
+      int sourceShard, ShardAssignment target, int partIndex, NativeBuffer payload) {
+    int owner = peers.getOwnerIndex(target.getId());
+    boolean isBundled = !peers.isOwn(target) && peers.shouldBundle(payload.getSize());
+    addEntry(
+        peers.getFirstHop(owner),
+        new BundleEntry(sourceShard, target.getId(), partIndex, isBundled ? payload : null));
+    if (!isBundled) {
+      peers.sendFrame(
+          owner, Frame.Kind.PART, round, sourceShard, target.getId(), partIndex, 0, payload);
+    }
+  }
+
+  /** Sends the bundles, once {@code sourceShards} have passed all their parts to this sink. */
+  void sendBundles(List<ShardAssignment> sourceShards) {
+    if (!sourceShards.isEmpty()) {
+      sendBundles(
+          peers.usesGrid() ? Frame.Kind.RELAY_BUNDLE : Frame.Kind.BUNDLE,
+          round.firstHops(),
+          sourceShards.getFirst().getId(),
+          sourceShards.size());
+    }
+  }
+
+  /** Takes the entries of this worker's whole row, and sends each to its target's owner. */
+  void forwardEntries(List<BundleEntry> entries) {
+    for (BundleEntry entry : entries) {
+      addEntry(peers.getOwnerIndex(entry.targetShard()), entry);
+    }
+    sendBundles(
+        Frame.Kind.BUNDLE,
+        round.secondHops(),
+        peers.getOwnShards().getFirst().getId(),
+        round.rowSenderCount());
+  }
+
+  @Override
+  public void close() {
+    entriesByHop.values().forEach(BundleEntry::closeEntries);
+  }
+
+  private synchronized void addEntry(int hop, BundleEntry entry) {
+    entriesByHop.computeIfAbsent(hop, _ -> new ArrayList<>()).add(entry);
+  }
+
+  private void sendBundles(Frame.Kind kind, BitSet hops, int sourceShard, int shardCount) {
+    for (int hop = hops.nextSetBit(0); hop >= 0; hop = hops.nextSetBit(hop + 1)) {
+      List<BundleEntry> entries = entriesByHop.computeIfAbsent(hop, _ -> new ArrayList<>());
+      int start = 0;
+      for (int frameIndex = 0; frameIndex == 0 || start < entries.size(); frameIndex++) {
+        int end = start;
+        long size = 0;
+        while (end < entries.size()
+            && (end == start || size + entries.get(end).getEncodedSize() <= MAX_FRAME_BYTES)) {
+          size += entries.get(end++).getEncodedSize();
+        }
+        NativeBuffer payload = pool.acquireBuffer(size);
+        BundleEntry.writeEntries(entries.subList(start, end), payload);
+        int coveredCount = end == entries.size() ? shardCount : 0;
+        peers.sendFrame(hop, kind, round, sourceShard, -1, frameIndex, coveredCount, payload);
+        start = end;
+      }
+      BundleEntry.closeEntries(entries);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package org.lorvik.engine.worker;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.process.EventThread;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.Routing;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+
+class RoutingTest {
+  private record Link(int sourceKey, int targetKey) {}
+
+  /** Holds the frames in flight. A worker's incarnation is its index. */
+  private static final class FrameQueue implements WorkerNetwork {
+    final List<Frame> frames = new ArrayList<>();
+
+    @Override
+    public void sendFrame(WorkerInfo peer, Frame frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void sendToCoordinator(WorkerMessage message) {}
+
+    @Override
+    public void reconnectToCoordinator() {}
+
+    @Override
+    public void discardFramesBefore(long epoch) {}
+
+    @Override
+    public void setHeartbeatTimeout(long timeoutMillis) {}
+  }
+
+  private final BufferPool pool = new BufferPool();
+  private final FrameQueue network = new FrameQueue();
+
+  @Property(tries = 150, seed = "1")
+  void deliversEveryPartOnceWithReorderedAndRepeatedFrames(
+      @ForAll @IntRange(min = 1, max = 70) int workerCount,
+      @ForAll @IntRange(max = 2) int routingNumber,
+      @ForAll long seed) {
+    long allocatedBytes = NativeAllocator.getAllocatedBytes();
+    Random random = new Random(seed);
+    Configure configuration = drawPlacement(workerCount, routingNumber, random);
+    List<ShardAssignment> senders = drawSubset(configuration.getShardsList(), random);
+    List<ShardAssignment> targets = drawSubset(configuration.getShardsList(), random);
+    // Large enough for direct parts and for bundles of several frames, within a few MiB in all.
+    int maxPartBytes = Math.min(240_000, 8_000_000 / (1 + senders.size() * targets.size()));
+    List<EpochPeers> workers = new ArrayList<>();
+    List<EpochReceiver> receivers = new ArrayList<>();
+    List<Round> rounds = new ArrayList<>();
+    try (EventThread scheduler = new EventThread(1, _ -> {})) {
+      for (int worker = 0; worker < workerCount; worker++) {
+        var channel = new JobChannel(1, "w" + worker, worker, scheduler, network);
+        workers.add(new EpochPeers(channel, 1, configuration));
+        receivers.add(new EpochReceiver(workers.getLast(), pool, _ -> {}));
+        rounds.add(workers.getLast().planRound(3, senders, targets));
+        receivers.getLast().relayRound(rounds.getLast());
+      }
+    }
+    for (ShardAssignment sender : senders) {
+      int worker = (int) sender.getIncarnation();
+      try (RoundOutput output = new RoundOutput(workers.get(worker), pool, rounds.get(worker))) {
+        for (ShardAssignment target : targets) {
+          List<byte[]> parts = createParts(sender, target, maxPartBytes);
+          for (int index = 0; index < parts.size(); index++) {
+            output.sendPayload(sender.getId(), target, index, createPayload(parts.get(index)));
+          }
+        }
+        output.sendBundles(List.of(sender));
+      }
+    }
+    Set<ShardAssignment> waitingTargets = new HashSet<>(senders.isEmpty() ? List.of() : targets);
+    while (!network.frames.isEmpty()) {
+      Frame frame = takeRandomFrame(random);
+      int worker = (int) frame.receiverIncarnation();
+      assertThat(workers.get(worker).isFromOwner(frame)).isTrue();
+      List<ShardAssignment> ownTargets = workers.get(worker).selectOwnShards(targets);
+      if (receivers.get(worker).addFrame(frame)
+          && receivers.get(worker).hasWholeInput(rounds.get(worker))) {
+        assertThat(waitingTargets.removeAll(ownTargets)).isTrue();
+        List<BundleEntry> input = receivers.get(worker).takeInput(rounds.get(worker));
+        ownTargets.forEach(target -> checkInput(input, senders, target, maxPartBytes));
+        BundleEntry.closeEntries(input);
+      }
+    }
+    assertThat(waitingTargets).isEmpty();
+    pool.freeUnusedBuffers();
+    assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  @Test
+  void thousandWorkersKeepMostLinksWhenFiftyAreLost() {
+    Set<Link> links = collectLinks(IntStream.range(0, 1000).toArray());
+    assertThat(links).hasSizeLessThan(1000 * 64);
+    Set<Link> newLinks =
+        collectLinks(IntStream.range(0, 1000).filter(key -> key % 20 != 7).toArray());
+    newLinks.removeAll(links);
+    assertThat(newLinks).hasSizeLessThan(50 * 64);
+  }
+
+  private static Set<Link> collectLinks(int[] keys) {
+    Set<Link> links = new HashSet<>();
+    for (int source = 0; source < keys.length; source++) {
+      RoutingGrid grid = new RoutingGrid(keys, source);
+      for (int target = 0; target < keys.length; target++) {
+        links.add(new Link(keys[source], keys[grid.getRelay(target)]));
+        links.add(new Link(keys[grid.getRelay(target)], keys[target]));
+      }
+    }
+    return links;
+  }
+
+  /**
+   * Returns a placement as after recoveries: with gaps in the ids, and owners of several shards.
+   */
+  private static Configure drawPlacement(int workerCount, int routingNumber, Random random) {
+    Configure.Builder configuration = Configure.newBuilder();
+    configuration.getRunBuilder().setRouting(Routing.forNumber(routingNumber));
+    List<ShardAssignment> shards = new ArrayList<>();
+    int id = 0;
+    for (int index = random.nextInt(5) + workerCount - 1; index >= 0; index--) {
+      id += random.nextInt(4) == 0 ? 1 + random.nextInt(20) : 1;
+      shards.add(
+          ShardAssignment.newBuilder().setId(id).setIncarnation(index % workerCount).build());
+    }
+    Collections.shuffle(shards, random);
+    IntStream.range(0, workerCount)
+        .forEach(worker -> configuration.addOwnersBuilder().setIncarnation(worker));
+    return configuration.addAllShards(shards).build();
+  }
+
+  private static List<ShardAssignment> drawSubset(List<ShardAssignment> shards, Random random) {
+    double fraction = random.nextBoolean() ? 1 : random.nextDouble();
+    return shards.stream().filter(_ -> random.nextDouble() < fraction).toList();
+  }
+
+  private static List<byte[]> createParts(
+      ShardAssignment source, ShardAssignment target, int maxPartBytes) {
+    Random random = new Random(source.getId() * 1_000_003L + target.getId());
+    List<byte[]> parts = new ArrayList<>();
+    for (int count = random.nextInt(3); count > 0; count--) {
+      parts.add(new byte[random.nextInt(maxPartBytes)]);
+      random.nextBytes(parts.getLast());
+    }
+    return parts;
+  }
+
+  private static void checkInput(
+      List<BundleEntry> input,
+      List<ShardAssignment> senders,
+      ShardAssignment target,
+      int maxPartBytes) {
+    assertThat(
+            input.stream()
+                .filter(entry -> entry.targetShard() == target.getId())
+                .map(entry -> Arrays.hashCode(readBytes(requireNonNull(entry.payload())))))
+        .isEqualTo(
+            senders.stream()
+                .flatMap(sender -> createParts(sender, target, maxPartBytes).stream())
+                .map(Arrays::hashCode)
+                .toList());
+  }
+
+  private Frame takeRandomFrame(Random random) {
+    Collections.swap(
+        network.frames, random.nextInt(network.frames.size()), network.frames.size() - 1);
+    Frame frame = network.frames.removeLast();
+    if (random.nextInt(10) == 0) {
+      network.frames.add(frame.withPayload(createPayload(readBytes(frame.payload()))));
+    }
+    return frame;
+  }
+
+  private NativeBuffer createPayload(byte[] bytes) {
+    NativeBuffer payload = pool.acquireBuffer(bytes.length);
+    payload.getSegment().copyFrom(MemorySegment.ofArray(bytes));
+    return payload;
+  }
+
+  private static byte[] readBytes(NativeBuffer payload) {
+    return payload.getSegment().toArray(JAVA_BYTE);
+  }
+}
