@@ -71,6 +71,20 @@ public final class GraphGenerator {
     return model.getChunkCount();
   }
 
+  /** Returns n if the vertices are known to be exactly the ids 0 to n-1, and otherwise 0. */
+  public long getDenseVertexCount() {
+    long count = model.getFirstSource(getChunkCount());
+    return shuffledIds && count != vertexCount ? 0 : count;
+  }
+
+  /**
+   * Returns the start of the id range that has most of a chunk's sources, which ends where the next
+   * chunk's starts. Every range is empty if the sources have no locality.
+   */
+  public long getFirstSource(int chunkIndex) {
+    return shuffledIds ? 0 : model.getFirstSource(chunkIndex);
+  }
+
   /** Passes the edges of one chunk to {@code sink}. */
   public void generateChunk(int chunkIndex, EdgeSink sink) {
     Objects.checkIndex(chunkIndex, getChunkCount());

@@ -6,6 +6,14 @@ interface GraphModel {
 
   int getChunkCount();
 
+  /**
+   * If the vertices are exactly the ids below a count, returns the start of the id range that has
+   * most of a chunk's sources, and that count for the chunk count. Otherwise returns 0.
+   */
+  default long getFirstSource(int chunkIndex) {
+    return 0;
+  }
+
   void generateChunk(int chunkIndex, SplitMix random, EdgeConsumer consumer);
 
   /** Receives unweighted edges. */

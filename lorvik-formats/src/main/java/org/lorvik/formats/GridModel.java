@@ -25,9 +25,14 @@ final class GridModel implements GraphModel {
   }
 
   @Override
+  public long getFirstSource(int chunkIndex) {
+    return Math.min(vertexCount, chunkIndex * CHUNK_VERTEX_COUNT);
+  }
+
+  @Override
   public void generateChunk(int chunkIndex, SplitMix random, EdgeConsumer consumer) {
-    long end = Math.min(vertexCount, (chunkIndex + 1) * CHUNK_VERTEX_COUNT);
-    for (long vertex = chunkIndex * CHUNK_VERTEX_COUNT; vertex < end; vertex++) {
+    long end = getFirstSource(chunkIndex + 1);
+    for (long vertex = getFirstSource(chunkIndex); vertex < end; vertex++) {
       for (long offset : neighborOffsets) {
         consumer.addEdge(vertex, Math.floorMod(vertex + offset, vertexCount));
       }

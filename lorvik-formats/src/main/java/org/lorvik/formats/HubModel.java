@@ -4,11 +4,13 @@ package org.lorvik.formats;
 final class HubModel implements GraphModel {
   private static final int SOURCE_STRIDE = 3;
 
+  private final long vertexCount;
   private final long hubId;
   private final long hubEdgeCount;
   private final WebModel web;
 
   HubModel(long vertexCount, long edgeCount, long seed) {
+    this.vertexCount = vertexCount;
     this.hubId = vertexCount / 2;
     this.hubEdgeCount = Math.min(Math.ceilDiv(vertexCount, SOURCE_STRIDE), edgeCount - 1);
     this.web = new WebModel(vertexCount, edgeCount - hubEdgeCount, seed);
@@ -17,6 +19,12 @@ final class HubModel implements GraphModel {
   @Override
   public int getChunkCount() {
     return web.getChunkCount();
+  }
+
+  @Override
+  public long getFirstSource(int chunkIndex) {
+    boolean areAllPages = web.getFirstSource(getChunkCount()) == vertexCount;
+    return areAllPages ? web.getFirstSource(chunkIndex) : 0;
   }
 
   @Override

@@ -45,6 +45,11 @@ final class WebModel implements GraphModel {
     new Chunk(chunkIndex, random, consumer).generateHosts();
   }
 
+  @Override
+  public long getFirstSource(int chunkIndex) {
+    return getChunkStart(pageCount, chunkIndex);
+  }
+
   private long getChunkStart(long total, int chunkIndex) {
     return total / chunkCount * chunkIndex + total % chunkCount * chunkIndex / chunkCount;
   }

@@ -46,6 +46,12 @@ public final class RoutingStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public void readImmutableRange(String location, long offset, MemorySegment destination)
+      throws IOException {
+    getBackend(location).readImmutableRange(location, offset, destination);
+  }
+
+  @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
     return getBackend(location).createFile(location, durability);
   }

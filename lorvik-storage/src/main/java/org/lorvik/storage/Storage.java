@@ -27,6 +27,15 @@ public interface Storage {
   /** Fills {@code destination} with the file's bytes from {@code offset}. */
   void readFully(String location, long offset, MemorySegment destination) throws IOException;
 
+  /**
+   * Like {@link #readFully}, for a file that is never replaced. The backend may keep it open, and
+   * so read it for a few seconds after its deletion.
+   */
+  default void readImmutableRange(String location, long offset, MemorySegment destination)
+      throws IOException {
+    readFully(location, offset, destination);
+  }
+
   /** Starts a file, creating its parent directories. It appears or is replaced on commit. */
   StorageOutput createFile(String location, Durability durability) throws IOException;
 

@@ -133,6 +133,24 @@ public abstract class StorageContract {
   }
 
   @Test
+  void immutableRangesAreReadAgainAfterAFailure() throws IOException {
+    byte[] range = new byte[10];
+    MemorySegment destination = MemorySegment.ofArray(range);
+    assertThatThrownBy(() -> storage.readImmutableRange(file, 0, destination))
+        .isInstanceOf(NoSuchFileException.class)
+        .hasMessageContaining(file);
+    byte[] content = createContent(100);
+    storage.writeFile(file, content);
+    for (int offset : new int[] {90, 0, 33}) {
+      storage.readImmutableRange(file, offset, destination);
+      assertThat(range).isEqualTo(Arrays.copyOfRange(content, offset, offset + 10));
+    }
+    assertThatThrownBy(() -> storage.readImmutableRange(file, 91, destination))
+        .isInstanceOf(EOFException.class)
+        .hasMessageContaining(file);
+  }
+
+  @Test
   void missingLocationsAreReported() throws IOException {
     assertThat(storage.getStatus(file)).isEmpty();
     assertThat(storage.listDirectory(directory)).isEmpty();

@@ -1,7 +1,9 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
@@ -72,9 +74,7 @@ final class JobFinisher {
     OutputManifest manifest = job.data.getOutcome().getOutput();
     job.context.runWithRetries(
         () -> {
-          for (StagedDirectory directory : manifest.getDirectoriesList()) {
-            storage.moveFiles(directory.getLocation(), output, directory.getFileNamesList());
-          }
+          moveDirectories(storage, manifest.getDirectoriesList(), output);
           storage.deleteRecursively(stagingDirectory);
           storage.writeFile(output + "/_SUCCESS", new byte[0]);
           return true;
@@ -90,6 +90,25 @@ final class JobFinisher {
           }
           return true;
         });
+  }
+
+  /** Moves the last directory after the others, because it may hold a graph's manifest. */
+  private static void moveDirectories(
+      Storage storage, List<StagedDirectory> directories, String output) {
+    try (ParallelExecutor executor =
+        ParallelExecutor.create(storage.getRequestConcurrency(output))) {
+      int lastIndex = Math.max(0, directories.size() - 1);
+      for (List<StagedDirectory> batch :
+          List.of(
+              directories.subList(0, lastIndex),
+              directories.subList(lastIndex, directories.size()))) {
+        executor.runLoop(
+            batch.size(),
+            (_, index) ->
+                storage.moveFiles(
+                    batch.get(index).getLocation(), output, batch.get(index).getFileNamesList()));
+      }
+    }
   }
 
   private void deleteFiles(StateChanged finalState) {

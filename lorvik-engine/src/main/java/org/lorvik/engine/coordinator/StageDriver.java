@@ -20,11 +20,14 @@ import org.lorvik.engine.proto.StagePlan;
 import org.lorvik.engine.proto.StageProgress;
 import org.lorvik.engine.proto.TaskResult;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the stages that generate, import or prepare a graph, and repeats the tasks that are lost.
  */
 final class StageDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StageDriver.class);
   private static final int PLANNING_TASK = -1;
   private static final int MAX_RESTART_COUNT = 2;
   private static final int MAX_LOST_ATTEMPT_COUNT = 5;
@@ -42,6 +45,8 @@ final class StageDriver {
   private final Map<Integer, Integer> lostCounts = new HashMap<>();
   private final List<Attempt> lostAttempts = new ArrayList<>();
   private long stageNumber;
+  private long stageStartMillis;
+  private long planningStartMillis;
   private long membershipVersion = -1;
   private boolean hasNewWork;
   private String pauseReason = "";
@@ -92,6 +97,7 @@ final class StageDriver {
   }
 
   private void beginStage() {
+    stageStartMillis = job.context.scheduler.getMonotonicMillis();
     IntStream.range(0, getStage().getTaskCount()).forEach(waitingTasks::add);
     enqueuePlanningIfDone();
     hasNewWork = true;
@@ -103,11 +109,19 @@ final class StageDriver {
 
   private void enqueuePlanningIfDone() {
     if (results.size() == getStage().getTaskCount()) {
+      planningStartMillis = job.context.scheduler.getMonotonicMillis();
       waitingTasks.add(PLANNING_TASK);
     }
   }
 
   private void followPlan(StagePlan plan) {
+    LOGGER.info(
+        "job={} stage='{}' task_count={} tasks_ms={} planning_ms={}",
+        job.data.getId(),
+        getStage().getName(),
+        getStage().getTaskCount(),
+        planningStartMillis - stageStartMillis,
+        job.context.scheduler.getMonotonicMillis() - planningStartMillis);
     if (plan.hasStage()) {
       proposeStage(job.data.getStage().toBuilder().setStage(plan.getStage()));
     } else if (plan.hasGraph()) {

@@ -34,6 +34,12 @@ public final class SectionBuilder implements AutoCloseable {
     }
   }
 
+  /** Appends the {@code byteCount} least significant bytes of {@code bits}. */
+  public void appendBytes(long bits, int byteCount) {
+    NativeMemory.setLong(reserveBytes(Long.BYTES), 0, bits);
+    size += byteCount;
+  }
+
   /** Returns the address of at least {@code byteCount} writable bytes after the section's end. */
   public long reserveBytes(long byteCount) {
     if (size + byteCount > buffer.getSize()) {

@@ -55,7 +55,7 @@ public final class Sections {
   public static void readRange(
       Storage storage, String location, long offset, MemorySegment destination) throws IOException {
     try {
-      storage.readFully(location, offset, destination);
+      storage.readImmutableRange(location, offset, destination);
     } catch (EOFException _) {
       throw new CorruptFileException(
           location, "expected at least " + (offset + destination.byteSize()) + " bytes");

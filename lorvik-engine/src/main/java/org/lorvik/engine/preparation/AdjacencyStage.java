@@ -35,8 +35,8 @@ final class AdjacencyStage implements PreparationStage {
       task.forEachPartition(
           partition -> {
             reader.readPartition(partition, edges);
-            adjacency.startPartition(
-                table.getElementCount(SectionKind.VERTEX_IDS, partition), edges.getRecordCount());
+            SectionWriter.checkElementCount(edges.getRecordCount());
+            adjacency.startPartition(table.getElementCount(SectionKind.VERTEX_IDS, partition));
             if (isOut) {
               try (VertexFinder finder = new VertexFinder(table, partition)) {
                 edges.scanRecords(

@@ -16,10 +16,8 @@ final class AdjacencyWriter implements AutoCloseable {
   private final SectionBuilder targets = new SectionBuilder();
   private final SectionBuilder weights = new SectionBuilder();
   private long degreesAddress;
-  private long targetsAddress;
-  private long weightsAddress;
   private int vertexCount;
-  private int edgeCount;
+  private long edgeCount;
   private long pendingBits;
   private int pendingBitCount;
 
@@ -29,16 +27,12 @@ final class AdjacencyWriter implements AutoCloseable {
     this.weighted = weighted;
   }
 
-  void startPartition(int newVertexCount, long expectedEdgeCount) {
-    SectionWriter.checkElementCount(expectedEdgeCount);
+  void startPartition(int newVertexCount) {
     vertexCount = newVertexCount;
     edgeCount = 0;
     pendingBits = 0;
     pendingBitCount = 0;
     degreesAddress = degrees.appendArray((vertexCount + 1L) * Integer.BYTES);
-    targetsAddress =
-        targets.appendArray(Math.ceilDiv(expectedEdgeCount * targetBitCount, Byte.SIZE));
-    weightsAddress = weighted ? weights.appendArray(expectedEdgeCount * Double.BYTES) : 0;
   }
 
   /** Adds the next edge in sorted order. */
@@ -47,17 +41,17 @@ final class AdjacencyWriter implements AutoCloseable {
     NativeMemory.setInt(degreesAddress, vertex, NativeMemory.getInt(degreesAddress, vertex) + 1);
     pendingBits |= target << pendingBitCount;
     pendingBitCount += targetBitCount;
-    NativeMemory.setLong(targetsAddress, 0, pendingBits);
-    targetsAddress += pendingBitCount >>> 3;
+    targets.appendBytes(pendingBits, pendingBitCount >>> 3);
     pendingBits >>>= pendingBitCount & ~7;
     pendingBitCount &= 7;
     if (weighted) {
-      NativeMemory.setLong(weightsAddress, edgeCount, weightBits);
+      weights.appendBytes(weightBits, Long.BYTES);
     }
     edgeCount++;
   }
 
   void finishPartition(int partition) throws IOException {
+    targets.appendBytes(pendingBits, Math.ceilDiv(pendingBitCount, Byte.SIZE));
     writer.writeSection(degrees, SectionKind.DEGREES, partition, vertexCount);
     writer.writeSection(targets, SectionKind.TARGETS, partition, edgeCount);
     if (weighted) {

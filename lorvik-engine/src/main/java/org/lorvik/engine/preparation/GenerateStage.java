@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Locale;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
@@ -25,12 +26,16 @@ final class GenerateStage implements PreparationStage {
   /** Plans the first stage of a generate job. */
   static NextStep planGeneration(TaskContext context) {
     GenerateSpec spec = context.spec().getGenerate();
-    int chunkCount = createGenerator(spec).getChunkCount();
+    GraphGenerator generator = createGenerator(context);
+    int chunkCount = generator.getChunkCount();
     PreparationState.Builder state =
         PreparationState.newBuilder().setEdgeCount(spec.getEdgeCount());
     if (spec.getStoredGraph()) {
-      return TaskBounds.assignTasks(
-          context, state.setPhase(PreparationPhase.READ_INPUT), chunkCount, _ -> 1);
+      state.setPhase(
+          generator.getDenseVertexCount() > 0
+              ? PreparationPhase.SAMPLE_EDGES
+              : PreparationPhase.READ_INPUT);
+      return TaskBounds.assignTasks(context, state, chunkCount, _ -> 1);
     }
     int fileCount = Math.clamp(chunkCount / MIN_CHUNKS_PER_FILE, 1, MAX_FILE_COUNT);
     for (long file = 0; file <= fileCount; file++) {
@@ -40,11 +45,32 @@ final class GenerateStage implements PreparationStage {
   }
 
   static void generateChunks(PreparationTask task, EdgeSink sink) {
-    GraphGenerator generator = createGenerator(task.getContext().spec().getGenerate());
+    GraphGenerator generator = createGenerator(task.getContext());
     for (int chunk = task.getFirstItem(); chunk < task.getEndItem(); chunk++) {
       task.checkCancellation();
       generator.generateChunk(chunk, sink);
     }
+  }
+
+  /** Passes a chunk's edges to {@code sink} as records (source, target). */
+  static void generateRecords(GraphGenerator generator, int chunk, RecordSink sink) {
+    generator.generateChunk(
+        chunk,
+        new EdgeSink() {
+          @Override
+          public void addEdge(long source, long target, double weight) {
+            try {
+              sink.addRecord(source, target, Double.doubleToRawLongBits(weight));
+            } catch (IOException exception) {
+              throw new UncheckedIOException(exception);
+            }
+          }
+
+          @Override
+          public void addVertex(long id) {
+            throw new IllegalStateException("generated vertex " + id + " has no edge");
+          }
+        });
   }
 
   @Override
@@ -75,7 +101,8 @@ final class GenerateStage implements PreparationStage {
     return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
   }
 
-  private static GraphGenerator createGenerator(GenerateSpec spec) {
+  static GraphGenerator createGenerator(TaskContext context) {
+    GenerateSpec spec = context.spec().getGenerate();
     try {
       return GraphGenerator.create(
           spec.getModel(),

@@ -94,7 +94,12 @@ public final class GraphPreparation implements StageRunner {
   private static NextStep finishStage(
       TaskContext context, PreparationState state, PreparationResult results) throws IOException {
     PreparationTask planner = new PreparationTask(context, state, PreparationTask.PLANNING_INDEX);
-    return getStage(state).finishStage(planner, results);
+    NextStep next = getStage(state).finishStage(planner, results);
+    boolean hasNewRuns =
+        results.getEdgeRunsCount() > 0 && state.getPhase() != PreparationPhase.MERGE_RUNS;
+    return hasNewRuns && next instanceof NextStep.RunStage(var readerState)
+        ? new NextStep.RunStage(MergeStage.insertMerge(context, readerState))
+        : next;
   }
 
   private static StagePlan createPlan(TaskContext context, PreparationState state)
@@ -127,6 +132,9 @@ public final class GraphPreparation implements StageRunner {
     return switch (state.getPhase()) {
       case GENERATE_TEXT -> new GenerateStage();
       case READ_INPUT, NUMBER_EDGES -> new InputStage();
+      case SAMPLE_EDGES -> new EdgeSampleStage();
+      case GENERATE_ADJACENCY -> new GeneratedAdjacencyStage();
+      case MERGE_RUNS -> new MergeStage();
       case READ_STRING_INPUT -> new StringInputStage();
       case SORT_STRING_IDS -> new StringSortStage();
       case COLLECT_VERTICES -> new VertexStage();

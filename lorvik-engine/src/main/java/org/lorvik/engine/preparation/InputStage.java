@@ -64,6 +64,13 @@ final class InputStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
+    return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
+  }
+
+  /** Chooses the partition bounds from the samples in {@code results}, and plans {@code phase}. */
+  static NextStep planPartitions(
+      PreparationTask planner, PreparationResult results, PreparationPhase phase)
+      throws IOException {
     TaskContext context = planner.getContext();
     InputSpec input = getInput(context.spec());
     checkNotEmpty(context, results.getVertexSampleRunsCount());
@@ -71,13 +78,15 @@ final class InputStage implements PreparationStage {
     GraphProperties.Builder properties =
         checkWeights(planner, results)
             .setUndirected(input.getUndirected())
-            .setWeighted(results.getEdgeRunsList().stream().anyMatch(SortedRun::getWeighted));
+            .setWeighted(
+                results.getWeighted()
+                    || results.getEdgeRunsList().stream().anyMatch(SortedRun::getWeighted));
     try (PartitionSampler sampler = new PartitionSampler(planner, input.getPartitionCount())) {
       properties.addAllFirstVertexIds(sampler.chooseBounds(results, edgeCount));
     }
     PreparationState.Builder state =
         planner
-            .createNextState(PreparationPhase.COLLECT_VERTICES, results.getEdgeRunsList())
+            .createNextState(phase, results.getEdgeRunsList())
             .addAllIdRuns(results.getIdRunsList())
             .setEdgeCount(edgeCount);
     startManifest(context, state, properties);

@@ -53,7 +53,8 @@ final class PartitionSampler implements AutoCloseable {
   void addEdge(long source, long target) throws IOException {
     if (edgeCount++ % LIMIT_UPDATE_INTERVAL == 0) {
       task.checkCancellation();
-      edgeHashLimit = getEdgeHashLimit(edgeCount);
+      long generatedEdgeCount = task.getContext().spec().getGenerate().getEdgeCount();
+      edgeHashLimit = getEdgeHashLimit(Math.max(edgeCount, generatedEdgeCount));
     }
     long hash = mixBits(mixBits(~source) + target) >>> 2;
     if (hash < edgeHashLimit) {

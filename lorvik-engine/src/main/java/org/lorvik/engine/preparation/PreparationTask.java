@@ -44,6 +44,11 @@ final class PreparationTask {
     return context.storage();
   }
 
+  /** Returns the useful number of concurrent reads of runs, which is 1 unless they are remote. */
+  int getRequestConcurrency() {
+    return getStorage().getRequestConcurrency(state.getTemporaryDirectory());
+  }
+
   int getTaskIndex() {
     return taskIndex;
   }

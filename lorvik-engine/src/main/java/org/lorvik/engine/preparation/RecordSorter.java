@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.SortedRun;
  */
 final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
   // A larger buffer costs page faults and cache misses, and only saves the readers some requests.
+  // In remote storage the requests cost more, so these limits do not apply.
   private static final long MIN_USEFUL_BYTES = 32 << 20;
   private static final long USEFUL_BYTES_PER_READER = 512 << 10;
 
@@ -26,7 +27,8 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
     this.task = task;
     long readerCount = task.getState().getTaskBoundsCount();
     long usefulBytes = Math.max(MIN_USEFUL_BYTES, readerCount * USEFUL_BYTES_PER_READER);
-    memoryBytes = Math.min(task.getMemoryBytes(memoryShare), usefulBytes);
+    long maxBytes = task.getMemoryBytes(memoryShare);
+    memoryBytes = task.getRequestConcurrency() > 1 ? maxBytes : Math.min(maxBytes, usefulBytes);
     records = new RecordBuffer(false, memoryBytes);
   }
 

@@ -1,9 +1,11 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.proto.SortedRun;
 
 /** Reads consecutive key ranges, one per partition, from a set of sorted runs. */
@@ -11,7 +13,7 @@ final class ShuffleReader implements AutoCloseable {
   private static final long MAX_WINDOW_BYTES = 1 << 20;
 
   private final long[] firstKeys;
-  private final List<RunCursor> cursors = new ArrayList<>();
+  private final Map<Integer, RunCursor> cursors = new TreeMap<>();
 
   /**
    * Opens the runs for the partitions from {@code first} up to {@code end}.
@@ -30,17 +32,23 @@ final class ShuffleReader implements AutoCloseable {
         runs.stream()
             .filter(run -> run.getMaxKey() >= minKey && run.getMinKey() <= maxKey)
             .toList();
-    try {
-      for (SortedRun run : overlappingRuns) {
-        long windowBytes =
-            Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / overlappingRuns.size());
-        RunCursor cursor = new RunCursor(task.getStorage(), run, minKey, maxKey, windowBytes);
-        cursors.add(cursor);
-        do {
-          cursor.readNextRecord();
-        } while (minKey != Long.MIN_VALUE && cursor.hasRecordUpTo(minKey - 1));
-      }
-    } catch (IOException | RuntimeException exception) {
+    long windowBytes =
+        Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / Math.max(1, overlappingRuns.size()));
+    try (ParallelExecutor executor = ParallelExecutor.create(task.getRequestConcurrency())) {
+      executor.runLoop(
+          overlappingRuns.size(),
+          (_, index) -> {
+            RunCursor cursor =
+                new RunCursor(
+                    task.getStorage(), overlappingRuns.get(index), minKey, maxKey, windowBytes);
+            synchronized (cursors) {
+              cursors.put(index, cursor);
+            }
+            do {
+              cursor.readNextRecord();
+            } while (minKey != Long.MIN_VALUE && cursor.hasRecordUpTo(minKey - 1));
+          });
+    } catch (RuntimeException exception) {
       close();
       throw exception;
     }
@@ -57,7 +65,7 @@ final class ShuffleReader implements AutoCloseable {
       return;
     }
     long maxKey = getMaxKey(partition + 1);
-    for (RunCursor cursor : cursors) {
+    for (RunCursor cursor : cursors.values()) {
       while (cursor.hasRecordUpTo(maxKey)) {
         cursor.transferRecord(sink);
       }
@@ -67,7 +75,7 @@ final class ShuffleReader implements AutoCloseable {
   /** Reads all remaining records in sorted order. */
   void mergeRuns(RecordSink sink) throws IOException {
     PriorityQueue<RunCursor> queue = new PriorityQueue<>(RunCursor::compareRecords);
-    queue.addAll(cursors);
+    queue.addAll(cursors.values());
     for (RunCursor cursor = queue.poll(); cursor != null; cursor = queue.poll()) {
       RunCursor next = queue.peek();
       while (cursor.hasRecordUpTo(Long.MAX_VALUE)) {
@@ -82,7 +90,7 @@ final class ShuffleReader implements AutoCloseable {
 
   @Override
   public void close() {
-    cursors.forEach(RunCursor::close);
+    cursors.values().forEach(RunCursor::close);
   }
 
   private boolean isEmpty(int first, int end) {

@@ -48,7 +48,7 @@ class AdjacencyWriterTest {
     try (SectionWriter sections = new SectionWriter(task, "edges");
         AdjacencyWriter writer =
             new AdjacencyWriter(sections, Adjacency.getTargetBitCount(vertexCount), false)) {
-      writer.startPartition(1, targets.length);
+      writer.startPartition(1);
       for (long target : targets) {
         writer.addEdge(0, target, 0);
       }

@@ -3,14 +3,20 @@ package org.lorvik.engine.preparation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.proto.GenerateSpec;
 import org.lorvik.engine.proto.GraphRequirements;
@@ -155,26 +161,83 @@ class GraphPreparationTest {
             KEYS);
   }
 
-  @Test
-  void generatedTextImportsToTheGeneratedGraph() throws IOException {
-    GenerateSpec spec =
+  @ParameterizedTest
+  @CsvSource({
+    "rmat, 500, 5000, 0, true, false, collect vertices",
+    "hub, 500, 5000, 7, false, false, generate adjacency",
+    "hub, 500, 300, 7, false, false, collect vertices",
+    "grid, 500, 2000, 7, false, false, generate adjacency",
+    "web, 1, 3, 0, false, false, generate adjacency",
+    "web, 500, 5000, 700, true, false, generate adjacency",
+    "web, 500, 5000, 9, true, true, generate adjacency",
+    "web, 500, 300, 0, false, false, generate adjacency",
+    "web, 500, 300, 0, false, true, collect vertices",
+    "web, 100000, 1100000, 0, false, false, generate adjacency"
+  })
+  void generatedTextImportsToTheGeneratedGraph(
+      String model,
+      long vertexCount,
+      long edgeCount,
+      int partitionCount,
+      boolean weighted,
+      boolean shuffledIds,
+      String expectedStageName)
+      throws IOException {
+    GenerateSpec.Builder spec =
         GenerateSpec.newBuilder()
-            .setModel("rmat")
-            .setVertexCount(500)
-            .setEdgeCount(5000)
-            .setWeighted(true)
-            .build();
-    cluster.generateGraph(spec, "mem:/text");
-    cluster.generateGraph(spec.toBuilder().setStoredGraph(true).build(), "mem:/stored");
-
+            .setModel(model)
+            .setVertexCount(vertexCount)
+            .setEdgeCount(edgeCount)
+            .setWeighted(weighted)
+            .setShuffledIds(shuffledIds);
+    GraphRequirements none = GraphRequirements.getDefaultInstance();
+    cluster.generateGraph(spec.build(), "mem:/text");
     PreparedGraph fromText =
-        cluster.prepareGraph(TestCluster.createInput("mem:/text").build(), REQUIREMENTS);
-    PreparedGraph stored =
-        cluster.prepareGraph(TestCluster.createInput("mem:/stored").build(), REQUIREMENTS);
+        cluster.prepareGraph(
+            TestCluster.createInput("mem:/text").setPartitionCount(partitionCount).build(), none);
+    List<String> stageNames = new ArrayList<>();
+    cluster.stageListener = stage -> stageNames.add(stage.getName());
+    cluster.taskMemoryBytes = edgeCount * 8;
 
+    cluster.generateGraph(
+        spec.setStoredGraph(true).setPartitionCount(partitionCount).build(), "mem:/stored");
+
+    PreparedGraph stored =
+        cluster.prepareGraph(TestCluster.createInput("mem:/stored").build(), none);
     assertThat(cluster.listFiles("mem:/text")).containsExactly("mem:/text/part-00000");
-    assertThat(stored.getEdgeCount()).isEqualTo(5000);
+    assertThat(stored.getEdgeCount()).isEqualTo(edgeCount);
     assertThat(cluster.readSections(stored)).isEqualTo(cluster.readSections(fromText));
+    // Planning runs the stages of a single partition itself.
+    assertThat(stageNames.contains(expectedStageName)).isEqualTo(vertexCount > 1);
+  }
+
+  @Test
+  void manyTasksShuffleInTwoLevels() throws IOException {
+    Random random = new Random(1);
+    String text =
+        IntStream.range(0, 6000)
+            .mapToObj(
+                index ->
+                    "%d %d %d\n"
+                        .formatted(
+                            random.nextInt(-4000, 4000),
+                            index % 50 == 0 ? 7 : random.nextInt(-4000, 4000),
+                            2 + index % 3))
+            .collect(Collectors.joining());
+    InputSpec input = cluster.writeInput(text).toBuilder().setPartitionCount(200).build();
+    Map<String, ByteString> expected =
+        cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS));
+    List<String> stageNames = new ArrayList<>();
+    cluster.stageListener = stage -> stageNames.add(stage.getName());
+    cluster.threadCount = 60;
+    cluster.taskMemoryBytes = 1600;
+    cluster.useRemoteStorage();
+
+    assertThat(cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS))).isEqualTo(expected);
+    assertThat(stageNames)
+        .containsSequence("merge runs", "collect vertices", "index targets", "merge runs")
+        .containsSequence("transpose edges", "merge runs", "write adjacency")
+        .endsWith("merge runs", "build rows");
   }
 
   @Test

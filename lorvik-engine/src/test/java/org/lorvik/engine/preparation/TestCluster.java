@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,19 @@ final class TestCluster implements StageRunner {
 
   static InputSpec.Builder createInput(String location) {
     return InputSpec.newBuilder().setLocation(location);
+  }
+
+  /** Makes the storage ask for concurrent requests, as S3 and HDFS do. */
+  void useRemoteStorage() {
+    storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getRequestConcurrency")
+                        ? 2
+                        : method.invoke(files, arguments));
   }
 
   InputSpec writeInput(String text) throws IOException {

@@ -1,5 +1,6 @@
 package org.lorvik.storage.hdfs;
 
+import static org.lorvik.storage.StorageExceptions.callBackend;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
 
@@ -34,6 +35,8 @@ import org.lorvik.storage.StorageOutput;
 public final class HdfsStorage extends RemoteStorage {
   private final Configuration configuration = new HdfsConfiguration();
   private final Map<String, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
+
+  private final OpenFileCache openFiles = new OpenFileCache(this::openFile);
 
   public HdfsStorage() throws IOException {
     configuration.addResource(HdfsStorage.class.getResource("client-defaults.xml"));
@@ -98,6 +101,14 @@ public final class HdfsStorage extends RemoteStorage {
     try (FSDataInputStream input = openFile(location)) {
       return Segments.fillSegment(
           (buffer, position) -> input.read(position, buffer), offset, destination);
+    }
+  }
+
+  @Override
+  public void readImmutableRange(String location, long offset, MemorySegment destination)
+      throws IOException {
+    if (!callBackend("read", location, () -> openFiles.readRange(location, offset, destination))) {
+      throw createEndOfFileException(location, offset + destination.byteSize());
     }
   }
 

@@ -1,0 +1,54 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.formats.GraphGenerator;
+
+/**
+ * Samples a generated graph whose vertex ids are their own indexes. It shuffles only the edges
+ * whose source is outside their chunk's range; {@link GeneratedAdjacencyStage} generates the others
+ * again.
+ */
+final class EdgeSampleStage implements PreparationStage {
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    GraphGenerator generator = GenerateStage.createGenerator(task.getContext());
+    int partitionCount = task.getContext().spec().getGenerate().getPartitionCount();
+    PreparationResult.Builder result = PreparationResult.newBuilder();
+    try (RecordSorter edges = new RecordSorter(task, 12);
+        PartitionSampler sampler = new PartitionSampler(task, partitionCount)) {
+      task.forEachPartition(
+          chunk -> {
+            long firstSource = generator.getFirstSource(chunk);
+            long endSource = generator.getFirstSource(chunk + 1);
+            GenerateStage.generateRecords(
+                generator,
+                chunk,
+                (source, target, weightBits) -> {
+                  sampler.addEdge(source, target);
+                  if (source < firstSource || source >= endSource) {
+                    edges.addRecord(source, target, weightBits);
+                  } else if (weightBits != RecordSink.UNIT_WEIGHT) {
+                    result.setWeighted(true);
+                  }
+                });
+          });
+      long vertexCount = generator.getDenseVertexCount();
+      long idsPerChunk = Math.ceilDiv(vertexCount, generator.getChunkCount());
+      LongStream.range(
+              idsPerChunk * task.getFirstItem(),
+              Math.min(vertexCount, idsPerChunk * task.getEndItem()))
+          .forEach(sampler::addVertex);
+      sampler.finishSamples(result);
+      return result.addAllEdgeRuns(edges.finishRuns()).build();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    return InputStage.planPartitions(planner, results, PreparationPhase.GENERATE_ADJACENCY);
+  }
+}

@@ -1,0 +1,123 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.formats.GraphGenerator;
+
+/** Writes the ids and out-edges of the graph that {@link EdgeSampleStage} sampled. */
+final class GeneratedAdjacencyStage implements PreparationStage {
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    GraphGenerator generator = GenerateStage.createGenerator(task.getContext());
+    long vertexCount = generator.getDenseVertexCount();
+    long[] firstIds =
+        LongStream.concat(Arrays.stream(task.getFirstVertexIds()), LongStream.of(vertexCount))
+            .map(id -> Math.clamp(id, 0, vertexCount))
+            .toArray();
+    int chunkCount = generator.getChunkCount();
+    boolean hasLocality = generator.getFirstSource(chunkCount) > 0;
+    long firstId = firstIds[task.getFirstItem()];
+    long endId = firstIds[task.getEndItem()];
+    // The edges are sorted one chunk at a time, or one partition at a time if all were shuffled.
+    long[] bounds =
+        (hasLocality
+                ? IntStream.rangeClosed(0, chunkCount).mapToLong(generator::getFirstSource)
+                : Arrays.stream(firstIds))
+            .map(id -> Math.clamp(id, firstId, endId))
+            .toArray();
+    boolean weighted = task.getState().getManifest().getProperties().getWeighted();
+    try (ShuffleReader reader =
+            new ShuffleReader(
+                task, task.getState().getEdgeRunsList(), bounds, 0, bounds.length - 1);
+        RecordSorter edges = new RecordSorter(task, 10);
+        SectionWriter writer = new SectionWriter(task, "edges");
+        AdjacencyWriter adjacency =
+            new AdjacencyWriter(writer, Adjacency.getTargetBitCount(vertexCount), weighted)) {
+      writeIds(task, firstIds, writer);
+      PartitionSplitter splitter = new PartitionSplitter(task, firstIds, adjacency);
+      for (int range = 0; range < bounds.length - 1; range++) {
+        task.checkCancellation();
+        long firstSource = bounds[range];
+        long endSource = bounds[range + 1];
+        if (hasLocality && firstSource < endSource) {
+          GenerateStage.generateRecords(
+              generator,
+              range,
+              (source, target, weightBits) -> {
+                if (source >= firstSource && source < endSource) {
+                  edges.addRecord(source, target, weightBits);
+                }
+              });
+        }
+        reader.readPartition(range, edges);
+        edges.scanRecords(splitter);
+        edges.clearRecords();
+      }
+      splitter.finishPartitions(endId);
+      return writer.commitFile().build();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    return Manifests.publishManifest(planner, results.getColumnsList());
+  }
+
+  private static void writeIds(PreparationTask task, long[] firstIds, SectionWriter writer)
+      throws IOException {
+    try (SectionBuilder section = new SectionBuilder()) {
+      task.forEachPartition(
+          partition -> {
+            SectionWriter.checkElementCount(firstIds[partition + 1] - firstIds[partition]);
+            AscendingListWriter ids = new AscendingListWriter(section);
+            LongStream.range(firstIds[partition], firstIds[partition + 1]).forEach(ids::addValue);
+            writer.writeSection(section, SectionKind.VERTEX_IDS, partition, ids.getCount());
+          });
+    }
+  }
+
+  /** Divides sorted records (source, target) among a task's partitions. */
+  private static final class PartitionSplitter implements RecordSink {
+    private final long[] firstIds;
+    private final int endPartition;
+    private final AdjacencyWriter adjacency;
+    private int partition;
+
+    PartitionSplitter(PreparationTask task, long[] firstIds, AdjacencyWriter adjacency) {
+      this.firstIds = firstIds;
+      this.adjacency = adjacency;
+      partition = task.getFirstItem();
+      endPartition = task.getEndItem();
+      startPartition();
+    }
+
+    @Override
+    public void addRecord(long source, long target, long weightBits) throws IOException {
+      if (source >= firstIds[partition + 1]) {
+        finishPartitions(source);
+      }
+      adjacency.addEdge((int) (source - firstIds[partition]), target, weightBits);
+    }
+
+    /** Finishes the partitions whose ids are all below {@code endId}. */
+    void finishPartitions(long endId) throws IOException {
+      while (partition < endPartition && firstIds[partition + 1] <= endId) {
+        adjacency.finishPartition(partition++);
+        if (partition < endPartition) {
+          startPartition();
+        }
+      }
+    }
+
+    private void startPartition() {
+      adjacency.startPartition((int) (firstIds[partition + 1] - firstIds[partition]));
+    }
+  }
+}

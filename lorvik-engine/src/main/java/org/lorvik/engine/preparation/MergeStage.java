@@ -1,0 +1,98 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SortedRun;
+
+/**
+ * The optional first level of a shuffle. A task merges one key range of one group of runs, so a
+ * shuffle between n tasks takes 2n√n reads instead of n².
+ */
+final class MergeStage implements PreparationStage {
+  /** Fewer reads per task take less time than another stage. */
+  private static final int MIN_RUN_COUNT = 256;
+
+  private static final int MIN_RANGE_COUNT = 4;
+
+  // The estimated bytes that can be merged in the time that a reader needs to open a run.
+  private static final long LOCAL_BYTES_PER_READ = 8 << 10;
+  private static final long REMOTE_BYTES_PER_READ = 256 << 10;
+
+  /** Returns a stage that merges the runs of {@code reader} if that pays, or else the reader. */
+  static PreparationState.Builder insertMerge(TaskContext context, PreparationState.Builder reader)
+      throws IOException {
+    int readerCount = reader.getTaskBoundsCount() - 1;
+    int runCount = reader.getEdgeRunsCount();
+    int rangeCount = (int) (readerCount / Math.sqrt(runCount));
+    long totalBytes =
+        Stream.concat(reader.getEdgeRunsList().stream(), reader.getIdRunsList().stream())
+            .mapToLong(SortedRun::getIndexOffset)
+            .sum();
+    boolean isRemote =
+        context.storage().getRequestConcurrency(context.locations().jobDirectory()) > 1;
+    long bytesPerRead = isRemote ? REMOTE_BYTES_PER_READ : LOCAL_BYTES_PER_READ;
+    if (runCount < MIN_RUN_COUNT
+        || rangeCount < MIN_RANGE_COUNT
+        || totalBytes > bytesPerRead * runCount * readerCount) {
+      return reader;
+    }
+    PreparationTask task =
+        new PreparationTask(context, reader.build(), PreparationTask.PLANNING_INDEX);
+    long[] firstKeys =
+        reader.hasGraph() ? task.openGraph().getFirstVertexIndexes() : task.getFirstVertexIds();
+    PreparationState.Builder state =
+        PreparationState.newBuilder()
+            .setPhase(PreparationPhase.MERGE_RUNS)
+            .addAllEdgeRuns(reader.getEdgeRunsList())
+            .addAllIdRuns(reader.getIdRunsList())
+            .addAllRunDirectories(reader.getRunDirectoriesList())
+            .setReaderState(reader.clearEdgeRuns().clearIdRuns().clearRunDirectories());
+    for (int range = 0; range < rangeCount; range++) {
+      state.addFirstMergeKeys(firstKeys[reader.getTaskBounds(range * readerCount / rangeCount)]);
+    }
+    IntStream.rangeClosed(0, readerCount / rangeCount * rangeCount).forEach(state::addTaskBounds);
+    return state;
+  }
+
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    return PreparationResult.newBuilder()
+        .addAllEdgeRuns(mergeGroup(task, task.getState().getEdgeRunsList()))
+        .addAllIdRuns(mergeGroup(task, task.getState().getIdRunsList()))
+        .build();
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results) {
+    return new NextStep.RunStage(
+        planner.getState().getReaderState().toBuilder()
+            .addAllEdgeRuns(results.getEdgeRunsList())
+            .addAllIdRuns(results.getIdRunsList())
+            .addRunDirectories(planner.getState().getTemporaryDirectory()));
+  }
+
+  private static List<SortedRun> mergeGroup(PreparationTask task, List<SortedRun> runs)
+      throws IOException {
+    long[] firstKeys =
+        task.getState().getFirstMergeKeysList().stream().mapToLong(Long::longValue).toArray();
+    int groupCount = (task.getState().getTaskBoundsCount() - 1) / firstKeys.length;
+    int range = task.getTaskIndex() % firstKeys.length;
+    // Groups interleave, because consecutive runs of a graph with locality fill the same range.
+    List<SortedRun> group =
+        IntStream.range(0, runs.size())
+            .filter(index -> index % groupCount == task.getTaskIndex() / firstKeys.length)
+            .mapToObj(runs::get)
+            .toList();
+    try (ShuffleReader reader = new ShuffleReader(task, group, firstKeys, range, range + 1);
+        RecordSorter sorter = new RecordSorter(task, 14)) {
+      reader.readPartition(range, sorter);
+      return sorter.finishRuns();
+    }
+  }
+}
