@@ -1,9 +1,10 @@
 package org.lorvik.benchmarks;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.lorvik.algorithms.Algorithms;
 import org.lorvik.benchmarks.check.AnswerChecker;
 import org.lorvik.benchmarks.check.EdgeSource;
 import org.lorvik.benchmarks.check.WrongAnswerException;
+import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikException;
 import org.lorvik.storage.Locations;
@@ -18,12 +20,17 @@ import org.lorvik.testing.cluster.JobOutput;
 
 /** Runs each algorithm's failure-free jobs and crash jobs, and checks their outputs. */
 final class Benchmark {
+  /** The programs that are not built in. They have no reference implementation. */
+  static final Map<String, Class<?>> PROGRAMS =
+      Map.of("oscillators", CoupledOscillators.class, "idle", TokenPassing.class);
+
   private final BenchmarkOptions options;
   private final BenchmarkCluster cluster;
   private final Path graph;
   private final Report report;
   private final JobOutput output;
   private final AnswerChecker checker;
+  private String expectedHash = "";
 
   Benchmark(BenchmarkOptions options, BenchmarkCluster cluster, Path graph, Report report) {
     this.options = options;
@@ -41,16 +48,28 @@ final class Benchmark {
   }
 
   void measureAlgorithm(String algorithm) throws IOException, InterruptedException {
-    JobTrace failureFree = runFailureFree(algorithm, 1);
-    String expectedHash = output.computeHash();
+    int interval = options.getCheckpointInterval();
+    BenchmarkCluster.Result failureFree = runFailureFree(algorithm, "run1", interval);
+    expectedHash = output.computeHash();
     System.err.println("Checking the answer of " + algorithm);
-    String checkName = checker.checkOutput(algorithm, output, failureFree.status().edgeCount());
-    BenchmarkCluster.deleteDirectory(output.directory());
+    String checkName =
+        PROGRAMS.containsKey(algorithm)
+            ? "same_bytes_only"
+            : checker.checkOutput(algorithm, output, failureFree.status().edgeCount());
     // Returns the check's heap to the system before the next timed job.
     System.gc();
-    for (int runNumber = 2; runNumber <= options.runCount; runNumber++) {
-      failureFree = runFailureFree(algorithm, runNumber);
-      compareAndDeleteOutput(expectedHash);
+    double[] loggingCosts = new double[options.runCount];
+    for (int runNumber = 1; runNumber <= options.runCount; runNumber++) {
+      if (runNumber > 1) {
+        failureFree = runFailureFree(algorithm, "run" + runNumber, interval);
+      }
+      compareAndDeleteOutput();
+      if (options.measuresLoggingCost) {
+        JobTrace unlogged = runFailureFree(algorithm, "unlogged" + runNumber, 0).trace();
+        compareAndDeleteOutput();
+        loggingCosts[runNumber - 1] =
+            100 * (failureFree.trace().getJobSeconds() / unlogged.getJobSeconds() - 1);
+      }
     }
     report
         .common
@@ -58,95 +77,92 @@ final class Benchmark {
         .putValue("edges", failureFree.status().edgeCount())
         .putValue("partitions", failureFree.status().partitions().size())
         .putValue("workers", options.workerCount)
-        .putValue("checkpoint_interval", options.getCheckpointInterval());
-
-    int killSuperstep = options.getKillSuperstep();
-    if (options.crashCount > 0 && killSuperstep >= failureFree.status().superstep()) {
-      throw failureFree.createLateCrashException(killSuperstep);
+        .putValue("checkpoint_interval", interval);
+    Metrics summary =
+        new Metrics()
+            .putValue("jit", options.runCount == 1 ? "cold" : "warm")
+            .putAll(failureFree.metrics());
+    if (options.measuresLoggingCost) {
+      // The first pair is left out, because its logged job is cold.
+      summary.putNumber(
+          "logging_cost_percent",
+          Metrics.computeQuantile(Arrays.copyOfRange(loggingCosts, 1, options.runCount), 0.5));
     }
-    List<Metrics> crashes = new ArrayList<>();
-    for (int crashNumber = 1; crashNumber <= options.crashCount; crashNumber++) {
-      System.err.println("Running " + algorithm + " with a crash after superstep " + killSuperstep);
-      JobTrace trace =
-          cluster.runJob(
-              createRequest(algorithm), new BenchmarkCluster.Crash(killSuperstep, crashNumber));
-      compareAndDeleteOutput(expectedHash);
-      Metrics metrics =
-          new Metrics()
-              .putValue("jit", crashNumber == 1 ? "warm" : "warm_except_replacement")
-              .putAll(trace.computeMetrics())
-              .putAll(trace.computeCrashMetrics(killSuperstep, failureFree));
-      report.addJob(algorithm + ".crash" + crashNumber, metrics);
-      if (isMistimed(metrics)) {
-        System.err.println(
-            "Warning: the crash did not recover from the intended checkpoint, so its stall is not"
-                + " comparable; raise --checkpoint-interval");
+    report.addSummary(
+        algorithm, summary.putValue("check", checkName).putValue("sha256", expectedHash));
+    if (options.crashCount > 0) {
+      for (FaultInjector.Fault fault : options.faults) {
+        measureFault(algorithm, fault, failureFree.trace());
       }
-      crashes.add(metrics);
     }
-    report.addAlgorithm(
-        algorithm,
-        describeFailureFree(failureFree, options.runCount)
-            .putAll(summarizeCrashes(crashes))
-            .putValue("check", checkName)
-            .putValue("sha256", expectedHash));
   }
 
-  private JobTrace runFailureFree(String algorithm, int runNumber)
+  private BenchmarkCluster.Result runFailureFree(
+      String algorithm, String runName, int checkpointInterval)
       throws IOException, InterruptedException {
     System.err.println("Running " + algorithm + " without a failure");
-    JobTrace trace = cluster.runJob(createRequest(algorithm), null);
-    report.addJob(algorithm + ".run" + runNumber, describeFailureFree(trace, runNumber));
-    if (!trace.listEvents("worker_lost").isEmpty()) {
-      throw new LorvikException(
-          "the failure-free job lost a worker: "
-              + trace.listEvents("worker_lost").getFirst().json());
+    BenchmarkCluster.Result result =
+        cluster.runJob(
+            createRequest(algorithm).setField("run.checkpoint_interval", checkpointInterval), null);
+    report.addJob(algorithm + "." + runName, result.metrics());
+    List<JobEvent> losses = result.trace().listEvents("worker_lost");
+    if (!losses.isEmpty()) {
+      throw new LorvikException("the failure-free job lost a worker: " + losses.getFirst().json());
     }
-    return trace;
+    return result;
   }
 
-  private static Metrics describeFailureFree(JobTrace trace, int runNumber) {
-    return new Metrics()
-        .putValue("jit", runNumber == 1 ? "cold" : "warm")
-        .putAll(trace.computeMetrics());
-  }
-
-  /** Returns the stall's median and maximum, and the other metrics of the worst crash. */
-  private Metrics summarizeCrashes(List<Metrics> crashes) {
-    Metrics summary = new Metrics();
-    if (!crashes.isEmpty()) {
-      double[] stalls =
-          crashes.stream().mapToDouble(crash -> crash.getNumber("stall_ms")).toArray();
-      Metrics worst =
-          crashes.stream()
-              .max(Comparator.comparingDouble(crash -> crash.getNumber("stall_ms")))
-              .orElseThrow();
-      summary
-          .putValue("crashes", crashes.size())
-          .putValue("mistimed_crashes", crashes.stream().filter(this::isMistimed).count())
-          .putNumber("median_stall_ms", Metrics.computeQuantile(stalls, 0.5))
-          .putNumber("worst_stall_ms", worst.getNumber("stall_ms"))
-          .putNumber("crash_job_s", worst.getNumber("job_s"));
-      for (String name :
-          List.of(
-              "stall_supersteps",
-              "reload_ms",
-              "redo_ms",
-              "crash_superstep",
-              "crash_offset",
-              "mean_after_crash_ms")) {
-        summary.putNumber(name, worst.getNumber(name));
+  /** Alternates the strategies, so that a drift in the machine's speed affects them equally. */
+  private void measureFault(String algorithm, FaultInjector.Fault fault, JobTrace failureFree)
+      throws IOException, InterruptedException {
+    checkFaultsInTime(
+        options.getFaultSuperstep(options.faultsPerJob - 1) < failureFree.getLastSuperstep(),
+        failureFree);
+    Map<String, CrashSeries> seriesByStrategy = new LinkedHashMap<>();
+    for (String strategy : options.recoveryStrategies) {
+      String name = String.join(".", algorithm, fault.name().toLowerCase(Locale.ROOT), strategy);
+      seriesByStrategy.put(strategy, new CrashSeries(name, failureFree, report));
+    }
+    for (int jobIndex = 0; jobIndex < options.crashCount; jobIndex++) {
+      for (Map.Entry<String, CrashSeries> series : seriesByStrategy.entrySet()) {
+        System.err.println("Running " + series.getValue().name);
+        BenchmarkCluster.Result result =
+            cluster.runJob(
+                createRequest(algorithm)
+                    .setField("run.checkpoint_interval", options.getCheckpointInterval())
+                    .setField(
+                        "run.recovery_strategy",
+                        series.getKey().toUpperCase(Locale.ROOT).replace('-', '_')),
+                new FaultInjector(options, cluster.getProcesses(), fault, jobIndex));
+        compareAndDeleteOutput();
+        checkFaultsInTime(
+            !series.getValue().addJob(result.trace(), result.metrics()).isEmpty(), failureFree);
       }
     }
-    return summary;
+    for (CrashSeries series : seriesByStrategy.values()) {
+      long mistimedCount =
+          series.stalls.stream()
+              .filter(
+                  stall ->
+                      stall.getRedoCount() < options.crashOffset
+                          || stall.getLostWorkerCount() != fault.workerCount)
+              .count();
+      report.addSeries(series, new Metrics().putValue("mistimed_crashes", mistimedCount));
+    }
   }
 
-  private boolean isMistimed(Metrics crash) {
-    return crash.getNumber("crash_superstep") - crash.getNumber("crash_offset")
-        != options.getKillSuperstep() - options.crashOffset;
+  private void checkFaultsInTime(boolean isInTime, JobTrace failureFree) {
+    if (!isInTime) {
+      throw new LorvikException(
+          ("the job ends at superstep %d, before a fault after superstep %d takes effect; lengthen"
+                  + " the job, lower --crash-offset or --crash-checkpoint, or use --crashes 0")
+              .formatted(
+                  failureFree.getLastSuperstep(),
+                  options.getFaultSuperstep(options.faultsPerJob - 1)));
+    }
   }
 
-  private void compareAndDeleteOutput(String expectedHash) throws IOException {
+  private void compareAndDeleteOutput() throws IOException {
     String hash = output.computeHash();
     if (!hash.equals(expectedHash)) {
       throw new WrongAnswerException(
@@ -155,21 +171,30 @@ final class Benchmark {
     BenchmarkCluster.deleteDirectory(output.directory());
   }
 
-  private JobRequest createRequest(String algorithm) {
+  private JobRequest createRequest(String algorithm) throws IOException, InterruptedException {
+    String iterations = Integer.toString(options.iterationCount);
     Map<String, String> parameters =
         switch (algorithm) {
-          case "pagerank", "cdlp" -> Map.of("iterations", Integer.toString(options.iterationCount));
           case "sssp", "bfs" -> Map.of("source", Long.toString(options.sourceId));
-          default -> Map.of();
+          case "wcc" -> Map.of();
+          case "oscillators" ->
+              Map.of("iterations", iterations, "substeps", Integer.toString(options.substepCount));
+          default -> Map.of("iterations", iterations);
         };
-    return JobRequest.createRun(
-            Algorithms.findProgramClass(algorithm).orElseThrow().getName(),
-            graph.toString(),
-            output.directory().toString())
-        .setParameters(parameters)
-        .setField("run.checkpoint_interval", options.getCheckpointInterval())
-        .setField(
-            "run.recovery_strategy",
-            options.recoveryStrategy.toUpperCase(Locale.ROOT).replace('-', '_'));
+    Class<?> program = PROGRAMS.get(algorithm);
+    JobRequest request =
+        JobRequest.createRun(
+                (program == null ? Algorithms.findProgramClass(algorithm).orElseThrow() : program)
+                    .getName(),
+                graph.toString(),
+                output.directory().toString())
+            .setParameters(parameters);
+    if (program != null) {
+      Path jar =
+          Path.of(
+              URI.create(program.getProtectionDomain().getCodeSource().getLocation().toString()));
+      request.setJarLocation(cluster.getProcesses().createClient().uploadJar(jar));
+    }
+    return request;
   }
 }

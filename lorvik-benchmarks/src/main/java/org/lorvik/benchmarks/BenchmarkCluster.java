@@ -6,11 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.cli.cluster.ClusterDirectory;
 import org.lorvik.client.ClusterStatus;
@@ -37,8 +35,8 @@ final class BenchmarkCluster implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::deleteAfterExit);
   private @Nullable TestCluster cluster;
 
-  /** Kills the worker at {@code workerIndex}, in partition order, after {@code superstep}. */
-  record Crash(int superstep, int workerIndex) {}
+  /** A completed job. {@code metrics} has the trace's metrics and the workers' memory. */
+  record Result(JobStatus status, JobTrace trace, Metrics metrics) {}
 
   BenchmarkCluster(BenchmarkOptions options) throws IOException {
     this.options = options;
@@ -61,10 +59,14 @@ final class BenchmarkCluster implements AutoCloseable {
             options.threadCount == 0 ? List.of() : List.of("--threads", options.threadCount));
   }
 
+  TestCluster getProcesses() {
+    return Objects.requireNonNull(cluster);
+  }
+
   /** Restores the worker count, and runs a job to completion. */
-  JobTrace runJob(JobRequest request, @Nullable Crash crash)
+  Result runJob(JobRequest request, @Nullable FaultInjector faults)
       throws IOException, InterruptedException {
-    TestCluster processes = Objects.requireNonNull(cluster);
+    TestCluster processes = getProcesses();
     int missingCount = options.workerCount - processes.listLiveWorkers().size();
     if (missingCount > 0) {
       processes.addWorkers(missingCount);
@@ -75,20 +77,14 @@ final class BenchmarkCluster implements AutoCloseable {
     LorvikClient client = processes.createClient();
     String jobId = client.submitJob(request);
     List<JobEvent> events = new ArrayList<>();
-    String killedWorkerId = "";
     EventPage page = new EventPage(List.of(), 0, false);
     while (!page.ended()) {
       page = client.getEventPage(jobId, page.nextIndex(), Duration.ofSeconds(1));
       for (JsonObject json : page.events()) {
         JobEvent event = new JobEvent(json);
         events.add(event);
-        if (crash != null && event.getType().equals(JobTrace.SUPERSTEP_COMPLETED)) {
-          // Selecting the worker early keeps a request out of the kill's latency.
-          killedWorkerId =
-              killedWorkerId.isEmpty() ? selectWorkerToKill(processes, crash) : killedWorkerId;
-          if (event.getLong("superstep") == crash.superstep() && !killedWorkerId.isEmpty()) {
-            processes.destroyProcess(killedWorkerId);
-          }
+        if (faults != null) {
+          faults.handleEvent(event);
         }
       }
     }
@@ -96,24 +92,18 @@ final class BenchmarkCluster implements AutoCloseable {
     if (status.state() != JobState.COMPLETED) {
       throw new LorvikException("job " + jobId + " is " + status.state() + ": " + status.reason());
     }
-    Map<String, Long> peakMemoryBytes = new TreeMap<>();
-    for (ClusterStatus.Worker worker : processes.listLiveWorkers()) {
-      if (!worker.id().equals(killedWorkerId)) {
-        peakMemoryBytes.put(worker.id(), readPeakMemoryBytes(worker.pid()));
+    JobTrace trace = new JobTrace(events);
+    Metrics metrics = trace.getLastSuperstep() < 0 ? new Metrics() : trace.computeMetrics();
+    if (faults == null) {
+      LongSummaryStatistics peakBytes = new LongSummaryStatistics();
+      for (ClusterStatus.Worker worker : processes.listLiveWorkers()) {
+        peakBytes.accept(readPeakMemoryBytes(worker.pid()));
       }
+      metrics
+          .putValue("peak_memory_mib", peakBytes.getMax() >> 20)
+          .putValue("total_peak_memory_mib", peakBytes.getSum() >> 20);
     }
-    return new JobTrace(status, events, peakMemoryBytes);
-  }
-
-  /** Returns an empty id if no worker has partitions, because the job has ended. */
-  private static String selectWorkerToKill(TestCluster processes, Crash crash)
-      throws InterruptedException {
-    List<ClusterStatus.Worker> owners =
-        processes.listLiveWorkers().stream()
-            .filter(worker -> !worker.partitions().isEmpty())
-            .sorted(Comparator.comparing(worker -> worker.partitions().getFirst()))
-            .toList();
-    return owners.isEmpty() ? "" : owners.get(crash.workerIndex() % owners.size()).id();
+    return new Result(status, trace, metrics);
   }
 
   private static long readPeakMemoryBytes(long pid) throws IOException {

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.client.LorvikException;
 import org.lorvik.formats.InvalidInputException;
 import picocli.CommandLine;
@@ -22,16 +26,25 @@ import picocli.CommandLine.Option;
 public final class BenchmarkCommand implements Callable<Integer> {
   @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
+  @Mixin private Report report;
+
+  @Option(
+      names = "--events",
+      arity = "2..*",
+      paramLabel = "FILE",
+      description =
+          "Run nothing, and analyse files from 'job events --json': a failure-free job, then jobs"
+              + " with faults. Files whose names agree up to the first dot form a series.")
+  private @Nullable List<Path> eventFiles;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
   boolean showsHelp;
 
-  private final PrintWriter output;
-
   private BenchmarkCommand(PrintWriter output) {
-    this.output = output;
+    this.report = new Report(output);
   }
 
   public static void main(String[] arguments) {
@@ -40,7 +53,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   /** Returns 0 for success, 1 for a wrong answer or another failure, and 2 for bad usage. */
   static int runCommand(PrintWriter output, String... arguments) {
-    return new CommandLine(new BenchmarkCommand(output)).execute(arguments);
+    return new CommandLine(new BenchmarkCommand(output))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .execute(arguments);
   }
 
   @Override
@@ -51,7 +66,23 @@ public final class BenchmarkCommand implements Callable<Integer> {
       System.err.println("lorvik-benchmark: " + exception.getMessage());
       return 2;
     }
-    Report report = new Report(output, options.printsJson);
+    try {
+      if (eventFiles == null) {
+        runJobs();
+      } else {
+        analyzeFiles(eventFiles);
+      }
+      report.printSummary();
+    } catch (LorvikException | InvalidInputException | IOException | AssertionError failure) {
+      // The harness reports a failed command as an AssertionError.
+      System.err.println(
+          "lorvik-benchmark: " + (failure instanceof IOException ? failure : failure.getMessage()));
+      return 1;
+    }
+    return 0;
+  }
+
+  private void runJobs() throws IOException, InterruptedException {
     try (BenchmarkCluster cluster = new BenchmarkCluster(options)) {
       cluster.startProcesses();
       Path graph = new GraphStore(options, cluster, report).prepareGraph();
@@ -59,13 +90,26 @@ public final class BenchmarkCommand implements Callable<Integer> {
       for (String algorithm : options.algorithms) {
         benchmark.measureAlgorithm(algorithm);
       }
-    } catch (LorvikException | InvalidInputException | IOException | AssertionError failure) {
-      // The harness reports a failed command as an AssertionError.
-      System.err.println(
-          "lorvik-benchmark: " + (failure instanceof IOException ? failure : failure.getMessage()));
-      return 1;
     }
-    report.printSummary();
-    return 0;
+  }
+
+  private void analyzeFiles(List<Path> files) throws IOException {
+    JobTrace failureFree = JobTrace.readFile(files.getFirst());
+    report.addSummary("failure_free", failureFree.computeMetrics());
+    Map<String, CrashSeries> seriesByName = new LinkedHashMap<>();
+    for (Path file : files.subList(1, files.size())) {
+      JobTrace trace = JobTrace.readFile(file);
+      if (trace.getLastSuperstep() != failureFree.getLastSuperstep()) {
+        throw new LorvikException(
+            "%s ends at superstep %d, but the failure-free job ends at %d"
+                .formatted(file, trace.getLastSuperstep(), failureFree.getLastSuperstep()));
+      }
+      seriesByName
+          .computeIfAbsent(
+              String.valueOf(file.getFileName()).split("\\.", 2)[0],
+              name -> new CrashSeries(name, failureFree, report))
+          .addJob(trace, trace.computeMetrics());
+    }
+    seriesByName.values().forEach(series -> report.addSeries(series, new Metrics()));
   }
 }

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.client.JobRequest;
@@ -18,7 +19,7 @@ final class BenchmarkOptions {
   /** Supersteps between the crash and the next checkpoint, which cover the latency of the kill. */
   private static final int CRASH_MARGIN = 3;
 
-  @Option(names = "--model", description = "web or rmat.")
+  @Option(names = "--model", description = "web, rmat, hub or grid.")
   String model = "web";
 
   @Option(names = "--vertices", description = "The generated graph's vertex count.")
@@ -44,11 +45,21 @@ final class BenchmarkOptions {
       description = "A local edge list with integer ids, instead of a generated graph.")
   @Nullable Path input;
 
-  @Option(names = "--algorithm", description = "pagerank, sssp, bfs, wcc or cdlp. Repeatable.")
+  @Option(
+      names = "--algorithm",
+      description = "pagerank, sssp, bfs, wcc, cdlp, oscillators or idle.",
+      split = ",")
   List<String> algorithms = List.of("pagerank");
 
-  @Option(names = "--iterations", description = "The iteration count of pagerank and cdlp.")
+  @Option(
+      names = "--iterations",
+      description = "The iteration count of pagerank, cdlp, oscillators and idle.")
   int iterationCount = 50;
+
+  @Option(
+      names = "--substeps",
+      description = "Integration steps per vertex and superstep of oscillators.")
+  int substepCount = 1000;
 
   @Option(names = "--source", description = "The source vertex of sssp and bfs.")
   long sourceId;
@@ -79,8 +90,26 @@ final class BenchmarkOptions {
       description = "Failure-free jobs per algorithm. The summary describes the last.")
   int runCount = 1;
 
-  @Option(names = "--crashes", description = "Jobs with one crash each, per algorithm.")
+  @Option(
+      names = "--logging-cost",
+      description = "Follow each failure-free job with one without logs and checkpoints.")
+  boolean measuresLoggingCost;
+
+  @Option(names = "--crashes", description = "Jobs with faults, per algorithm, fault and strategy.")
   int crashCount = 1;
+
+  @Option(names = "--fault", split = ",", description = "crash, silent, nested or triple.")
+  List<FaultInjector.Fault> faults = List.of(FaultInjector.Fault.CRASH);
+
+  @Option(
+      names = "--faults-per-job",
+      description = "Faults in consecutive checkpoint intervals of each job.")
+  int faultsPerJob = 1;
+
+  @Option(
+      names = "--replace-workers",
+      description = "Start replacements two checkpoint intervals after a job's last fault.")
+  boolean replacesWorkers;
 
   @Option(
       names = "--crash-offset",
@@ -94,8 +123,9 @@ final class BenchmarkOptions {
 
   @Option(
       names = "--recovery-strategy",
+      split = ",",
       description = "planned, even-scatter, one-replacement or global-rollback.")
-  String recoveryStrategy = "planned";
+  List<String> recoveryStrategies = List.of("planned");
 
   @Option(
       names = "--reference-edge-limit",
@@ -107,9 +137,6 @@ final class BenchmarkOptions {
       description = "Keep and reuse graphs here, and run the cluster here.")
   @Nullable Path directory;
 
-  @Option(names = "--json", description = "Print one JSON object with the summary and every job.")
-  boolean printsJson;
-
   int getCheckpointInterval() {
     return Objects.requireNonNullElse(
         checkpointInterval,
@@ -118,9 +145,9 @@ final class BenchmarkOptions {
             crashCount == 0 ? 0 : crashOffset + CRASH_MARGIN));
   }
 
-  /** Returns the superstep whose completion triggers the crash. */
-  int getKillSuperstep() {
-    return crashCheckpointNumber * getCheckpointInterval() + crashOffset;
+  /** Returns the superstep whose completion triggers a job's fault number {@code faultIndex}. */
+  int getFaultSuperstep(int faultIndex) {
+    return (crashCheckpointNumber + faultIndex) * getCheckpointInterval() + crashOffset;
   }
 
   GraphGenerator createGenerator() {
@@ -129,10 +156,14 @@ final class BenchmarkOptions {
 
   /** Throws {@link IllegalArgumentException} for the first invalid option. */
   void validateOptions() {
-    for (String algorithm : algorithms) {
-      checkChoice("--algorithm", algorithm, Algorithms.getNames());
-    }
-    checkChoice("--recovery-strategy", recoveryStrategy, RECOVERY_STRATEGIES);
+    List<String> names =
+        Stream.concat(Algorithms.getNames().stream(), Benchmark.PROGRAMS.keySet().stream().sorted())
+            .toList();
+    algorithms.forEach(algorithm -> checkChoice("--algorithm", algorithm, names));
+    recoveryStrategies.forEach(
+        strategy -> checkChoice("--recovery-strategy", strategy, RECOVERY_STRATEGIES));
+    checkMinimum("--faults-per-job", faultsPerJob, 1);
+    checkMinimum("--substeps", substepCount, 1);
     checkChoice("--coordinators", coordinatorCount, List.of(1, 3, 5));
     checkMinimum("--iterations", iterationCount, 1);
     checkMinimum("--runs", runCount, 1);
@@ -144,7 +175,10 @@ final class BenchmarkOptions {
     checkMinimum("--workers", workerCount, 1);
     checkMinimum("--checkpoint-interval", getCheckpointInterval(), 0);
     if (crashCount > 0) {
-      checkMinimum("without --crashes 0, --workers", workerCount, 2);
+      for (FaultInjector.Fault fault : faults) {
+        checkMinimum(
+            "without --crashes 0, --workers", workerCount, faultsPerJob * fault.workerCount + 1);
+      }
       checkMinimum(
           "with --crash-offset " + crashOffset + ", --checkpoint-interval",
           getCheckpointInterval(),

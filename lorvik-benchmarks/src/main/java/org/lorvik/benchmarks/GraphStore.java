@@ -77,7 +77,7 @@ record GraphStore(BenchmarkOptions options, BenchmarkCluster cluster, Report rep
       throws IOException, InterruptedException {
     System.err.println((isComplete(output) ? "Reusing " : "Creating ") + output);
     if (!isComplete(output)) {
-      report.common.putNumber(metricName, cluster.runJob(request, null).getJobSeconds());
+      report.common.putNumber(metricName, cluster.runJob(request, null).trace().getJobSeconds());
     }
   }
 

@@ -19,12 +19,12 @@ final class Metrics {
 
   /** Adds a number with four significant digits and no exponent. NaN, for no sample, is omitted. */
   Metrics putNumber(String name, double value) {
-    return Double.isNaN(value)
-        ? this
-        : putValue(
-            name,
-            new BigDecimal(
-                BigDecimal.valueOf(value).round(PRECISION).stripTrailingZeros().toPlainString()));
+    return Double.isFinite(value) ? putValue(name, roundNumber(value)) : this;
+  }
+
+  static BigDecimal roundNumber(double value) {
+    return new BigDecimal(
+        BigDecimal.valueOf(value).round(PRECISION).stripTrailingZeros().toPlainString());
   }
 
   Metrics putAll(Metrics other) {

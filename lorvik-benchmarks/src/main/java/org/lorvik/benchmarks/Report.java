@@ -1,38 +1,34 @@
 package org.lorvik.benchmarks;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.client.Json;
+import picocli.CommandLine.Option;
 
-/** Prints a line per job as it ends, and a summary of at most 1,500 characters. */
+/** Prints a line per job, crash and move as it ends, and then the summaries and the plot. */
 final class Report {
-  /** The summary's metrics if there are several algorithms. */
-  private static final Set<String> MAIN_METRICS =
-      Set.of(
-          "jit",
-          "job_s",
-          "supersteps_s",
-          "mean_ms",
-          "median_stall_ms",
-          "worst_stall_ms",
-          "mistimed_crashes",
-          "check");
+  @Option(names = "--json", description = "Print one JSON object with the summaries and every job.")
+  private boolean printsJson;
+
+  @Option(names = "--plot", description = "Write an SVG timeline of each series' median crash.")
+  private @Nullable Path plotFile;
 
   /** The metrics that belong to no algorithm. */
   final Metrics common = new Metrics();
 
   private final PrintWriter output;
-  private final boolean printsJson;
   private final Map<String, Object> jobs = new LinkedHashMap<>();
-  private final Map<String, Map<String, Object>> algorithms = new LinkedHashMap<>();
+  private final Map<String, Map<String, Object>> summaries = new LinkedHashMap<>();
+  private final List<CrashSeries> allSeries = new ArrayList<>();
 
-  Report(PrintWriter output, boolean printsJson) {
+  Report(PrintWriter output) {
     this.output = output;
-    this.printsJson = printsJson;
   }
 
   void addJob(String name, Metrics metrics) {
@@ -42,34 +38,30 @@ final class Report {
     }
   }
 
-  void addAlgorithm(String algorithm, Metrics metrics) {
-    // Its length grows with the worker count, and the job's line has it.
-    metrics.values.remove("worker_peak_memory_mib");
-    algorithms.put(algorithm, metrics.values);
+  void addSummary(String name, Metrics metrics) {
+    summaries.put(name, metrics.values);
   }
 
-  void printSummary() {
+  void addSeries(CrashSeries series, Metrics extraMetrics) {
+    allSeries.add(series);
+    addSummary(series.name, series.computeSummary().putAll(extraMetrics));
+  }
+
+  void printSummary() throws IOException {
     if (printsJson) {
       Map<String, Object> document = new LinkedHashMap<>(common.values);
       document.put("jobs", jobs);
-      document.put("algorithms", algorithms);
+      document.put("summaries", summaries);
       output.println(Json.GSON.toJson(document));
-      return;
+    } else {
+      output.println("# Summary");
+      common.values.forEach((name, value) -> output.println(name + " " + value));
+      summaries.forEach(
+          (prefix, values) ->
+              values.forEach((name, value) -> output.println(prefix + "." + name + " " + value)));
     }
-    List<String> summary = new ArrayList<>();
-    common.values.forEach((name, value) -> summary.add(name + " " + value));
-    algorithms.forEach(
-        (algorithm, values) ->
-            values.forEach(
-                (name, value) -> {
-                  String line = algorithm + "." + name + " " + value;
-                  if (algorithms.size() == 1 || MAIN_METRICS.contains(name)) {
-                    summary.add(line);
-                  } else {
-                    output.println(line);
-                  }
-                }));
-    output.println("# Summary");
-    summary.forEach(output::println);
+    if (plotFile != null) {
+      TimelinePlot.writePlot(allSeries, plotFile);
+    }
   }
 }

@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,11 +27,10 @@ class BenchmarkCommandTest {
 
     assertThat(exitCode).isZero();
     assertThat(output.toString().substring(output.toString().indexOf("# Summary")))
-        .hasSizeLessThan(1500)
         .contains("edges 100000\n", "pagerank.check reference\n", "pagerank.jit cold\n")
         .containsPattern("\nimport_s [0-9.]+\n")
         .containsPattern("\npagerank.logged_bytes [1-9][0-9]*\n")
-        .containsPattern("\npagerank.worst_stall_ms -?[0-9.]+\n");
+        .containsPattern("\npagerank.crash.planned.worst_stall_ms -?[0-9.]+\n");
     try (Stream<Path> files = Files.list(directory)) {
       assertThat(files.map(file -> file.getFileName().toString()))
           .containsExactlyInAnyOrder(
@@ -40,6 +41,71 @@ class BenchmarkCommandTest {
   @Test
   void refusesAnIntervalThatPrecludesTheCrashOffset() {
     assertThat(runCommand("--checkpoint-interval 10 --crash-offset 12")).isEqualTo(2);
+  }
+
+  @Test
+  void computesStallsFromRecordedEvents(@TempDir Path directory) throws IOException {
+    Path failureFree = writeEvents(directory.resolve("normal.json"), superstep -> 100, Map.of());
+    // A nested crash delays superstep 6, and a move delays superstep 15.
+    Path faulty =
+        writeEvents(
+            directory.resolve("planned.1.json"),
+            superstep ->
+                superstep == 6
+                    ? 900
+                    : superstep == 15 ? 350 : superstep > 6 && superstep < 15 ? 125 : 100,
+            Map.of(
+                5,
+                """
+                {"type":"worker_lost","time_ms":540,"partitions":[1]}
+                {"type":"recovery_started","time_ms":550,"checkpoint_superstep":2,"target_superstep":5,"predicted_ms":1}
+                {"type":"worker_lost","time_ms":600,"partitions":[1,2]}
+                {"type":"recovery_started","time_ms":610,"checkpoint_superstep":2,"target_superstep":5,"predicted_ms":650}
+                {"type":"recovery_completed","time_ms":1310,"reload_ms":200,"redo_ms":500}
+                """,
+                14,
+                """
+                {"type":"partitions_moved","time_ms":2500}
+                """));
+    Path plot = directory.resolve("plot.svg");
+
+    assertThat(runCommand("--plot %s --events %s %s".formatted(plot, failureFree, faulty)))
+        .isZero();
+    assertThat(output.toString())
+        .contains("lost_workers=2, crash_offset=3,")
+        .contains(
+            "planned.crashes 1\n",
+            "planned.worst_stall_ms 800\n",
+            "planned.worst_stall_supersteps 8\n",
+            "planned.median_detection_ms 40\n",
+            "planned.median_predicted_ms 650\n",
+            "planned.median_actual_ms 700\n",
+            "planned.median_lost_s 1.25\n",
+            "planned.median_degraded_ratio 1.25\n",
+            "planned.median_restored_ratio 1\n",
+            "planned.median_move_stall_ms 250\n");
+    assertThat(plot).content().contains("planned: stall 800 ms").endsWith("</svg>\n");
+
+    Files.writeString(faulty, "superstep 1\n");
+    assertThat(runCommand("--events %s %s".formatted(failureFree, faulty))).isEqualTo(1);
+  }
+
+  /** Writes supersteps 0 to 20, each followed by its entry of {@code otherEvents}. */
+  private static Path writeEvents(
+      Path file, IntUnaryOperator durations, Map<Integer, String> otherEvents) throws IOException {
+    StringBuilder lines = new StringBuilder();
+    int timeMillis = 0;
+    for (int superstep = 0; superstep <= 20; superstep++) {
+      int duration = superstep == 0 ? 0 : durations.applyAsInt(superstep);
+      timeMillis += duration;
+      lines.append(
+          """
+          {"type":"superstep_completed","time_ms":%d,"superstep":%d,"duration_ms":%d,"log_bytes":0,"network_bytes":0}
+          """
+              .formatted(timeMillis, superstep, duration));
+      lines.append(otherEvents.getOrDefault(superstep, ""));
+    }
+    return Files.writeString(file, lines);
   }
 
   private int runCommand(String arguments) {

@@ -1,0 +1,118 @@
+package org.lorvik.benchmarks;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.lorvik.client.JobEvent;
+
+/**
+ * The longest time between two completed supersteps around a recovery or a move.
+ *
+ * @param causes the events from the first {@code worker_lost} to {@code recovery_completed}, or one
+ *     {@code partitions_moved}
+ * @param superstep the superstep that ends the gap
+ * @param normalMillis the median of the five nearest supersteps in the failure-free job
+ */
+record Stall(JobTrace trace, JobTrace causes, int superstep, double normalMillis) {
+  /** The gap is sought up to this many supersteps after the last cause. */
+  static final int WINDOW = 3;
+
+  /** A loss during a recovery belongs to the same stall. Losses outside supersteps are left out. */
+  static List<Stall> findCrashStalls(JobTrace trace, JobTrace failureFree) {
+    List<Stall> stalls = new ArrayList<>();
+    List<JobEvent> causes = new ArrayList<>();
+    for (JobEvent event : trace.events) {
+      switch (event.getType()) {
+        case "worker_lost" -> {
+          if (!event.getPartitions("partitions").isEmpty()) {
+            causes.add(event);
+          }
+        }
+        case "recovery_started" -> causes.add(event);
+        case "recovery_completed" -> {
+          causes.add(event);
+          if (causes.size() > 1
+              && causes.getFirst().getLong("time_ms") >= trace.getCompletionMillis(0)) {
+            addStall(stalls, trace, causes, failureFree);
+          }
+          causes = new ArrayList<>();
+        }
+        default -> {}
+      }
+    }
+    return stalls;
+  }
+
+  static List<Stall> findMoveStalls(JobTrace trace, JobTrace failureFree) {
+    List<Stall> stalls = new ArrayList<>();
+    for (JobEvent move : trace.listEvents("partitions_moved")) {
+      addStall(stalls, trace, List.of(move), failureFree);
+    }
+    return stalls;
+  }
+
+  private static void addStall(
+      List<Stall> stalls, JobTrace trace, List<JobEvent> causes, JobTrace failureFree) {
+    IntStream.rangeClosed(
+            trace.findSuperstepBefore(causes.getFirst()) + 1,
+            Math.min(
+                trace.getLastSuperstep(), trace.findSuperstepBefore(causes.getLast()) + WINDOW))
+        .mapToObj(
+            superstep ->
+                new Stall(
+                    trace,
+                    new JobTrace(causes),
+                    superstep,
+                    Metrics.computeQuantile(
+                        failureFree.getDurations(superstep - 2, superstep + 2), 0.5)))
+        .max(Comparator.comparingLong(Stall::getGapMillis))
+        .ifPresent(stalls::add);
+  }
+
+  long getGapMillis() {
+    return trace.getCompletionMillis(superstep) - trace.getCompletionMillis(superstep - 1);
+  }
+
+  double getMillis() {
+    return getGapMillis() - normalMillis;
+  }
+
+  JobEvent getCompletion() {
+    return causes.events.getLast();
+  }
+
+  int getLostWorkerCount() {
+    return causes.listEvents("worker_lost").size();
+  }
+
+  /** Returns the time of the last superstep that completed before the first cause. */
+  long getStartMillis() {
+    return trace.getCompletionMillis(trace.findSuperstepBefore(causes.events.getFirst()));
+  }
+
+  /** Returns the number of supersteps between the reloaded checkpoint and the loss. */
+  long getRedoCount() {
+    JobEvent recovery = causes.listEvents("recovery_started").getFirst();
+    return recovery.getLong("target_superstep")
+        - (recovery.hasField("checkpoint_superstep")
+            ? recovery.getLong("checkpoint_superstep")
+            : 0);
+  }
+
+  Metrics computeCrashMetrics() {
+    JobEvent recovery = causes.listEvents("recovery_started").getLast();
+    return new Metrics()
+        .putValue("superstep", superstep)
+        .putValue("lost_workers", getLostWorkerCount())
+        .putValue("crash_offset", getRedoCount())
+        .putNumber("stall_ms", getMillis())
+        .putNumber("stall_supersteps", getMillis() / normalMillis)
+        .putNumber("normal_ms", normalMillis)
+        .putValue("detection_ms", causes.events.getFirst().getLong("time_ms") - getStartMillis())
+        .putNumber("reload_ms", getCompletion().getDouble("reload_ms"))
+        .putNumber("redo_ms", getCompletion().getDouble("redo_ms"))
+        .putNumber("predicted_ms", recovery.getDouble("predicted_ms"))
+        .putValue("actual_ms", getCompletion().getLong("time_ms") - recovery.getLong("time_ms"));
+  }
+}
