@@ -44,6 +44,26 @@ final class ChannelExchange implements AutoCloseable {
     return denseInbox;
   }
 
+  void beginEncoding(int superstep, boolean isCheckpointed, long denseChannels) {
+    if (channel.isDense(denseChannels)) {
+      getExportVector().beginEncoding(superstep, isCheckpointed);
+    }
+  }
+
+  /** Forgets the previous superstep's values, which differences refer to. */
+  void clearHistory() {
+    if (denseInbox != null) {
+      denseInbox.clearHistory();
+      getExportVector().clearHistory();
+    }
+  }
+
+  void endReplay() {
+    if (exportVector != null) {
+      exportVector.endReplay();
+    }
+  }
+
   void encodePartition(
       int threadIndex, int partitionIndex, Partition partition, long denseChannels) {
     boolean isDense = channel.isDense(denseChannels);
@@ -64,10 +84,9 @@ final class ChannelExchange implements AutoCloseable {
     }
   }
 
-  void logPartition(
-      int partitionIndex, long denseChannels, LogSegment segment, LogSegment baseSegment) {
+  void logPartition(int partitionIndex, long denseChannels, LogSegment segment) {
     if (channel.isDense(denseChannels)) {
-      getExportVector().logPartition(partitionIndex, segment, baseSegment);
+      getExportVector().logPartition(partitionIndex, segment);
     }
     for (MessageStream stream : streams) {
       stream.logPartition(partitionIndex, segment);
@@ -80,15 +99,10 @@ final class ChannelExchange implements AutoCloseable {
     }
   }
 
-  void replayPartition(
-      int threadIndex,
-      int partitionIndex,
-      long denseChannels,
-      LogSegment segment,
-      LogSegment baseSegment)
+  void replayPartition(int threadIndex, int partitionIndex, long denseChannels, LogSegment segment)
       throws IOException {
     if (channel.isDense(denseChannels)) {
-      getExportVector().replayPartition(threadIndex, partitionIndex, segment, baseSegment);
+      getExportVector().replayPartition(partitionIndex, segment);
     }
     for (MessageStream stream : streams) {
       stream.replayPartition(threadIndex, partitionIndex, segment);
@@ -118,7 +132,12 @@ final class ChannelExchange implements AutoCloseable {
   /** Distributes this channel's share of {@code parts}, which are in source partition order. */
   void receiveParts(List<Part> parts) {
     if (denseInbox != null) {
-      denseInbox.receiveParts(selectParts(parts, getExportVector().getPartType()));
+      denseInbox.receiveParts(
+          parts.stream()
+              .filter(part -> part.channel() == channel.index())
+              .filter(
+                  part -> part.type() == Part.Type.VALUES || part.type() == Part.Type.DIFFERENCES)
+              .toList());
     }
     for (KeySpace keySpace : KeySpace.values()) {
       sparseInboxes

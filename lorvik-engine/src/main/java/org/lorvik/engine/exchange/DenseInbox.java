@@ -1,18 +1,18 @@
 package org.lorvik.engine.exchange;
 
 import static org.lorvik.engine.memory.NativeMemory.getInt;
-import static org.lorvik.engine.memory.NativeMemory.setInt;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ParallelExecutor;
-import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
@@ -37,6 +37,7 @@ final class DenseInbox implements AutoCloseable {
   private final ScratchBuffer storage = new ScratchBuffer();
   private @Nullable ImportStage stage;
   private long slots;
+  private boolean hasValues;
 
   DenseInbox(ExchangeContext context, BoundChannel channel, int partitionCount) {
     this.context = context;
@@ -63,19 +64,22 @@ final class DenseInbox implements AutoCloseable {
   }
 
   /** Computes the union of the partitions' imports. */
-  void buildIndex(ParallelExecutor executor) {
+  void buildIndex() {
+    ParallelExecutor executor = context.executor;
+    SlotWindow[] windows = new SlotWindow[executor.getThreadCount()];
+    Arrays.setAll(windows, _ -> new SlotWindow(windowBits));
     executor.runLoop(
         getWindowCount(),
-        (_, window) ->
-            firstWindowEntries[window + 1] =
-                Arrays.stream(markWindow(window)).mapToInt(Long::bitCount).sum());
+        (threadIndex, window) ->
+            firstWindowEntries[window + 1] = markWindow(window, windows[threadIndex]).countSlots());
     for (int window = 0; window < getWindowCount(); window++) {
       firstWindowEntries[window + 1] =
           Math.addExact(firstWindowEntries[window], firstWindowEntries[window + 1]);
     }
     int entryCount = firstWindowEntries[getWindowCount()];
     slots = storage.reserveExactBytes((long) entryCount * Integer.BYTES);
-    executor.runLoop(getWindowCount(), (_, window) -> resolveWindow(window));
+    executor.runLoop(
+        getWindowCount(), (threadIndex, window) -> resolveWindow(window, windows[threadIndex]));
     stage = new ImportStage(importLists, entryCount, executor);
     closeImportLists();
   }
@@ -113,20 +117,22 @@ final class DenseInbox implements AutoCloseable {
     return parts;
   }
 
-  /** Stages a superstep's VALUES and PACKED_VALUES parts, which cover the whole inbox. */
+  /** Stages a superstep's VALUES and DIFFERENCES parts, which cover the whole inbox. */
   void receiveParts(List<Part> parts) {
+    if (!hasValues && parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES)) {
+      throw new IllegalStateException(
+          "channel '" + channel.spec().name() + "' received differences before any values");
+    }
+    hasValues = !parts.isEmpty();
     List<List<Part>> blocks =
         List.copyOf(parts.stream().collect(Collectors.groupingBy(DenseInbox::getBlock)).values());
     context.executor.runLoop(
-        blocks.size(),
-        (threadIndex, index) -> {
-          List<Part> blockParts = blocks.get(index);
-          long values = joinParts(threadIndex, blockParts);
-          CompilationBarrier.runSeparately(
-              () ->
-                  Objects.requireNonNull(stage)
-                      .expandBlock(getBlock(blockParts.getFirst()), values));
-        });
+        blocks.size(), (threadIndex, index) -> receiveBlock(threadIndex, blocks.get(index)));
+  }
+
+  /** Rejects differences until the next whole values. */
+  void clearHistory() {
+    hasValues = false;
   }
 
   @Override
@@ -142,21 +148,28 @@ final class DenseInbox implements AutoCloseable {
     return part.offset() / ImportStage.BLOCK_LENGTH;
   }
 
-  /** Returns the address of a block's values, without a copy if one plain part holds them all. */
-  private long joinParts(int threadIndex, List<Part> parts) {
-    if (parts.size() == 1 && parts.getFirst().type() == Part.Type.VALUES) {
-      return parts.getFirst().data();
-    }
-    long block = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
+  private void receiveBlock(int threadIndex, List<Part> parts) {
+    ImportStage target = Objects.requireNonNull(stage);
+    int block = getBlock(parts.getFirst());
+    long values = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
+    BitSet isWholeValue = new BitSet();
     for (Part part : parts) {
-      long target = block + (long) (part.offset() % ImportStage.BLOCK_LENGTH) * Long.BYTES;
-      if (part.type() == Part.Type.VALUES) {
-        NativeMemory.copyBytes(part.data(), target, (long) part.count() * Long.BYTES);
-      } else {
-        ColumnCodec.decodeColumn(part.data(), part.count(), channel.spec().getAbsentBits(), target);
+      int offset = part.offset() % ImportStage.BLOCK_LENGTH;
+      long partValues = values + (long) offset * Long.BYTES;
+      CompilationBarrier.runSeparately(
+          () -> DifferenceCodec.decodeValues(part.data(), part.count(), partValues));
+      if (!channel.spec().alwaysDense()) {
+        DifferenceCodec.swapWithZero(partValues, part.count(), channel.spec().getAbsentBits());
       }
+      isWholeValue.set(offset, offset + part.count(), part.type() == Part.Type.VALUES);
     }
-    return block;
+    boolean hasDifferences = parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES);
+    if (hasDifferences && !isWholeValue.isEmpty()) {
+      // Only some sources took part in a checkpoint that a failure interrupted.
+      target.clearValues(block, isWholeValue);
+    }
+    CompilationBarrier.runSeparately(
+        () -> target.expandBlock(block, values, hasDifferences ? -1 : 0));
   }
 
   private void closeImportLists() {
@@ -168,27 +181,20 @@ final class DenseInbox implements AutoCloseable {
     return firstWindowEntries.length - 1;
   }
 
-  private long[] markWindow(int window) {
-    long[] bits = new long[1 << (windowBits - MIN_WINDOW_BITS)];
+  private SlotWindow markWindow(int window, SlotWindow marks) {
+    marks.clearSlots();
     for (ImportList list : importLists) {
-      list.markSlots(window, bits);
+      list.markSlots(window, marks);
     }
-    return bits;
+    return marks;
   }
 
-  private void resolveWindow(int window) {
-    long[] bits = markWindow(window);
-    int[] ranks = new int[bits.length];
-    int entry = firstWindowEntries[window];
-    for (int word = 0; word < bits.length; word++) {
-      ranks[word] = entry;
-      int firstSlot = (window << windowBits) + word * Long.SIZE;
-      for (long rest = bits[word]; rest != 0; rest &= rest - 1) {
-        setInt(slots, entry++, firstSlot + Long.numberOfTrailingZeros(rest));
+  private void resolveWindow(int window, SlotWindow marks) {
+    if (firstWindowEntries[window] < firstWindowEntries[window + 1]) {
+      markWindow(window, marks).rankSlots(window << windowBits, firstWindowEntries[window], slots);
+      for (ImportList list : importLists) {
+        list.resolveSlots(window, marks);
       }
-    }
-    for (ImportList list : importLists) {
-      list.resolveSlots(window, bits, ranks);
     }
   }
 

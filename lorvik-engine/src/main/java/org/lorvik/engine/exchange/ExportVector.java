@@ -1,51 +1,47 @@
 package org.lorvik.engine.exchange;
 
 import static org.lorvik.engine.memory.NativeMemory.getInt;
-import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.log.LogSegment;
-import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** One shard's export slots on one channel, filled from its outboxes or from its log. */
+/**
+ * One shard's export slots on one channel, packed from its outboxes or read from its log.
+ *
+ * <p>An always-dense channel holds differences from the previous superstep, which every target
+ * either has consumed or, having just been restored, does not need: the first superstep of a shard
+ * and the superstep of a checkpoint hold whole values.
+ */
 final class ExportVector implements AutoCloseable {
-  /**
-   * The entries {@code [start, end)} of a subscription part, and the payload data for that part.
-   */
-  private record SlotRange(long slots, int start, int end, long target) {}
+  private static final int NO_SUPERSTEP = Integer.MIN_VALUE;
 
   private final ExchangeContext context;
   private final BoundChannel channel;
-  private final long absentBits;
   private final int firstSlot;
   private final int[] partitionOffsets;
-  private final ScratchBuffer storage = new ScratchBuffer();
-  private final long values;
-  // The values of the log's last base segment. Only channels that stay dense log differences.
-  private final long baseValues;
-  private volatile @Nullable LogSegment segmentOfBaseValues;
-  // During a replay: the payload of each subscription part, which the log is decoded into.
-  private final Map<Part, NativeBuffer> replayedPayloads = new ConcurrentHashMap<>();
-  private List<Part> replayedParts = List.of();
+  private final NativeBuffer previousValues;
+
+  // By partition, and null for one without slots or, in a replay, without subscribed slots.
+  private final @Nullable PackedSlots[] encoded;
+  private final @Nullable PackedSlots[] replayed;
+  private Part.Type encodedType = Part.Type.VALUES;
+  private volatile Part.Type replayedType = Part.Type.VALUES;
+  private int encodedSuperstep = NO_SUPERSTEP;
+  private boolean isEncodingCurrent;
+  private @Nullable List<Part> replayedParts;
 
   ExportVector(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
     this.context = context;
     this.channel = channel;
-    this.absentBits = channel.spec().getAbsentBits();
     long[] firstSlots = context.graph.getFirstSlots(channel.getLayoutKey());
     int firstPartition = shard.getFirstPartition();
     this.firstSlot = (int) firstSlots[firstPartition];
@@ -54,170 +50,189 @@ final class ExportVector implements AutoCloseable {
       partitionOffsets[index] =
           Math.toIntExact(firstSlots[firstPartition + index] - firstSlots[firstPartition]);
     }
-    long size = (long) partitionOffsets[shard.getPartitionCount()] * Long.BYTES;
-    this.values = storage.reserveExactBytes(channel.spec().alwaysDense() ? 2 * size : size);
-    this.baseValues = values + size;
+    this.encoded = new PackedSlots[shard.getPartitionCount()];
+    this.replayed = new PackedSlots[encoded.length];
+    long previousCount = channel.spec().alwaysDense() ? partitionOffsets[encoded.length] : 0;
+    this.previousValues = NativeBuffer.allocate(previousCount * Long.BYTES);
+  }
+
+  /** Chooses what {@link #encodePartition} writes. An epoch change can repeat a superstep. */
+  void beginEncoding(int superstep, boolean isCheckpointed) {
+    isEncodingCurrent = superstep == encodedSuperstep && !isCheckpointed;
+    if (!isEncodingCurrent) {
+      boolean hasPrevious = channel.spec().alwaysDense() && superstep - 1 == encodedSuperstep;
+      encodedType = hasPrevious && !isCheckpointed ? Part.Type.DIFFERENCES : Part.Type.VALUES;
+      encodedSuperstep = superstep;
+    }
+  }
+
+  /** Makes the next encoding hold whole values. */
+  void clearHistory() {
+    encodedSuperstep = NO_SUPERSTEP;
   }
 
   void encodePartition(int threadIndex, int partitionIndex, Outbox outbox) {
-    outbox.writeExportVector(
-        values + getByteOffset(partitionIndex), context.scratches[threadIndex]);
+    int count = getSlotCount(partitionIndex);
+    if (count == 0 || isEncodingCurrent) {
+      return;
+    }
+    long values = context.secondScratches[threadIndex].reserveLongs(count);
+    outbox.writeExportVector(values, context.scratches[threadIndex]);
+    boolean keepsValues = channel.spec().alwaysDense();
+    if (!keepsValues) {
+      DifferenceCodec.swapWithZero(values, count, channel.spec().getAbsentBits());
+    }
+    long previous =
+        keepsValues
+            ? previousValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES
+            : values;
+    long previousMask = encodedType == Part.Type.DIFFERENCES ? -1 : 0;
+    releaseSlots(encoded, partitionIndex);
+    try (NativeBuffer column =
+        context.pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count))) {
+      CompilationBarrier.runSeparately(
+          () ->
+              column.truncateSize(
+                  DifferenceCodec.encodeValues(
+                      values, count, previous, previousMask, column.getAddress())));
+      encoded[partitionIndex] = PackedSlots.indexColumn(column, count, context.pool);
+    }
   }
 
   /** Adds an encoded partition to {@code segment}. */
-  void logPartition(int partitionIndex, LogSegment segment, LogSegment baseSegment) {
-    int count = partitionOffsets[partitionIndex + 1] - partitionOffsets[partitionIndex];
-    if (count == 0) {
-      return;
-    }
-    long source = values + getByteOffset(partitionIndex);
-    long base = baseValues + getByteOffset(partitionIndex);
-    long key = getChunkKey(partitionIndex);
-    NativeBuffer chunk = context.pool.acquireBuffer(ColumnCodec.getMaxEncodedSize(count));
-    chunk.truncateSize(
-        hasBase(key, segment, baseSegment)
-            ? ColumnCodec.encodeDifferences(source, count, base, chunk.getAddress())
-            : ColumnCodec.encodeColumn(source, count, absentBits, chunk.getAddress()));
-    segment.addChunk(key, chunk);
-    if (channel.spec().alwaysDense() && segment.equals(baseSegment)) {
-      NativeMemory.copyBytes(source, base, (long) count * Long.BYTES);
-      segmentOfBaseValues = segment;
+  void logPartition(int partitionIndex, LogSegment segment) {
+    PackedSlots slots = encoded[partitionIndex];
+    if (slots != null) {
+      segment.addChunk(
+          encodedType.getChunkKey(partitionIndex, channel.index()), slots.column().shareBuffer());
     }
   }
 
   /**
-   * Allocates the payloads that {@link #replayPartition} fills and {@link #buildPayload} returns.
+   * Makes {@link #buildPayload} use what {@link #replayPartition} loads, until {@link #endReplay}.
    */
   void beginReplay(List<Part> subscriptions) {
     replayedParts =
         subscriptions.stream().filter(part -> part.channel() == channel.index()).toList();
-    for (Part subscription : replayedParts) {
-      replayedPayloads.put(subscription, createPayload(subscription, Part.Type.VALUES));
-    }
   }
 
-  /** Decodes from the log only those slots of a partition that the subscriptions name. */
-  void replayPartition(
-      int threadIndex, int partitionIndex, LogSegment segment, LogSegment baseSegment)
-      throws IOException {
-    long key = getChunkKey(partitionIndex);
-    int startSlot = firstSlot + partitionOffsets[partitionIndex];
-    int endSlot = firstSlot + partitionOffsets[partitionIndex + 1];
-    List<SlotRange> ranges = new ArrayList<>();
-    for (Part subscription : replayedParts) {
-      selectSlots(subscription, startSlot, endSlot, ranges);
-    }
-    if (ranges.isEmpty()) {
+  /** Loads a partition's chunk, unless no subscription names any of its slots. */
+  void replayPartition(int partitionIndex, LogSegment segment) throws IOException {
+    if (!isSubscribed(partitionIndex)) {
       return;
     }
-    int count = endSlot - startSlot;
-    long base;
-    if (!hasBase(key, segment, baseSegment)) {
-      base = 0;
-    } else if (baseSegment.equals(segmentOfBaseValues)) {
-      base = baseValues + getByteOffset(partitionIndex);
-    } else {
-      // A checkpoint that did not commit has started a later base segment.
-      base = context.secondScratches[threadIndex].reserveLongs(count);
-      ColumnCodec.decodeColumn(
-          baseSegment.readChunk(key, context.scratches[threadIndex]), count, absentBits, base);
-    }
-    long chunk = segment.readChunk(key, context.scratches[threadIndex]);
-    for (SlotRange range : ranges) {
-      CompilationBarrier.runSeparately(() -> decodeSlots(range, startSlot, chunk, base));
+    Part.Type type =
+        segment.hasChunk(Part.Type.VALUES.getChunkKey(partitionIndex, channel.index()))
+            ? Part.Type.VALUES
+            : Part.Type.DIFFERENCES;
+    replayedType = type;
+    try (NativeBuffer column =
+        segment.loadChunk(type.getChunkKey(partitionIndex, channel.index()), context.pool)) {
+      replayed[partitionIndex] =
+          PackedSlots.indexColumn(column, getSlotCount(partitionIndex), context.pool);
     }
   }
 
-  /** Packing pays where many slots are absent. */
-  Part.Type getPartType() {
-    return channel.spec().alwaysDense() ? Part.Type.VALUES : Part.Type.PACKED_VALUES;
+  void endReplay() {
+    if (replayedParts != null) {
+      replayedParts = null;
+      releaseAllSlots(replayed);
+    }
   }
 
   /** Returns the values that one part of a subscription names. */
   NativeBuffer buildPayload(Part subscription) {
-    NativeBuffer replayed = replayedPayloads.remove(subscription);
-    NativeBuffer plain =
-        replayed != null ? replayed : createPayload(subscription, Part.Type.VALUES);
-    long selected = plain.getAddress() + Part.HEADER_BYTES;
-    if (replayed == null) {
-      CompilationBarrier.runSeparately(() -> selectValues(subscription, selected));
-    }
-    if (getPartType() == Part.Type.VALUES) {
-      return plain;
-    }
-    try (plain) {
-      NativeBuffer packed = createPayload(subscription, Part.Type.PACKED_VALUES);
-      long data = packed.getAddress() + Part.HEADER_BYTES;
-      packed.truncateSize(
-          (long) Part.HEADER_BYTES
-              + ColumnCodec.encodeColumn(selected, subscription.count(), absentBits, data));
-      return packed;
-    }
+    boolean isReplay = replayedParts != null;
+    int count = subscription.count();
+    NativeBuffer payload =
+        Part.createPayload(
+            context.pool,
+            isReplay ? replayedType : encodedType,
+            channel.index(),
+            subscription.offset(),
+            count,
+            DifferenceCodec.getMaxEncodedSize(count));
+    @Nullable PackedSlots[] sources = isReplay ? replayed : encoded;
+    CompilationBarrier.runSeparately(() -> selectValues(subscription, sources, payload));
+    return payload;
   }
 
   @Override
   public void close() {
-    replayedPayloads.values().forEach(NativeBuffer::close);
-    storage.close();
+    releaseAllSlots(encoded);
+    releaseAllSlots(replayed);
+    previousValues.close();
   }
 
-  private NativeBuffer createPayload(Part subscription, Part.Type type) {
-    int count = subscription.count();
-    long size =
-        type == Part.Type.VALUES ? (long) count * Long.BYTES : ColumnCodec.getMaxEncodedSize(count);
-    return Part.createPayload(
-        context.pool, type, channel.index(), subscription.offset(), count, size);
-  }
-
-  /** Adds the part of {@code subscription} in {@code [startSlot, endSlot)}, if there is one. */
-  private void selectSlots(Part subscription, int startSlot, int endSlot, List<SlotRange> ranges) {
+  private void selectValues(
+      Part subscription, @Nullable PackedSlots[] sources, NativeBuffer payload) {
     long slots = subscription.data();
     int count = subscription.count();
-    if (getInt(slots, 0) - endSlot >= 0 || getInt(slots, count - 1) - startSlot < 0) {
-      return;
+    long target = payload.getAddress() + Part.HEADER_BYTES;
+    long data = target + DifferenceCodec.getDataOffset(count);
+    for (int start = 0; start < count; ) {
+      int partitionIndex = findPartition(getInt(slots, start) - firstSlot);
+      PackedSlots source = Objects.requireNonNull(sources[partitionIndex]);
+      int end =
+          DenseInbox.findSlot(
+              slots, start, count, firstSlot + partitionOffsets[partitionIndex + 1]);
+      data =
+          DifferenceCodec.copyValues(
+              source.column().getAddress(),
+              source.index().getAddress(),
+              slots,
+              firstSlot + partitionOffsets[partitionIndex],
+              start,
+              end,
+              target,
+              data);
+      start = end;
     }
-    int start = DenseInbox.findSlot(slots, 0, count, startSlot);
-    int end =
-        DenseInbox.findSlot(slots, start, Math.min(count, start + endSlot - startSlot), endSlot);
-    if (start < end) {
-      long payload = Objects.requireNonNull(replayedPayloads.get(subscription)).getAddress();
-      ranges.add(new SlotRange(slots, start, end, payload + Part.HEADER_BYTES));
+    DifferenceCodec.finishColumn(target, count);
+    payload.truncateSize(data - payload.getAddress());
+  }
+
+  private boolean isSubscribed(int partitionIndex) {
+    int startSlot = firstSlot + partitionOffsets[partitionIndex];
+    for (Part part : Objects.requireNonNull(replayedParts)) {
+      int index = DenseInbox.findSlot(part.data(), 0, part.count(), startSlot);
+      if (index < part.count()
+          && getInt(part.data(), index) - startSlot < getSlotCount(partitionIndex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the last partition that starts at or before {@code offset}, which holds that slot. */
+  private int findPartition(int offset) {
+    int low = 0;
+    for (int high = encoded.length; high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      if (partitionOffsets[middle] <= offset) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int getSlotCount(int partitionIndex) {
+    return partitionOffsets[partitionIndex + 1] - partitionOffsets[partitionIndex];
+  }
+
+  private static void releaseAllSlots(@Nullable PackedSlots[] partitions) {
+    for (int index = 0; index < partitions.length; index++) {
+      releaseSlots(partitions, index);
     }
   }
 
-  /** Adds each slot's logged difference to its value in {@code base}, or to the absent bits. */
-  private void decodeSlots(SlotRange range, int startSlot, long chunk, long base) {
-    // The base values miss the cache. A loop of their own lets those loads overlap.
-    for (int index = range.start(); index < range.end(); index++) {
-      int slot = getInt(range.slots(), index) - startSlot;
-      setLong(range.target(), index, base == 0 ? absentBits : getLong(base, slot));
+  private static void releaseSlots(@Nullable PackedSlots[] partitions, int partitionIndex) {
+    PackedSlots slots = partitions[partitionIndex];
+    if (slots != null) {
+      partitions[partitionIndex] = null;
+      slots.close();
     }
-    for (int index = range.start(); index < range.end(); index++) {
-      long difference = ColumnCodec.getDifference(chunk, getInt(range.slots(), index) - startSlot);
-      setLong(range.target(), index, getLong(range.target(), index) + difference);
-    }
-  }
-
-  private void selectValues(Part subscription, long target) {
-    long slots = subscription.data();
-    long source = values;
-    int first = firstSlot;
-    for (int index = 0; index < subscription.count(); index++) {
-      setLong(target, index, getLong(source, getInt(slots, index) - first));
-    }
-  }
-
-  private boolean hasBase(long key, LogSegment segment, LogSegment baseSegment) {
-    return channel.spec().alwaysDense()
-        && !segment.equals(baseSegment)
-        && baseSegment.hasChunk(key);
-  }
-
-  private long getChunkKey(int partitionIndex) {
-    return Part.Type.PACKED_VALUES.getChunkKey(partitionIndex, channel.index());
-  }
-
-  private long getByteOffset(int partitionIndex) {
-    return (long) partitionOffsets[partitionIndex] * Long.BYTES;
   }
 }

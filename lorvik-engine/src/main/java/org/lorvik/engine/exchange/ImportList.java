@@ -53,20 +53,16 @@ final class ImportList implements AutoCloseable {
     }
   }
 
-  /** Sets the bit of each slot in the window. */
-  void markSlots(int window, long[] bits) {
+  void markSlots(int window, SlotWindow marks) {
     for (int index = windowStarts[window]; index < windowStarts[window + 1]; index++) {
-      int offset = getInt(entries.getAddress(), index);
-      bits[offset >>> 6] |= 1L << offset;
+      marks.markSlot(getInt(entries.getAddress(), index));
     }
   }
 
-  /** Replaces each slot in the window by its inbox index. {@code ranks} has each word's first. */
-  void resolveSlots(int window, long[] bits, int[] ranks) {
+  /** Replaces each slot in the window by its inbox index. */
+  void resolveSlots(int window, SlotWindow marks) {
     for (int index = windowStarts[window]; index < windowStarts[window + 1]; index++) {
-      int offset = getInt(entries.getAddress(), index);
-      int rank = ranks[offset >>> 6] + Long.bitCount(bits[offset >>> 6] & ((1L << offset) - 1));
-      setInt(entries.getAddress(), index, rank);
+      setInt(entries.getAddress(), index, marks.getRank(getInt(entries.getAddress(), index)));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.BitSet;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -46,14 +47,28 @@ final class ImportStage implements AutoCloseable {
             lists[index].writeBlockOffsets(runStarts[index], runStarts[index + 1], blockOffsets));
   }
 
-  /** Copies the values of one block, at {@code source}, to the runs that read them. */
-  void expandBlock(int block, long source) {
+  /**
+   * Adds the values of one block, at {@code source}, to the runs that read them.
+   *
+   * @param previousMask -1 to add them to the previous values, or 0 to replace those
+   */
+  void expandBlock(int block, long source, long previousMask) {
     int start = runStarts[0][block];
     int count = runStarts[runStarts.length - 1][block] - start;
     long offsets = blockOffsets + (long) start * Character.BYTES;
     long target = values + (long) start * Long.BYTES;
     for (int index = 0; index < count; index++) {
-      setLong(target, index, getLong(source, getUnsignedShort(offsets, index)));
+      long previous = getLong(target, index) & previousMask;
+      setLong(target, index, previous + getLong(source, getUnsignedShort(offsets, index)));
+    }
+  }
+
+  /** Sets the values of a block to 0 where {@code isCleared} has their offset. */
+  void clearValues(int block, BitSet isCleared) {
+    for (int index = runStarts[0][block]; index < runStarts[runStarts.length - 1][block]; index++) {
+      if (isCleared.get(getUnsignedShort(blockOffsets, index))) {
+        setLong(values, index, 0);
+      }
     }
   }
 

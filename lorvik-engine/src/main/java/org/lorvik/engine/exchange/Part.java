@@ -26,10 +26,10 @@ record Part(Type type, int channel, int offset, int count, long data) {
 
     /** The low 32 bits of each subscribed slot, ascending. */
     SLOTS,
-    /** One value per subscribed slot. */
+    /** One value per subscribed slot, as a {@code DifferenceCodec} column. */
     VALUES,
-    /** The same, as a packed column of differences from the absent bits. */
-    PACKED_VALUES,
+    /** The same, less each slot's value in the previous superstep. */
+    DIFFERENCES,
     /** The targets' indexes, then the values. */
     INDEX_MESSAGES,
     /** The targets' ids, then the values. */

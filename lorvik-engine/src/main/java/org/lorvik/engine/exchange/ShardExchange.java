@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
-import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.log.LogSegment;
@@ -57,16 +56,12 @@ public final class ShardExchange implements AutoCloseable {
   /** Takes the identity of another shard with the same range, and drops undelivered input. */
   public void setShard(ShardAssignment newShard) {
     shard = newShard;
+    channels.forEach(ChannelExchange::clearHistory);
     IntStream.range(0, shard.getPartitionCount()).forEach(this::clearInputs);
   }
 
   public void buildInboxes() {
-    buildInboxes(context.executor);
-  }
-
-  /** Completes the exchange on {@code executor}. It may run while other shards use the context. */
-  public void buildInboxes(ParallelExecutor executor) {
-    denseInboxes.forEach(inbox -> inbox.buildIndex(executor));
+    denseInboxes.forEach(DenseInbox::buildIndex);
   }
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */
@@ -80,26 +75,33 @@ public final class ShardExchange implements AutoCloseable {
     batch.sendParts(sink);
   }
 
-  /** Encodes the current outboxes for {@link #sendEncoded}, and logs them if given a segment. */
+  /**
+   * Encodes the current outboxes for {@link #sendEncoded}, and logs them if given a segment.
+   *
+   * @param isCheckpointed whether a shard may be restored at {@code superstep}, and so needs whole
+   *     values
+   */
   public void encodeOutboxes(
       Partition[] partitions,
+      int superstep,
+      boolean isCheckpointed,
       long denseChannels,
-      @Nullable LogSegment segment,
-      @Nullable LogSegment baseSegment) {
+      @Nullable LogSegment segment) {
+    channels.forEach(channel -> channel.beginEncoding(superstep, isCheckpointed, denseChannels));
     context.executor.runLoop(
         partitions.length,
         (threadIndex, index) -> {
           for (ChannelExchange channel : channels) {
             channel.encodePartition(threadIndex, index, partitions[index], denseChannels);
-            if (segment != null && baseSegment != null) {
-              channel.logPartition(index, denseChannels, segment, baseSegment);
+            if (segment != null) {
+              channel.logPartition(index, denseChannels, segment);
             }
           }
         });
   }
 
-  /** Decodes from the log what {@code delivery} needs, for {@link #sendEncoded}. */
-  public void replayOutboxes(Delivery delivery, LogSegment segment, LogSegment baseSegment) {
+  /** Reads from the log what {@code delivery} needs, for {@link #sendEncoded}. */
+  public void replayOutboxes(Delivery delivery, LogSegment segment) {
     List<Part> subscriptions =
         delivery.targets().stream()
             .flatMap(target -> delivery.getSubscription(target).stream())
@@ -109,8 +111,7 @@ public final class ShardExchange implements AutoCloseable {
         shard.getPartitionCount(),
         (threadIndex, index) -> {
           for (ChannelExchange channel : channels) {
-            channel.replayPartition(
-                threadIndex, index, delivery.denseChannels(), segment, baseSegment);
+            channel.replayPartition(threadIndex, index, delivery.denseChannels(), segment);
           }
         });
   }
@@ -128,6 +129,7 @@ public final class ShardExchange implements AutoCloseable {
     }
     long remoteBytes = batch.sendParts(delivery.sink());
     channels.forEach(ChannelExchange::clearOutgoingMessages);
+    channels.forEach(ChannelExchange::endReplay);
     return remoteBytes;
   }
 

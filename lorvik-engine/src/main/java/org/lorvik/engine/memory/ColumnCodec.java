@@ -8,7 +8,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import org.lorvik.engine.job.JobFailedException;
 
 /**
- * Losslessly packs a column of 64-bit values as differences from a base, with random access.
+ * Losslessly packs a column of 64-bit values as differences from a constant.
  *
  * <p>Each block of 64 values has a 20-byte header: the offset of its data, a mask of the non-zero
  * differences, and their minimum. The headers are followed by the total size, and then by the data:
@@ -26,22 +26,7 @@ public final class ColumnCodec {
 
   /** Returns the capacity that encoding needs, or fails the job if {@code count} is too large. */
   public static long getMaxEncodedSize(int count) {
-    if (count > MAX_COUNT) {
-      throw new JobFailedException(
-          "a partition has %d vertices or export slots, but the limit is %d; import with more --partitions"
-              .formatted(count, MAX_COUNT));
-    }
-    return getDataOffset(count) + (long) count * Long.BYTES;
-  }
-
-  /** Encodes differences from a constant, and returns the encoded size. */
-  public static int encodeColumn(long values, int count, long baseValue, long target) {
-    return encodeBlocks(values, count, 0, baseValue, target);
-  }
-
-  /** Encodes differences from another column, and returns the encoded size. */
-  public static int encodeDifferences(long values, int count, long baseColumn, long target) {
-    return encodeBlocks(values, count, baseColumn, 0, target);
+    return getDataOffset(checkCount(count)) + (long) count * Long.BYTES;
   }
 
   /** Reverses {@link #encodeColumn}, and returns the encoded size. */
@@ -65,21 +50,8 @@ public final class ColumnCodec {
     return getInt(header, 0);
   }
 
-  /** Returns the value at {@code index} less its base. */
-  public static long getDifference(long source, int index) {
-    long header = source + (long) (index / BLOCK_LENGTH) * HEADER_BYTES;
-    long mask = getLong(header + Integer.BYTES, 0);
-    long bit = 1L << index;
-    if ((mask & bit) == 0) {
-      return 0;
-    }
-    int width = getWidth(header, mask);
-    long data = source + getInt(header, 0) + (long) Long.bitCount(mask & (bit - 1)) * width;
-    return getLong(header + Integer.BYTES, 1) + (getLong(data, 0) & getWidthMask(width));
-  }
-
-  private static int encodeBlocks(
-      long values, int count, long baseColumn, long baseValue, long target) {
+  /** Encodes differences from {@code baseValue}, and returns the encoded size. */
+  public static int encodeColumn(long values, int count, long baseValue, long target) {
     long header = target;
     long data = target + getDataOffset(count);
     long[] differences = new long[BLOCK_LENGTH];
@@ -88,8 +60,8 @@ public final class ColumnCodec {
       long mask = 0;
       int storedCount = 0;
       for (int index = 0; index < length; index++) {
-        long base = baseColumn == 0 ? baseValue : getLong(baseColumn, start + index);
-        long difference = getLong(values, start + index) - base;
+
+        long difference = getLong(values, start + index) - baseValue;
         long nonZero = (difference | -difference) >>> 63;
         differences[storedCount & (BLOCK_LENGTH - 1)] = difference;
         storedCount += (int) nonZero;
@@ -112,6 +84,15 @@ public final class ColumnCodec {
     int size = Math.toIntExact(data - target);
     setInt(header, 0, size);
     return size;
+  }
+
+  static int checkCount(int count) {
+    if (count > MAX_COUNT) {
+      throw new JobFailedException(
+          "a partition has %d vertices or export slots, but the limit is %d; import with more --partitions"
+              .formatted(count, MAX_COUNT));
+    }
+    return count;
   }
 
   private static long getDataOffset(int count) {

@@ -57,6 +57,11 @@ public final class NativeBuffer implements AutoCloseable {
     return slice;
   }
 
+  /** Returns a slice of all bytes. */
+  public NativeBuffer shareBuffer() {
+    return createSlice(0, size);
+  }
+
   public MemorySegment getSegment() {
     return NativeMemory.getSegment(address, size);
   }

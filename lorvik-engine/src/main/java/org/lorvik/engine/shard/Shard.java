@@ -40,6 +40,7 @@ final class Shard implements AutoCloseable {
   // The supersteps after the checkpoint. All but the last have only their digest.
   private final NavigableMap<Integer, ShardReport> reports = new TreeMap<>();
   private int completedSuperstep;
+  private int snapshotSuperstep = -1;
   private long networkBytes;
   private long logBytes;
 
@@ -107,17 +108,16 @@ final class Shard implements AutoCloseable {
   /** Sends the outboxes of {@code superstep}: the current ones, or older ones from the log. */
   void deliverOutboxes(int superstep, Delivery delivery) {
     if (superstep < completedSuperstep) {
-      exchange.replayOutboxes(delivery, log.getSegment(superstep), log.getBaseSegment(superstep));
+      exchange.replayOutboxes(delivery, log.getSegment(superstep));
       exchange.sendEncoded(delivery);
       return;
     }
     checkSuperstep(superstep);
-    if (!context.keepsLog || log.hasSegment(superstep)) {
-      exchange.encodeOutboxes(partitions, delivery.denseChannels(), null, null);
-    } else {
-      LogSegment segment = log.addSegment(superstep);
-      exchange.encodeOutboxes(
-          partitions, delivery.denseChannels(), segment, log.getBaseSegment(superstep));
+    LogSegment segment =
+        !context.keepsLog || log.hasSegment(superstep) ? null : log.addSegment(superstep);
+    exchange.encodeOutboxes(
+        partitions, superstep, superstep == snapshotSuperstep, delivery.denseChannels(), segment);
+    if (segment != null) {
       logBytes = segment.getSize();
       logSink.appendSegment(segment);
     }
@@ -162,7 +162,10 @@ final class Shard implements AutoCloseable {
 
   ShardSnapshot takeSnapshot(int superstep) {
     checkSuperstep(superstep);
-    log.requestBaseSegment();
+    // A shard that is restored from this snapshot needs whole values. An interrupted delivery may
+    // have logged differences.
+    snapshotSuperstep = superstep;
+    log.removeSegment(superstep, logSink::releaseSegment);
     return new ShardSnapshot(partitions, context.pool, context.executor);
   }
 

@@ -17,7 +17,7 @@ import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.MessageLog;
 import org.lorvik.engine.memory.BufferPool;
-import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ChannelSpec;
@@ -70,7 +70,7 @@ class LargeSlotTest {
                 .toArray();
         inbox.addPartition(target, imports[target]);
       }
-      inbox.buildIndex(executor);
+      inbox.buildIndex();
 
       List<NativeBuffer> payloads = new ArrayList<>();
       for (int source : sources) {
@@ -94,19 +94,16 @@ class LargeSlotTest {
   private List<NativeBuffer> replaySource(
       ExchangeContext context, DenseInbox inbox, int partition, long firstSlot) throws IOException {
     BoundChannel channel = context.channels.getFirst();
-    NativeBuffer chunk = pool.acquireBuffer(ColumnCodec.getMaxEncodedSize(SOURCE_SLOT_COUNT));
+    NativeBuffer chunk = pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(SOURCE_SLOT_COUNT));
     try (NativeBuffer values = NativeBuffer.allocateLongs(SOURCE_SLOT_COUNT, 0)) {
       for (int index = 0; index < SOURCE_SLOT_COUNT; index++) {
         NativeMemory.setLong(values.getAddress(), index, firstSlot + index);
       }
-      ColumnCodec.encodeColumn(
-          values.getAddress(),
-          SOURCE_SLOT_COUNT,
-          channel.spec().getAbsentBits(),
-          chunk.getAddress());
+      DifferenceCodec.encodeValues(
+          values.getAddress(), SOURCE_SLOT_COUNT, values.getAddress(), 0, chunk.getAddress());
     }
     LogSegment segment = new MessageLog(0).addSegment(0);
-    segment.addChunk(Part.Type.PACKED_VALUES.getChunkKey(0, channel.index()), chunk);
+    segment.addChunk(Part.Type.VALUES.getChunkKey(0, channel.index()), chunk);
 
     ShardAssignment shard =
         ShardAssignment.newBuilder().setFirstPartition(partition).setPartitionCount(1).build();
@@ -115,7 +112,7 @@ class LargeSlotTest {
     List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
     try (ExportVector vector = new ExportVector(context, channel, shard)) {
       vector.beginReplay(parts);
-      vector.replayPartition(0, 0, segment, segment);
+      vector.replayPartition(0, segment);
       return parts.stream().map(vector::buildPayload).toList();
     } finally {
       subscription.forEach(NativeBuffer::close);

@@ -4,37 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class MessageLogTest {
-  @Property(tries = 300, seed = "1")
-  void keepsExactlyWhatARedoReads(@ForAll long seed) {
-    Random random = new Random(seed);
+  @Test
+  void keepsExactlyWhatARedoReads() {
     MessageLog log = new MessageLog(0);
-    List<LogSegment> segments = new ArrayList<>();
-    List<LogSegment> bases = new ArrayList<>();
+    List<LogSegment> segments = IntStream.range(0, 5).mapToObj(log::addSegment).toList();
     List<LogSegment> removed = new ArrayList<>();
-    int checkpoint = 0;
-    for (int superstep = 0; superstep < 30; superstep++) {
-      boolean isBase = superstep == 0 || random.nextInt(4) == 0;
-      if (isBase) {
-        log.requestBaseSegment();
-      }
-      segments.add(log.addSegment(superstep));
-      bases.add(isBase ? segments.getLast() : bases.getLast());
-      if (random.nextInt(3) == 0) {
-        checkpoint = random.nextInt(checkpoint, superstep + 1);
-        log.removeSegmentsBelow(checkpoint, removed::add);
-        List<LogSegment> expected = new ArrayList<>(segments.subList(0, checkpoint));
-        expected.remove(bases.get(checkpoint));
-        assertThat(removed).containsExactlyInAnyOrderElementsOf(expected);
-      }
-      for (int kept = checkpoint; kept <= superstep; kept++) {
-        assertThat(log.getSegment(kept)).isSameAs(segments.get(kept));
-        assertThat(log.getBaseSegment(kept)).isSameAs(bases.get(kept));
-      }
-    }
+    log.removeSegmentsBelow(2, removed::add);
+    log.removeSegment(4, removed::add);
+    log.removeSegment(5, removed::add);
+    assertThat(removed).containsExactly(segments.get(0), segments.get(1), segments.get(4));
+    assertThat(IntStream.range(0, 6).filter(log::hasSegment)).containsExactly(2, 3);
+    assertThat(log.getSegment(2)).isSameAs(segments.get(2));
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.Random;
-import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -22,7 +21,7 @@ class ColumnCodecTest {
   }
 
   @Property(tries = 500, seed = "1")
-  void decodesEveryValueSequentiallyAndByIndex(
+  void decodesEveryValue(
       @ForAll long seed,
       @ForAll long baseValue,
       @ForAll @IntRange(max = 300) int count,
@@ -37,7 +36,6 @@ class ColumnCodecTest {
                 ? 0
                 : bitCount == 0 ? 1 : random.nextLong() >> (64 - bitCount));
     try (NativeBuffer values = NativeBuffer.allocateLongs(count, 0);
-        NativeBuffer base = NativeBuffer.allocateLongs(count, 0);
         NativeBuffer decoded = NativeBuffer.allocateLongs(count, 7);
         NativeBuffer encoded = NativeBuffer.allocate(ColumnCodec.getMaxEncodedSize(count))) {
       for (int index = 0; index < count; index++) {
@@ -52,23 +50,6 @@ class ColumnCodecTest {
                   encoded.getAddress(), count, baseValue, decoded.getAddress()))
           .isEqualTo(size);
       assertThat(decoded.getSegment().mismatch(values.getSegment())).isEqualTo(-1);
-      assertThat(readDifferences(encoded, count)).isEqualTo(differences);
-
-      for (int index = 0; index < count; index++) {
-        long bits = random.nextLong();
-        NativeMemory.setLong(base.getAddress(), index, bits);
-        NativeMemory.setLong(values.getAddress(), index, bits + differences[index]);
-      }
-      ColumnCodec.encodeDifferences(
-          values.getAddress(), count, base.getAddress(), encoded.getAddress());
-
-      assertThat(readDifferences(encoded, count)).isEqualTo(differences);
     }
-  }
-
-  private static long[] readDifferences(NativeBuffer encoded, int count) {
-    return IntStream.range(0, count)
-        .mapToLong(index -> ColumnCodec.getDifference(encoded.getAddress(), index))
-        .toArray();
   }
 }
