@@ -5,6 +5,7 @@ import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.TaskResult;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -26,8 +27,22 @@ final class TaskExecutor {
         () -> runTask(task),
         result -> sendResult(task, result),
         throwable ->
-            sendResult(
-                task, TaskResult.newBuilder().setFailure(Failures.classifyFailure(throwable))));
+            sendResult(task, TaskResult.newBuilder().setFailure(describeFailure(task, throwable))));
+  }
+
+  private static Failure describeFailure(RunTask task, Throwable throwable) {
+    Failure failure = Failures.classifyFailure(throwable);
+    if (failure.getKind() != Failure.Kind.MEMORY_LIMIT) {
+      return failure;
+    }
+    return failure.toBuilder()
+        .setMessage(
+            failure.getMessage()
+                + ("; each thread of stage '%s' holds one partition and up to %d bytes of buffers,"
+                        + " so raise --worker-memory, lower --threads, or import with more"
+                        + " --partitions")
+                    .formatted(task.getStage().getName(), task.getTaskMemoryBytes()))
+        .build();
   }
 
   private void sendResult(RunTask task, TaskResult.Builder result) {

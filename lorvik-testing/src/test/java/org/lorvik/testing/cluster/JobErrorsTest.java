@@ -135,6 +135,32 @@ final class JobErrorsTest {
   }
 
   @Test
+  void namesTheStageAndTheOptionsWhenAnImportExceedsTheMemory() throws Exception {
+    CommandResult result =
+        runCommand(
+            "generate",
+            "rmat",
+            "--vertices",
+            2_000_000,
+            "--edges",
+            8_000_000,
+            "--weighted",
+            "--stored-graph",
+            "--partitions",
+            1,
+            "--output",
+            directory.resolve("graph"),
+            "--workers",
+            1,
+            "--threads",
+            1,
+            "--worker-memory",
+            "32M");
+    assertThat(getErrorMessage(result, 1))
+        .contains("not enough memory", "stage '", "--worker-memory", "--partitions");
+  }
+
+  @Test
   void reportsUnknownJobAndWrongSecret() throws Exception {
     assertThat(
             getErrorMessage(
