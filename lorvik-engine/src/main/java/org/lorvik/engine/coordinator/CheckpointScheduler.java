@@ -70,7 +70,11 @@ final class CheckpointScheduler {
         && superstep > lastStartedSuperstep
         && (isDue || moves.needsCheckpoint() || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
       startCheckpoint(superstep);
+      moves.countCheckpoint();
       isDue = false;
+    }
+    if (lastStartedSuperstep == superstep && !isOverdue() && moves.isPreloadAwaited()) {
+      return false;
     }
     // Moving at any other barrier would leave the logs of the moved partitions on the old owner.
     boolean canMove = lastStartedSuperstep == superstep && !moves.getPreparedMove().isEmpty();

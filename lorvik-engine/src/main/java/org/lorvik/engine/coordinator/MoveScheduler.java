@@ -10,6 +10,10 @@ import org.lorvik.engine.proto.ShardAssignment;
 
 /** Plans the move that ends one epoch, and has idle workers load their future shards before it. */
 final class MoveScheduler {
+  // A worker should have its share within two checkpoint intervals of joining.
+  private static final int AWAITING_CHECKPOINT_COUNT = 2;
+  private static final long PRELOAD_TIMEOUT_MILLIS = 10_000;
+
   private final ActiveJob job;
   private final EpochOwners owners;
   // The number of unanswered preload commands, by incarnation.
@@ -19,6 +23,8 @@ final class MoveScheduler {
   private List<ShardAssignment> plannedShards = List.of();
   private Set<Long> idleTargets = Set.of();
   private boolean isUrgent;
+  private int checkpointCount;
+  private long waitEndMillis;
 
   MoveScheduler(ActiveJob job, EpochOwners owners) {
     this.job = job;
@@ -44,11 +50,25 @@ final class MoveScheduler {
                 Collectors.groupingBy(
                     ShardAssignment::getIncarnation, TreeMap::new, Collectors.toList()));
     idleTargets = shardsByIdleWorker.keySet();
+    checkpointCount = 0;
     shardsByIdleWorker.forEach(this::sendPreload);
   }
 
   void confirmPreload(long incarnation) {
     preloadCounts.merge(incarnation, -1, Integer::sum);
+  }
+
+  void countCheckpoint() {
+    checkpointCount++;
+    waitEndMillis = job.context.getNowMillis() + PRELOAD_TIMEOUT_MILLIS;
+  }
+
+  /** Returns whether the barrier of the last checkpoint should wait for a running preload. */
+  boolean isPreloadAwaited() {
+    return checkpointCount == AWAITING_CHECKPOINT_COUNT
+        && !plannedShards.isEmpty()
+        && getPreparedMove().isEmpty()
+        && job.context.getNowMillis() < waitEndMillis;
   }
 
   /** Returns the shards after the move, or none if there is no move or its preloads still run. */

@@ -63,8 +63,10 @@ final class JobControlTest extends FaultTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"pagerank", "sssp"})
   void addsAndDrainsWorkerWithoutRecomputing(String algorithm) throws Exception {
+    // A new worker has its share after the second checkpoint at the latest.
+    int movedSuperstep = 2 * CHECKPOINT_SUPERSTEP + 1;
     runUntil(algorithm, 2);
-    gate.holdSuperstep(FAULT_SUPERSTEP);
+    gate.holdSuperstep(movedSuperstep);
     List<String> oldWorkers = cluster.listProcessIds("w");
     cluster.getProcesses().addWorkers(1);
     List<String> newWorkers = new ArrayList<>(cluster.listProcessIds("w"));
@@ -72,9 +74,9 @@ final class JobControlTest extends FaultTestBase {
     String newWorker = newWorkers.getFirst();
     try {
       gate.releaseSuperstep(2);
-      assertThat(awaitBlockedWorkers(FAULT_SUPERSTEP, oldWorkers.size() + 1)).contains(newWorker);
+      assertThat(awaitBlockedWorkers(movedSuperstep, oldWorkers.size() + 1)).contains(newWorker);
       client.drainWorker(newWorker);
-      gate.releaseSuperstep(FAULT_SUPERSTEP);
+      gate.releaseSuperstep(movedSuperstep);
       checkCompletion();
     } finally {
       cluster.getProcesses().destroyProcess(newWorker);
