@@ -46,8 +46,9 @@ final class FieldScanner {
       index = readQuotedField();
       bytes = lines.bytes;
     } else {
+      index = ByteWords.findCharacterOrControl(bytes, index, delimiter);
       while (!isFieldEnd(bytes[index])) {
-        index++;
+        index = ByteWords.findCharacterOrControl(bytes, index + 1, delimiter);
       }
       end = index;
       while (end > start && isBlank(bytes[end - 1])) {
@@ -84,8 +85,8 @@ final class FieldScanner {
 
   /** Unescapes the field in the buffer, and returns the index of the delimiter after it. */
   private int readQuotedField() throws IOException {
-    int index = ++start;
-    end = start;
+    int index = ByteWords.findCharacterOrControl(lines.bytes, ++start, '"');
+    end = index;
     while (lines.bytes[index] != '"' || lines.bytes[++index] == '"') {
       if (LineBuffer.isTerminator(lines.bytes[index])) {
         lines.continueQuotedField(index);

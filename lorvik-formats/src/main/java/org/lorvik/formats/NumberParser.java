@@ -4,17 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Locale;
 
 /**
  * Parses ids and weights in a {@link LineBuffer}, eight digits at a time and without allocating.
  */
 final class NumberParser {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long[] POWERS_OF_TEN = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
@@ -47,13 +42,13 @@ final class NumberParser {
   }
 
   private static int countWordDigits(byte[] bytes, int start) {
-    long word = (long) LONGS.get(bytes, start) ^ ZERO_DIGITS;
+    long word = ByteWords.getWord(bytes, start) ^ ZERO_DIGITS;
     long nonDigits = ((word + 0x7676767676767676L) | word) & 0x8080808080808080L;
     return Long.numberOfTrailingZeros(nonDigits) >>> 3;
   }
 
   private static long convertWord(byte[] bytes, int start, int count) {
-    long digits = ((long) LONGS.get(bytes, start) ^ ZERO_DIGITS) << (64 - 8 * count);
+    long digits = (ByteWords.getWord(bytes, start) ^ ZERO_DIGITS) << (64 - 8 * count);
     long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
     long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
     return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;

@@ -33,11 +33,7 @@ public final class StringId {
     bytes = newBytes;
     offset = start;
     length = end - start;
-    int signBits = 0;
-    for (int index = start; index < end; index++) {
-      signBits |= newBytes[index] - ' ';
-    }
-    return signBits >= 0 && length > 0 ? "" : findDefect();
+    return length > 0 && ByteWords.isPrintableAscii(newBytes, start, end) ? "" : findDefect();
   }
 
   boolean hasText(String text) {

@@ -67,10 +67,14 @@ public final class FormatBenchmark {
     SampleFiles.FILE_NAMES.parallelStream()
         .forEach(name -> Uncheck.run(() -> large.writeFile(directory.resolve(name))));
     Path smallDirectory = Files.createDirectory(directory.resolve("small"));
+    for (String name : SampleFiles.FILE_NAMES) {
+      small.writeFile(smallDirectory.resolve(name));
+      // Compiles the code that opens a file, which would otherwise slow only the first row.
+      timeReader(small, smallDirectory.resolve(name), SMALL_RUN_COUNT);
+    }
     System.out.println("Reader: ns per edge (ratio to the first row), small and large");
     List<double[]> rows = new ArrayList<>();
     for (String name : SampleFiles.FILE_NAMES) {
-      small.writeFile(smallDirectory.resolve(name));
       double largeNanos = timeReader(large, directory.resolve(name), LARGE_RUN_COUNT);
       double smallNanos = timeReader(small, smallDirectory.resolve(name), SMALL_RUN_COUNT);
       rows.add(new double[] {smallNanos, largeNanos});
