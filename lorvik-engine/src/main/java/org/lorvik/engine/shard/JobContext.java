@@ -40,20 +40,21 @@ final class JobContext implements AutoCloseable {
       BufferPool pool,
       ParallelExecutor executor,
       LongSupplier clock,
-      BooleanSupplier isCancelled)
+      BooleanSupplier hasJobEnded,
+      BooleanSupplier isShardObsolete)
       throws IOException {
     this.storage = storage;
     this.pool = pool;
     this.executor = executor;
     this.clock = clock;
-    this.isCancelled = isCancelled;
+    this.isCancelled = () -> hasJobEnded.getAsBoolean() || isShardObsolete.getAsBoolean();
     this.inputLocation = configuration.getRun().getInput().getLocation();
     this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;
     this.run = configuration.getRun();
     this.graph = StoredGraph.open(storage, configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
     ProgramClass programClass = ProgramClass.load(spec, storage);
-    programClass.abortOnJobEnd(isCancelled);
+    programClass.abortOnJobEnd(hasJobEnded);
     this.schema = programClass.createInstance().schema();
     this.channels = BoundChannel.bindChannels(schema, graph);
     this.runners = new PartitionRunner[executor.getThreadCount()];
@@ -65,7 +66,7 @@ final class JobContext implements AutoCloseable {
     this.exchange = new ExchangeContext(graph, channels, pool, executor);
   }
 
-  /** Runs a parallel loop that stops early once the job has ended. */
+  /** Runs a parallel loop that stops early once the job has ended or its shard is obsolete. */
   void runLoop(int count, ParallelExecutor.LoopBody body) {
     runLoop(executor, count, body);
   }

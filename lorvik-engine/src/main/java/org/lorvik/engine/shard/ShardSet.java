@@ -2,13 +2,18 @@ package org.lorvik.engine.shard;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
@@ -41,7 +46,11 @@ public final class ShardSet implements AutoCloseable {
   private final LongSupplier clock;
   private final BooleanSupplier isCancelled;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
-  private volatile BooleanSupplier isPreloadObsolete = () -> false;
+  private volatile IntPredicate isAnnounced = _ -> true;
+  // Shards whose superstep was cancelled, which left only their topology usable.
+  private final Set<Integer> interruptedIds = new HashSet<>();
+  // The shard that is loading or computing.
+  private volatile @Nullable Integer unfinishedId;
   private @Nullable JobContext context;
   private @Nullable RuntimeException permanentFailure;
 
@@ -61,7 +70,16 @@ public final class ShardSet implements AutoCloseable {
     this.executor = executor;
     this.logSink = logSink;
     this.clock = clock;
-    this.isCancelled = () -> isCancelled.getAsBoolean() || isPreloadObsolete.getAsBoolean();
+    this.isCancelled = isCancelled;
+  }
+
+  /**
+   * Names the shards of a coming configuration, which cancels the load or superstep of any other.
+   * Thread-safe.
+   */
+  public void announceShards(List<ShardAssignment> ownShards) {
+    isAnnounced =
+        ownShards.stream().map(ShardAssignment::getId).collect(Collectors.toSet())::contains;
   }
 
   /** Keeps or loads {@code ownShards}, drops all others, and returns their progress. */
@@ -71,16 +89,23 @@ public final class ShardSet implements AutoCloseable {
       throw permanentFailure;
     }
     if (context == null) {
-      context = new JobContext(configuration, storage, pool, executor, clock, isCancelled);
+      context =
+          new JobContext(
+              configuration, storage, pool, executor, clock, isCancelled, this::isShardObsolete);
     }
     CheckpointManifest checkpoint =
         configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
+
+    unfinishedId = null;
     try (RetiredPartitions retired = new RetiredPartitions(ownShards)) {
       for (int id : List.copyOf(shards.keySet())) {
         Shard shard = getShard(id);
         ShardAssignment successor =
             ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
-        if (successor == null) {
+        if (successor == null && interruptedIds.contains(id)) {
+          shards.remove(id);
+          shard.close();
+        } else if (successor == null) {
           shards.remove(id);
           shard.retireShard(retired);
         } else if (successor.getId() != id) {
@@ -93,30 +118,14 @@ public final class ShardSet implements AutoCloseable {
       }
       for (ShardAssignment assignment : ownShards) {
         if (!shards.containsKey(assignment.getId())) {
+          unfinishedId = assignment.getId();
           shards.put(
               assignment.getId(), new Shard(context, assignment, checkpoint, retired, logSink));
+          unfinishedId = null;
         }
       }
     }
     return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
-  }
-
-  /**
-   * Replaces all shards by the ranges in {@code preload}, so that a later configuration with those
-   * ranges only restores their state. Stops early once {@code isObsolete} is true.
-   */
-  public void preloadShards(Configure preload, BooleanSupplier isObsolete) throws IOException {
-    isPreloadObsolete = isObsolete;
-    try {
-      // No real shard has a negative id.
-      configureShards(
-          preload,
-          preload.getShardsList().stream()
-              .map(shard -> shard.toBuilder().setId(-1 - shard.getFirstPartition()).build())
-              .toList());
-    } finally {
-      isPreloadObsolete = () -> false;
-    }
   }
 
   public void sendSubscriptions(int shardId, List<ShardAssignment> sources, PayloadSink sink) {
@@ -135,7 +144,11 @@ public final class ShardSet implements AutoCloseable {
   /** Runs a shard's next superstep on its whole input, given in source partition order. */
   public ShardReport computeSuperstep(
       int shardId, @Nullable SuperstepRecord previous, List<NativeBuffer> payloads) {
-    return runIrreversible(() -> getShard(shardId).computeSuperstep(previous, payloads));
+    unfinishedId = shardId;
+    ShardReport report =
+        runIrreversible(() -> getShard(shardId).computeSuperstep(previous, payloads));
+    unfinishedId = null;
+    return report;
   }
 
   /** Copies each shard's state. The caller closes the snapshots. */
@@ -187,11 +200,20 @@ public final class ShardSet implements AutoCloseable {
     return Objects.requireNonNull(shards.get(id));
   }
 
+  private boolean isShardObsolete() {
+    Integer id = unfinishedId;
+    return id != null && !isAnnounced.test(id);
+  }
+
   private <T> T runIrreversible(Supplier<T> operation) {
     if (permanentFailure == null) {
       try {
         return operation.get();
       } catch (RuntimeException | Error throwable) {
+        if (throwable instanceof CancellationException && isShardObsolete()) {
+          interruptedIds.add(Objects.requireNonNull(unfinishedId));
+          throw throwable;
+        }
         Failure failure = Failures.classifyFailure(throwable);
         boolean keepsKind =
             failure.getKind() == Failure.Kind.JOB_FAILED

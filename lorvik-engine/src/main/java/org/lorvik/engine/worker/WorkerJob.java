@@ -3,7 +3,6 @@ package org.lorvik.engine.worker;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunSuperstep;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
@@ -29,7 +29,7 @@ final class WorkerJob {
   private final FrameGate gate;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
-  private volatile @Nullable WorkerEpoch epoch;
+  private @Nullable WorkerEpoch epoch;
 
   WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, FrameGate gate) {
     this.channel = channel;
@@ -136,6 +136,7 @@ final class WorkerJob {
     closeEpoch();
     WorkerEpoch newEpoch = new WorkerEpoch(this, message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
+    shards.announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
     gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
     newEpoch.loadShards();
@@ -145,14 +146,16 @@ final class WorkerJob {
   private void preloadShards(CoordinatorMessage message) {
     closeEpoch();
     retainSubscriptions(new BitSet());
-    WorkerEpoch lastEpoch = epoch;
+    // No real shard has a negative id. One with the same range will only restore its state.
+    List<ShardAssignment> placeholders =
+        message.getPreload().getShardsList().stream()
+            .map(shard -> shard.toBuilder().setId(-1 - shard.getFirstPartition()).build())
+            .toList();
+    shards.announceShards(placeholders);
     WorkerMessage.Builder answer =
         WorkerMessage.newBuilder().setEpoch(message.getEpoch()).setPreloaded(true);
     runOnShards(
-        () -> {
-          shards.preloadShards(message.getPreload(), () -> !Objects.equals(epoch, lastEpoch));
-          return true;
-        },
+        () -> shards.configureShards(message.getPreload(), placeholders),
         _ -> channel.sendMessage(answer),
         _ -> channel.sendMessage(answer));
   }
