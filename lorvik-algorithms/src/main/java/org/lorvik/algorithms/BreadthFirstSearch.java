@@ -24,8 +24,10 @@ public final class BreadthFirstSearch implements VertexProgram {
     sources = schema.requireVertices(parameters.getList("source"), "source");
     depth = schema.addLongProperty("depth");
     candidates =
-        schema.addLongChannel(
-            "candidates", ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN));
+        schema.addMonotoneChannel(
+            "candidates",
+            ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN),
+            depth);
   }
 
   @Override

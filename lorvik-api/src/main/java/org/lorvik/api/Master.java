@@ -9,6 +9,9 @@ public interface Master extends SuperstepContext {
   /** Adds an entry to the job's summary, which the job status shows. */
   void setSummary(String name, String value);
 
+  /** Runs the next superstep for every vertex, also for those that have voted to halt. */
+  void activateAllVertices();
+
   /** Ends the job after this superstep. Messages in flight are dropped. */
   void haltJob();
 }

@@ -23,6 +23,21 @@ public interface Schema {
 
   LongChannel addLongChannel(String name, ChannelOptions options);
 
+  /**
+   * Adds a channel that delivers a vertex's combined message only if it improves {@code property}:
+   * if it is smaller for MIN, or larger for MAX, in the order of {@link Double#compare}. The engine
+   * drops most other messages at the sender, or never creates them.
+   *
+   * <p>A vertex that receives a message must set the property to it. If a vertex later worsens the
+   * property, no message may reach it again. Otherwise the program is not deterministic.
+   *
+   * @param options with a direction and a MIN or MAX combiner, and not always dense
+   */
+  DoubleChannel addMonotoneChannel(String name, ChannelOptions options, DoubleProperty property);
+
+  /** Like {@link #addMonotoneChannel(String, ChannelOptions, DoubleProperty)}, for longs. */
+  LongChannel addMonotoneChannel(String name, ChannelOptions options, LongProperty property);
+
   /** Adds a channel of variable-length messages. It cannot have a combiner or an edge function. */
   BytesChannel addBytesChannel(String name, ChannelOptions options);
 

@@ -13,7 +13,7 @@ import org.lorvik.engine.proto.LayoutKey;
 /**
  * A declared channel on a particular graph.
  *
- * @param layoutKey normalized for the graph, or null without sendToNeighbors
+ * @param layoutKey normalized for the graph, or null if the channel is monotone or has no direction
  * @param edgeFunction applied on each edge of a weighted graph
  * @param sourceFunction the edge function on an unweighted graph, applied once by the sender
  */
@@ -22,7 +22,8 @@ public record BoundChannel(
     ChannelSpec spec,
     @Nullable LayoutKey layoutKey,
     @Nullable DoubleBinaryOperator edgeFunction,
-    @Nullable DoubleBinaryOperator sourceFunction) {
+    @Nullable DoubleBinaryOperator sourceFunction,
+    @Nullable MonotoneChannel monotone) {
 
   /** Binds each channel of {@code schema} to {@code graph}. */
   public static List<BoundChannel> bindChannels(ProgramSchema schema, StoredGraph graph) {
@@ -36,7 +37,8 @@ public record BoundChannel(
               spec,
               key == null ? null : graph.normalizeKey(key),
               graph.isWeighted() ? spec.edgeFunction() : null,
-              graph.isWeighted() ? null : spec.edgeFunction());
+              graph.isWeighted() ? null : spec.edgeFunction(),
+              spec.monotone() == null ? null : new MonotoneChannel(spec, graph));
     }
     return List.of(channels);
   }
@@ -65,7 +67,7 @@ public record BoundChannel(
 
   /** Returns whether a superstep whose record has {@code denseChannels} uses export vectors. */
   public boolean isDense(long denseChannels) {
-    return (denseChannels >>> index & 1) != 0;
+    return layoutKey != null && (denseChannels >>> index & 1) != 0;
   }
 
   /** Returns the message for one edge, or the absent bits if {@code function} suppresses it. */

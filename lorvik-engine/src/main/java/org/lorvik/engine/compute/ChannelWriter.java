@@ -17,6 +17,7 @@ final class ChannelWriter {
   private final boolean usesOnlyOutEdges;
   private final boolean needsPositiveValues;
   private long frontierSize;
+  private long valueDifferences;
   private long digest;
 
   ChannelWriter(BoundChannel channel, Outbox outbox) {
@@ -25,7 +26,10 @@ final class ChannelWriter {
     this.outbox = outbox;
     this.values = outbox.getValuesAddress();
     this.absentBits = channel.spec().getAbsentBits();
-    this.usesOnlyOutEdges = key != null && key.getDirection() == EdgeDirection.OUT;
+    this.usesOnlyOutEdges =
+        channel.monotone() != null
+            ? channel.monotone().usesOnlyOutEdges()
+            : key != null && key.getDirection() == EdgeDirection.OUT;
     this.needsPositiveValues = channel.spec().reducer() == Reducer.LONG_SUM;
     outbox.clearMessages();
   }
@@ -43,11 +47,14 @@ final class ChannelWriter {
       }
     }
     digest = Digests.addToHash(digest, bits + vertex);
-    // The column holds one value per vertex, and none that could reduce to "no message".
-    if (values == 0
+
+    if (values == 0 && channel.monotone() != null) {
+      addSender(vertex, outDegree, bits);
+    } else if (values == 0
         || bits == absentBits
         || (needsPositiveValues && (bits <= 0 || bits > Integer.MAX_VALUE))
         || getLong(values, vertex) != absentBits) {
+      // The column holds one value per vertex, and none that could reduce to "no message".
       outbox.sendAlongEdges(vertex, bits);
     } else {
       setLong(values, vertex, bits);
@@ -57,12 +64,21 @@ final class ChannelWriter {
 
   void sendMessage(KeySpace keySpace, long key, long bits) {
     digest = Digests.addToHash(Digests.addToHash(digest, key), bits);
-    outbox.getMessages(keySpace).addMessage(key, bits);
+    outbox.addMessage(keySpace, key, bits);
   }
 
   /** Completes the outbox and returns its digest. */
   long finishOutbox() {
-    outbox.setFrontierSize(frontierSize);
+    MonotoneChannel monotone = channel.monotone();
+    boolean mustPush = monotone != null && (valueDifferences != 0 || !monotone.hasReverseEdges());
+    outbox.setFrontierSize(mustPush ? 0 : frontierSize);
     return digest;
+  }
+
+  private void addSender(int vertex, int outDegree, long bits) {
+    MessageList senders = outbox.getSenders();
+    senders.addMessage(vertex, bits);
+    valueDifferences |= bits ^ senders.getValue(0);
+    frontierSize += outDegree + 1L;
   }
 }

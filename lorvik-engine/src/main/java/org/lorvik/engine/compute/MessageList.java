@@ -4,11 +4,13 @@ import static org.lorvik.engine.memory.NativeMemory.copyBytes;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.ScratchBuffer;
 
 /** Point-to-point messages as two off-heap columns: target keys and values. Empty until used. */
 public final class MessageList {
@@ -44,6 +46,14 @@ public final class MessageList {
     setMessage(count++, key, value);
   }
 
+  /** Appends a copy of {@code run}. */
+  public void addRun(MessageRun run) {
+    long offset = (long) count * Long.BYTES;
+    setCount((long) count + run.count());
+    copyBytes(run.keys(), keys + offset, (long) run.count() * Long.BYTES);
+    copyBytes(run.values(), values + offset, (long) run.count() * Long.BYTES);
+  }
+
   public void setMessage(int index, long key, long value) {
     setLong(keys, index, key);
     setLong(values, index, value);
@@ -61,6 +71,13 @@ public final class MessageList {
   public MessageRun getRun(int start, int end) {
     long offset = (long) start * Long.BYTES;
     return new MessageRun(keys + offset, values + offset, end - start);
+  }
+
+  /** Adds a view of the whole list to {@code runs}, unless it is empty. */
+  public void addViewTo(List<MessageRun> runs) {
+    if (count > 0) {
+      runs.add(getRun(0, count));
+    }
   }
 
   /** Returns the index of the first key at or above {@code key} in a sorted list. */
@@ -92,9 +109,24 @@ public final class MessageList {
   /** Reverses {@link #encodeMessages}, and returns the number of bytes. */
   public long decodeMessages(long source) {
     setCount(getLong(source, 0));
-    long size = Long.BYTES;
-    size += ColumnCodec.decodeColumn(source + size, count, 0, keys);
-    return size + ColumnCodec.decodeColumn(source + size, count, 0, values);
+    return decodeColumns(source, getRun(0, count));
+  }
+
+  /** Decodes the result of {@link #encodeMessages} into {@code scratch}. */
+  public static MessageRun decodeRun(long source, ScratchBuffer scratch) {
+    int count = (int) getLong(source, 0);
+    long keys = scratch.reserveLongs(2L * count);
+    MessageRun run = new MessageRun(keys, keys + (long) count * Long.BYTES, count);
+    decodeColumns(source, run);
+    return run;
+  }
+
+  /** Like {@link #decodeRun}, but the run has no values. */
+  public static MessageRun decodeKeys(long source, ScratchBuffer scratch) {
+    int count = (int) getLong(source, 0);
+    long keys = scratch.reserveLongs(count);
+    ColumnCodec.decodeColumn(source + Long.BYTES, count, 0, keys);
+    return new MessageRun(keys, 0, count);
   }
 
   /** Removes all messages and returns the memory to the pool. */
@@ -105,6 +137,12 @@ public final class MessageList {
     }
     capacity = 0;
     count = 0;
+  }
+
+  private static long decodeColumns(long source, MessageRun target) {
+    long size = Long.BYTES;
+    size += ColumnCodec.decodeColumn(source + size, target.count(), 0, target.keys());
+    return size + ColumnCodec.decodeColumn(source + size, target.count(), 0, target.values());
   }
 
   private void growCapacity(long minCapacity) {

@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionLayout;
@@ -21,6 +22,8 @@ public final class Outbox {
   private final PartitionTopology topology;
   private final long values;
   private final long absentBits;
+  private final MessageList senders;
+  private final MessageList localMessages;
   private final MessageList indexMessages;
   private final MessageList idMessages;
   private long frontierSize;
@@ -31,6 +34,8 @@ public final class Outbox {
     this.topology = topology;
     this.values = values;
     this.absentBits = channel.spec().getAbsentBits();
+    this.senders = new MessageList(pool);
+    this.localMessages = new MessageList(pool);
     this.indexMessages = new MessageList(pool);
     this.idMessages = new MessageList(pool);
     if (values != 0) {
@@ -38,15 +43,36 @@ public final class Outbox {
     }
   }
 
-  /** Returns the number of vertices with a value plus their out-degrees. */
+  /**
+   * Returns the number of vertices with a value plus their out-degrees. On a monotone channel it is
+   * 0 unless the partition can join a frontier bitmap.
+   */
   public long getFrontierSize() {
     return frontierSize;
   }
 
   public boolean isEmpty() {
-    return frontierSize == 0 && indexMessages.getCount() == 0 && idMessages.getCount() == 0;
+    return frontierSize == 0
+        && senders.getCount() == 0
+        && localMessages.getCount() == 0
+        && !hasRemoteMessages();
   }
 
+  public boolean hasRemoteMessages() {
+    return indexMessages.getCount() > 0 || idMessages.getCount() > 0;
+  }
+
+  /** Returns the local vertex and the value of each sendToNeighbors call on a monotone channel. */
+  public MessageList getSenders() {
+    return senders;
+  }
+
+  /** Returns the messages that were sent by index to this partition. */
+  public MessageList getLocalMessages() {
+    return localMessages;
+  }
+
+  /** Returns the other messages. */
   public MessageList getMessages(KeySpace keySpace) {
     return keySpace == KeySpace.INDEX ? indexMessages : idMessages;
   }
@@ -70,7 +96,7 @@ public final class Outbox {
   }
 
   /** Turns each vertex's value into one message per edge, for this partition or for others. */
-  public void expandValues(MessageList localMessages, MessageList remoteMessages) {
+  public void expandValues(MessageList localList, MessageList remoteList) {
     if (frontierSize == 0) {
       return;
     }
@@ -80,7 +106,7 @@ public final class Outbox {
       for (int vertex = 0; vertex < vertexCount; vertex++) {
         long bits = getLong(values, vertex);
         if (bits != absentBits) {
-          expandValue(edges, vertex, bits, localMessages, remoteMessages);
+          expandValue(edges, vertex, bits, localList, remoteList);
         }
       }
     }
@@ -90,7 +116,7 @@ public final class Outbox {
   void sendAlongEdges(int vertex, long bits) {
     for (EdgeDirection direction : channel.getEdgeDirections()) {
       Adjacency edges = topology.getEdges(direction, channel.edgeFunction() != null);
-      expandValue(edges, vertex, bits, indexMessages, indexMessages);
+      expandValue(edges, vertex, bits, localMessages, indexMessages);
     }
   }
 
@@ -103,6 +129,20 @@ public final class Outbox {
     return array;
   }
 
+  void addMessage(KeySpace keySpace, long key, long bits) {
+    boolean isLocal = keySpace == KeySpace.INDEX && topology.containsIndex(key);
+    (isLocal ? localMessages : getMessages(keySpace)).addMessage(key, bits);
+  }
+
+  List<MessageList> getLists() {
+    return List.of(senders, localMessages, indexMessages, idMessages);
+  }
+
+  /** Returns whether the column holds a value. */
+  boolean hasValues() {
+    return values != 0 && frontierSize > 0;
+  }
+
   long getValuesAddress() {
     return values;
   }
@@ -112,10 +152,12 @@ public final class Outbox {
   }
 
   void clearMessages() {
-    if (frontierSize > 0) {
+    if (hasValues()) {
       NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
-      frontierSize = 0;
     }
+    frontierSize = 0;
+    senders.clearMessages();
+    localMessages.clearMessages();
     indexMessages.clearMessages();
     idMessages.clearMessages();
   }

@@ -54,11 +54,7 @@ public final class Partition implements AutoCloseable {
       long values = channel.layoutKey() == null ? 0 : getColumnAddress(column++);
       outboxes[channel.index()] = new Outbox(channel, topology, values, pool);
     }
-    NativeMemory.fillLongs(activeBits, getWordCount(), -1);
-    if (vertexCount % Long.SIZE != 0) {
-      setLong(activeBits, getWordCount() - 1, (1L << vertexCount) - 1);
-    }
-    this.activeVertexCount = vertexCount;
+    activateAllVertices();
   }
 
   public PartitionTopology getTopology() {
@@ -89,15 +85,15 @@ public final class Partition implements AutoCloseable {
 
   /**
    * Packs the state for a checkpoint: each numeric property, the active bits, each bytes property,
-   * and for each channel the frontier size, the vertices' values and both message lists.
+   * and for each channel the frontier size, the vertices' values and the message lists.
    */
   public NativeBuffer encodeState(BufferPool pool) {
     long columnSize = ColumnCodec.getMaxEncodedSize(vertexCount);
     long maxSize = propertyCount * columnSize + ColumnCodec.getMaxEncodedSize(getWordCount());
     for (Outbox outbox : outboxes) {
-      maxSize += Long.BYTES + (outbox.getFrontierSize() > 0 ? columnSize : 0);
-      for (KeySpace keySpace : KeySpace.values()) {
-        maxSize += outbox.getMessages(keySpace).getMaxEncodedSize();
+      maxSize += Long.BYTES + (outbox.hasValues() ? columnSize : 0);
+      for (MessageList list : outbox.getLists()) {
+        maxSize += list.getMaxEncodedSize();
       }
     }
     maxSize += bytesColumns.stream().mapToLong(BytesColumn::getMaxEncodedSize).sum();
@@ -114,13 +110,13 @@ public final class Partition implements AutoCloseable {
       Outbox outbox = outboxes[channel.index()];
       setLong(target, 0, outbox.getFrontierSize());
       target += Long.BYTES;
-      if (outbox.getFrontierSize() > 0) {
+      if (outbox.hasValues()) {
         long absentBits = channel.spec().getAbsentBits();
         target +=
             ColumnCodec.encodeColumn(outbox.getValuesAddress(), vertexCount, absentBits, target);
       }
-      for (KeySpace keySpace : KeySpace.values()) {
-        target += outbox.getMessages(keySpace).encodeMessages(target);
+      for (MessageList list : outbox.getLists()) {
+        target += list.encodeMessages(target);
       }
     }
     buffer.truncateSize(target - buffer.getAddress());
@@ -141,13 +137,13 @@ public final class Partition implements AutoCloseable {
       Outbox outbox = outboxes[channel.index()];
       outbox.setFrontierSize(getLong(source, 0));
       source += Long.BYTES;
-      if (outbox.getFrontierSize() > 0) {
+      if (outbox.hasValues()) {
         long absentBits = channel.spec().getAbsentBits();
         source +=
             ColumnCodec.decodeColumn(source, vertexCount, absentBits, outbox.getValuesAddress());
       }
-      for (KeySpace keySpace : KeySpace.values()) {
-        source += outbox.getMessages(keySpace).decodeMessages(source);
+      for (MessageList list : outbox.getLists()) {
+        source += list.decodeMessages(source);
       }
     }
     activeVertexCount = countActiveVertices();
@@ -156,9 +152,7 @@ public final class Partition implements AutoCloseable {
   @Override
   public void close() {
     for (Outbox outbox : outboxes) {
-      for (KeySpace keySpace : KeySpace.values()) {
-        outbox.getMessages(keySpace).clearMessages();
-      }
+      outbox.getLists().forEach(MessageList::clearMessages);
     }
     bytesColumns.forEach(BytesColumn::close);
     columns.close();
@@ -174,6 +168,14 @@ public final class Partition implements AutoCloseable {
 
   int getWordCount() {
     return Math.ceilDiv(vertexCount, Long.SIZE);
+  }
+
+  void activateAllVertices() {
+    NativeMemory.fillLongs(activeBits, getWordCount(), -1);
+    if (vertexCount % Long.SIZE != 0) {
+      setLong(activeBits, getWordCount() - 1, (1L << vertexCount) - 1);
+    }
+    activeVertexCount = vertexCount;
   }
 
   int countActiveVertices() {

@@ -45,6 +45,9 @@ public final class PartitionRunner implements AutoCloseable {
    */
   public void runSuperstep(
       Partition partition, @Nullable SuperstepRecord previous, ChannelInput[] inputs) {
+    if (previous != null && previous.getActivatesAllVertices()) {
+      partition.activateAllVertices();
+    }
     boolean hasWork = partition.hasActiveVertex();
     for (ChannelInput input : inputs) {
       hasWork |= !input.isEmpty();

@@ -40,6 +40,9 @@ public final class PartitionTopology implements AutoCloseable {
         if (key != null && !layouts.containsKey(key)) {
           layouts.put(key, graph.loadLayout(partition, key));
         }
+        if (channel.monotone() != null) {
+          channel.monotone().loadEdges(this);
+        }
         if (key != null && !channel.spec().alwaysDense()) {
           channel.getEdgeDirections().forEach(edges -> getEdges(edges, key.getWeighted()));
         }

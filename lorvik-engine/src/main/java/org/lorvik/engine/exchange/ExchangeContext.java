@@ -44,6 +44,17 @@ public final class ExchangeContext implements AutoCloseable {
     return keySpace == KeySpace.INDEX ? firstVertexIndexes : firstVertexIds;
   }
 
+  /** Returns the partition of {@code key} among the {@code count} from {@code firstPartition}. */
+  static int findPartition(long[] firstKeys, int firstPartition, int count, long key) {
+    int low = firstPartition;
+    for (int length = count; length > 1; ) {
+      int half = length >>> 1;
+      low += firstKeys[low + half] <= key ? half : 0;
+      length -= half;
+    }
+    return low;
+  }
+
   @Override
   public void close() {
     Stream.concat(Stream.of(scratches), Stream.of(secondScratches)).forEach(ScratchBuffer::close);

@@ -1,15 +1,15 @@
 package org.lorvik.engine.exchange;
 
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.memory.BufferPool;
-import org.lorvik.engine.program.Reducer;
 
 /** One thread's stable sort of messages by key. */
 final class MessageSorter {
   private static final int MAX_INSERTION_COUNT = 48;
-  private static final int MAX_DIGIT_BITS = 11;
+  private static final int MAX_DIGIT_BITS = 12;
 
   private final MessageList temporary;
   private final int[] offsets = new int[(1 << MAX_DIGIT_BITS) + 1];
@@ -18,8 +18,8 @@ final class MessageSorter {
     this.temporary = new MessageList(pool);
   }
 
-  /** Sorts the list and, with a reducer, combines the messages to each key in send order. */
-  void sortMessages(MessageList messages, @Nullable Reducer reducer) {
+  /** Sorts the list and, with a combiner, combines the messages to each key in send order. */
+  void sortMessages(MessageList messages, @Nullable LongBinaryOperator combiner) {
     MessageList sorted =
         messages.getCount() <= MAX_INSERTION_COUNT
             ? sortByInsertion(messages)
@@ -28,9 +28,9 @@ final class MessageSorter {
     for (int index = 0; index < sorted.getCount(); index++) {
       long key = sorted.getKey(index);
       long value = sorted.getValue(index);
-      if (reducer != null && count > 0 && messages.getKey(count - 1) == key) {
+      if (combiner != null && count > 0 && messages.getKey(count - 1) == key) {
         count--;
-        value = reducer.combineBits(messages.getValue(count), value);
+        value = combiner.applyAsLong(messages.getValue(count), value);
       }
       messages.setMessage(count++, key, value);
     }
@@ -62,7 +62,8 @@ final class MessageSorter {
       max = Math.max(max, messages.getKey(index));
     }
     int keyBits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-    int digitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
+    int maxDigitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
+    int digitBits = Math.ceilDiv(keyBits, Math.max(1, Math.ceilDiv(keyBits, maxDigitBits)));
     temporary.setCount(count);
     MessageList source = messages;
     MessageList target = temporary;

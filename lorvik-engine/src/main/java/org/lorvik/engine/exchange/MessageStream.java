@@ -1,40 +1,40 @@
 package org.lorvik.engine.exchange;
 
-import static org.lorvik.engine.memory.NativeMemory.copyBytes;
-
-import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.lorvik.engine.compute.BoundChannel;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.compute.MessageRun;
-import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
- * One shard's outgoing point-to-point messages on one channel and key space. Each source
- * partition's messages are sorted by key, so any run of target partitions gets one slice of them.
+ * One shard's outgoing messages of one channel and part type, as numbered lists. Each list is
+ * sorted by key, so any run of target partitions gets one slice of it, and is one chunk of the log.
  */
 final class MessageStream {
+  // The packed form of this many messages fits in a part, even if no value shrinks.
   private static final int MAX_PART_COUNT = Part.MAX_VALUE_COUNT / 2;
 
   private final ExchangeContext context;
-  private final BoundChannel channel;
-  private final KeySpace keySpace;
+  private final int channel;
   private final Part.Type type;
-  private final MessageList[] remoteLists;
+  private final MessageList[] ownLists;
+  // Each is null, an own list or an outbox's.
+  private final @Nullable MessageList[] lists;
+  private volatile boolean hasMessages;
 
-  MessageStream(
-      ExchangeContext context, BoundChannel channel, KeySpace keySpace, int partitionCount) {
+  MessageStream(ExchangeContext context, int channel, Part.Type type, int listCount) {
     this.context = context;
     this.channel = channel;
-    this.keySpace = keySpace;
-    this.type = Part.Type.forKeySpace(keySpace);
-    this.remoteLists = createLists(context, partitionCount);
+    this.type = type;
+    this.ownLists = createLists(context, listCount);
+    this.lists = new MessageList[listCount];
   }
 
   static MessageList[] createLists(ExchangeContext context, int count) {
@@ -43,57 +43,60 @@ final class MessageStream {
         .toArray(MessageList[]::new);
   }
 
-  /** Sorts and combines a partition's messages. Those to itself go to {@code localList}. */
-  void encodePartition(
-      int threadIndex,
-      int partitionIndex,
-      Partition partition,
-      boolean isDense,
-      MessageList localList) {
-    MessageList remoteList = remoteLists[partitionIndex];
-    boolean hasIndexKeys = keySpace == KeySpace.INDEX;
-    if (hasIndexKeys && !isDense) {
-      partition.getOutbox(channel.index()).expandValues(localList, remoteList);
-    }
-    MessageList sent = partition.getOutbox(channel.index()).getMessages(keySpace);
-    for (int index = 0; index < sent.getCount(); index++) {
-      long key = sent.getKey(index);
-      boolean isLocal = hasIndexKeys && partition.getTopology().containsIndex(key);
-      (isLocal ? localList : remoteList).addMessage(key, sent.getValue(index));
-    }
-    context.sorters[threadIndex].sortMessages(remoteList, channel.spec().reducer());
+  /** Returns an empty list to fill and pass to {@link #addList}. */
+  MessageList getOwnList(int listIndex) {
+    hasMessages = true;
+    return ownLists[listIndex];
   }
 
-  /** Adds an encoded partition to {@code segment}. */
-  void logPartition(int partitionIndex, LogSegment segment) {
-    MessageList list = remoteLists[partitionIndex];
-    if (list.getCount() > 0) {
-      NativeBuffer chunk = context.pool.acquireBuffer(list.getMaxEncodedSize());
-      chunk.truncateSize(list.encodeMessages(chunk.getAddress()));
-      segment.addChunk(type.getChunkKey(partitionIndex, channel.index()), chunk);
+  /** Adds a sorted list that stays unchanged until {@link #clearMessages}, and logs it. */
+  void addList(int listIndex, MessageList list, @Nullable LogSegment segment) {
+    if (list.getCount() == 0) {
+      return;
+    }
+    lists[listIndex] = list;
+    hasMessages = true;
+    if (segment != null) {
+      segment.addChunk(type.getChunkKey(listIndex, channel), packList(list));
     }
   }
 
-  void replayPartition(int threadIndex, int partitionIndex, LogSegment segment) throws IOException {
-    long key = type.getChunkKey(partitionIndex, channel.index());
-    if (segment.hasChunk(key)) {
-      remoteLists[partitionIndex].decodeMessages(
-          segment.readChunk(key, context.scratches[threadIndex]));
-    }
+  void replayLists(LogSegment segment) {
+    int[] loggedIndexes =
+        IntStream.range(0, lists.length)
+            .filter(index -> segment.hasChunk(type.getChunkKey(index, channel)))
+            .toArray();
+    context.executor.runLoop(
+        loggedIndexes.length,
+        (threadIndex, position) -> {
+          int index = loggedIndexes[position];
+          MessageList list = getOwnList(index);
+          list.decodeMessages(
+              segment.readChunk(type.getChunkKey(index, channel), context.scratches[threadIndex]));
+          addList(index, list, null);
+        });
   }
 
-  /** Adds the parts for {@code target}, in source partition order. */
+  /** Adds the parts for {@code target}, in list order. Every target gets the whole frontier. */
   void planParts(ShardAssignment target, List<Part.Builder> parts) {
-    long[] firstKeys = context.getFirstKeys(keySpace);
+    if (!hasMessages) {
+      return;
+    }
+    boolean isBroadcast = type == Part.Type.FRONTIER;
+    long[] firstKeys =
+        context.getFirstKeys(type == Part.Type.ID_MESSAGES ? KeySpace.ID : KeySpace.INDEX);
     int endPartition = target.getFirstPartition() + target.getPartitionCount();
     List<MessageRun> runs = new ArrayList<>();
     int count = 0;
-    for (MessageList list : remoteLists) {
-      int start = list.findFirstIndex(firstKeys[target.getFirstPartition()]);
+    for (MessageList list : lists) {
+      if (list == null) {
+        continue;
+      }
+      int start = isBroadcast ? 0 : list.findFirstIndex(firstKeys[target.getFirstPartition()]);
       int end =
-          endPartition < firstKeys.length
-              ? list.findFirstIndex(firstKeys[endPartition])
-              : list.getCount();
+          isBroadcast || endPartition == firstKeys.length
+              ? list.getCount()
+              : list.findFirstIndex(firstKeys[endPartition]);
       while (start < end) {
         int length = Math.min(end - start, MAX_PART_COUNT - count);
         runs.add(list.getRun(start, start + length));
@@ -112,24 +115,36 @@ final class MessageStream {
   }
 
   void clearMessages() {
-    for (MessageList list : remoteLists) {
-      list.clearMessages();
+    if (hasMessages) {
+      hasMessages = false;
+      Arrays.fill(lists, null);
+      for (MessageList list : ownLists) {
+        list.clearMessages();
+      }
     }
   }
 
+  private NativeBuffer packList(MessageList list) {
+    NativeBuffer chunk = context.pool.acquireBuffer(list.getMaxEncodedSize());
+    chunk.truncateSize(list.encodeMessages(chunk.getAddress()));
+    return context.pool.shrinkBuffer(chunk);
+  }
+
   private Part.Builder planPart(List<MessageRun> runs, int count) {
-    long columnBytes = (long) count * Long.BYTES;
     return () -> {
-      NativeBuffer payload =
-          Part.createPayload(context.pool, type, channel.index(), 0, count, 2 * columnBytes);
-      long keys = payload.getAddress() + Part.HEADER_BYTES;
-      for (MessageRun run : runs) {
-        long runBytes = (long) run.count() * Long.BYTES;
-        copyBytes(run.keys(), keys, runBytes);
-        copyBytes(run.values(), keys + columnBytes, runBytes);
-        keys += runBytes;
+      MessageList list = new MessageList(context.pool);
+      try {
+        list.setCount(count);
+        list.setCount(0);
+        runs.forEach(list::addRun);
+        NativeBuffer payload =
+            Part.createPayload(context.pool, type, channel, 0, count, list.getMaxEncodedSize());
+        payload.truncateSize(
+            Part.HEADER_BYTES + list.encodeMessages(payload.getAddress() + Part.HEADER_BYTES));
+        return context.pool.shrinkBuffer(payload);
+      } finally {
+        list.clearMessages();
       }
-      return payload;
     };
   }
 }

@@ -3,7 +3,6 @@ package org.lorvik.engine.exchange;
 import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 
-import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 
@@ -30,14 +29,16 @@ record Part(Type type, int channel, int offset, int count, long data) {
     VALUES,
     /** The same, less each slot's value in the previous superstep. */
     DIFFERENCES,
-    /** The targets' indexes, then the values. */
+    /** A packed list of the targets' indexes and the values. */
     INDEX_MESSAGES,
-    /** The targets' ids, then the values. */
-    ID_MESSAGES;
-
-    static Type forKeySpace(KeySpace keySpace) {
-      return keySpace == KeySpace.INDEX ? INDEX_MESSAGES : ID_MESSAGES;
-    }
+    /** The same with the targets' ids. */
+    ID_MESSAGES,
+    /** The same as INDEX_MESSAGES, from sendToNeighbors on a monotone channel. */
+    CANDIDATES,
+    /**
+     * The vertices that sent on a monotone channel, in the same form; see {@link FrontierBitmap}.
+     */
+    FRONTIER;
 
     /** Returns the key of a log chunk of this type. */
     long getChunkKey(int partitionIndex, int channel) {

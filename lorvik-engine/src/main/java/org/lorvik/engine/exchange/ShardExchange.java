@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
@@ -20,6 +19,7 @@ public final class ShardExchange implements AutoCloseable {
   private final ExchangeContext context;
 
   private final List<ChannelExchange> channels = new ArrayList<>();
+  private final List<SparseExchange> sparseExchanges = new ArrayList<>();
   private final List<DenseInbox> denseInboxes = new ArrayList<>();
   private ShardAssignment shard;
 
@@ -30,6 +30,7 @@ public final class ShardExchange implements AutoCloseable {
     try {
       for (BoundChannel channel : context.channels) {
         channels.add(new ChannelExchange(context, channel, shard));
+        sparseExchanges.add(new SparseExchange(context, channel, shard));
         DenseInbox inbox = channels.getLast().getDenseInbox();
         if (inbox != null) {
           denseInboxes.add(inbox);
@@ -57,7 +58,7 @@ public final class ShardExchange implements AutoCloseable {
   public void setShard(ShardAssignment newShard) {
     shard = newShard;
     channels.forEach(ChannelExchange::clearHistory);
-    IntStream.range(0, shard.getPartitionCount()).forEach(this::clearInputs);
+    sparseExchanges.forEach(SparseExchange::resetState);
   }
 
   public void buildInboxes() {
@@ -88,8 +89,9 @@ public final class ShardExchange implements AutoCloseable {
       long denseChannels,
       @Nullable LogSegment segment) {
     channels.forEach(channel -> channel.beginEncoding(superstep, isCheckpointed, denseChannels));
+    sparseExchanges.forEach(sparse -> sparse.encodeOutboxes(partitions, denseChannels, segment));
     context.executor.runLoop(
-        partitions.length,
+        hasExports(denseChannels) ? partitions.length : 0,
         (threadIndex, index) -> {
           for (ChannelExchange channel : channels) {
             channel.encodePartition(threadIndex, index, partitions[index], denseChannels);
@@ -107,8 +109,9 @@ public final class ShardExchange implements AutoCloseable {
             .flatMap(target -> delivery.getSubscription(target).stream())
             .toList();
     channels.forEach(channel -> channel.beginReplay(delivery.denseChannels(), subscriptions));
+    sparseExchanges.forEach(sparse -> sparse.replayOutboxes(segment));
     context.executor.runLoop(
-        shard.getPartitionCount(),
+        hasExports(delivery.denseChannels()) ? shard.getPartitionCount() : 0,
         (threadIndex, index) -> {
           for (ChannelExchange channel : channels) {
             channel.replayPartition(threadIndex, index, delivery.denseChannels(), segment);
@@ -123,12 +126,13 @@ public final class ShardExchange implements AutoCloseable {
       List<Part> subscription = delivery.getSubscription(target);
       List<Part.Builder> parts = new ArrayList<>();
       for (ChannelExchange channel : channels) {
-        channel.planParts(target, delivery.denseChannels(), subscription, parts);
+        channel.planParts(delivery.denseChannels(), subscription, parts);
       }
+      sparseExchanges.forEach(sparse -> sparse.planParts(target, parts));
       batch.addTransfer(target, parts);
     }
     long remoteBytes = batch.sendParts(delivery.sink());
-    channels.forEach(ChannelExchange::clearOutgoingMessages);
+    sparseExchanges.forEach(SparseExchange::clearOutgoingMessages);
     channels.forEach(ChannelExchange::endReplay);
     return remoteBytes;
   }
@@ -139,27 +143,38 @@ public final class ShardExchange implements AutoCloseable {
     for (ChannelExchange channel : channels) {
       channel.receiveParts(parts);
     }
+    sparseExchanges.forEach(sparse -> sparse.receiveParts(parts));
   }
 
   /** Returns a partition's input on each channel, valid until {@link #clearInputs}. */
-  public ChannelInput[] getInputs(
-      int partitionIndex, PartitionTopology topology, long denseChannels) {
+  public ChannelInput[] getInputs(int partitionIndex, Partition partition, long denseChannels) {
     ChannelInput[] inputs = new ChannelInput[channels.size()];
     for (int channel = 0; channel < inputs.length; channel++) {
-      inputs[channel] = channels.get(channel).getInput(partitionIndex, topology, denseChannels);
+      inputs[channel] =
+          channels
+              .get(channel)
+              .getInput(
+                  partitionIndex,
+                  denseChannels,
+                  sparseExchanges.get(channel).collectRuns(partitionIndex, partition));
     }
     return inputs;
   }
 
   /** Frees a partition's point-to-point input. */
   public void clearInputs(int partitionIndex) {
-    for (ChannelExchange channel : channels) {
-      channel.clearInput(partitionIndex);
+    for (SparseExchange sparse : sparseExchanges) {
+      sparse.clearInput(partitionIndex);
     }
   }
 
   @Override
   public void close() {
     channels.forEach(ChannelExchange::close);
+    sparseExchanges.forEach(SparseExchange::close);
+  }
+
+  private boolean hasExports(long denseChannels) {
+    return context.channels.stream().anyMatch(channel -> channel.isDense(denseChannels));
   }
 }

@@ -7,6 +7,8 @@ import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.compute.MessageRun;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** One shard's incoming point-to-point messages on one channel and key space, by partition. */
@@ -58,9 +60,7 @@ final class SparseInbox {
         }
       }
     }
-    if (list.getCount() > 0) {
-      runs.add(list.getRun(0, list.getCount()));
-    }
+    list.addViewTo(runs);
   }
 
   void clearPartition(int partitionIndex) {
@@ -70,23 +70,28 @@ final class SparseInbox {
   private void scanParts(List<Part> parts, int[][] positions, boolean copiesMessages) {
     context.executor.runLoop(
         positions.length,
-        (_, group) -> {
+        (threadIndex, group) -> {
           int start = (int) ((long) parts.size() * group / positions.length);
           int end = (int) ((long) parts.size() * (group + 1) / positions.length);
           for (Part part : parts.subList(start, end)) {
-            scanPart(part, positions[group], copiesMessages);
+            ScratchBuffer scratch = context.scratches[threadIndex];
+            MessageRun run =
+                copiesMessages
+                    ? MessageList.decodeRun(part.data(), scratch)
+                    : MessageList.decodeKeys(part.data(), scratch);
+            CompilationBarrier.runSeparately(() -> scanRun(run, positions[group], copiesMessages));
           }
         });
   }
 
-  private void scanPart(Part part, int[] positions, boolean copiesMessages) {
+  private void scanRun(MessageRun run, int[] positions, boolean copiesMessages) {
     int partitionIndex = 0;
-    for (int index = 0; index < part.count(); index++) {
-      long key = getLong(part.data(), index);
+    for (int index = 0; index < run.count(); index++) {
+      long key = getLong(run.keys(), index);
       partitionIndex = findPartitionIndex(key, partitionIndex);
       int position = positions[partitionIndex]++;
       if (copiesMessages) {
-        lists[partitionIndex].setMessage(position, key, getLong(part.data(), part.count() + index));
+        lists[partitionIndex].setMessage(position, key, getLong(run.values(), index));
       }
     }
   }
@@ -98,12 +103,7 @@ final class SparseInbox {
         && (previousIndex == lists.length - 1 || key < firstKeys[partition + 1])) {
       return previousIndex;
     }
-    int low = firstPartition;
-    for (int length = lists.length; length > 1; ) {
-      int half = length >>> 1;
-      low += firstKeys[low + half] <= key ? half : 0;
-      length -= half;
-    }
-    return low - firstPartition;
+    return ExchangeContext.findPartition(firstKeys, firstPartition, lists.length, key)
+        - firstPartition;
   }
 }

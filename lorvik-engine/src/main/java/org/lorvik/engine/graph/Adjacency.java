@@ -56,6 +56,21 @@ public final class Adjacency implements AutoCloseable {
     return (word >>> (bitOffset & 7)) & targetMask;
   }
 
+  /**
+   * Reads the first and last bytes of edges {@code [start, end)}, which brings them to the cache.
+   */
+  public long prefetchEdges(int start, int end) {
+    long sum = getTarget(start) + getTarget(Math.max(start, end - 1));
+    if (weightsAddress != 0) {
+      int last = Math.max(start, end - 1);
+      sum +=
+          NativeMemory.getLong(weightsAddress, start)
+              + NativeMemory.getLong(weightsAddress, last)
+              + NativeMemory.getLong(weightsAddress, (start + last) >>> 1);
+    }
+    return sum;
+  }
+
   /** Returns the edge's weight, or 1 if no weights were loaded. */
   public double getWeight(int edge) {
     return weightsAddress == 0 ? 1 : NativeMemory.getDouble(weightsAddress, edge);

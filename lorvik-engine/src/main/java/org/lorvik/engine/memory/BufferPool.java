@@ -25,6 +25,18 @@ public final class BufferPool {
         address != null ? address : NativeAllocator.allocateBytes(capacity), capacity, size, this);
   }
 
+  /** Takes a truncated buffer, and returns it or a copy in a smaller block. */
+  public NativeBuffer shrinkBuffer(NativeBuffer buffer) {
+    if (Math.max(buffer.getSize(), MIN_CAPACITY) * 2 > buffer.getCapacity()) {
+      return buffer;
+    }
+    try (buffer) {
+      NativeBuffer copy = acquireBuffer(buffer.getSize());
+      NativeMemory.copyBytes(buffer.getAddress(), copy.getAddress(), buffer.getSize());
+      return copy;
+    }
+  }
+
   /** Frees the buffers that are not in use. */
   public synchronized void freeUnusedBuffers() {
     freeAddressesByCapacity.forEach(

@@ -52,6 +52,10 @@ public final class NativeAllocator {
     }
   }
 
+  public static long getLimitBytes() {
+    return limitBytes;
+  }
+
   static boolean canAllocateBytes(long size) {
     return size <= limitBytes - ALLOCATED_BYTES.get();
   }

@@ -43,6 +43,10 @@ public final class NativeBuffer implements AutoCloseable {
     return size;
   }
 
+  long getCapacity() {
+    return capacity;
+  }
+
   /** Reduces the size to the bytes that were written. */
   public void truncateSize(long newSize) {
     size = Objects.checkIndex(newSize, size + 1);

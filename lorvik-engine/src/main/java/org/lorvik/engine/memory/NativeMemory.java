@@ -7,6 +7,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,6 +23,8 @@ public final class NativeMemory {
   private static final MemorySegment ALL =
       MemorySegment.ofAddress(-ORIGIN).reinterpret(Long.MAX_VALUE);
   private static final long MAX_BUFFER_BYTES = 1 << 30;
+
+  private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
 
   private NativeMemory() {}
 
@@ -62,6 +66,15 @@ public final class NativeMemory {
 
   public static void setByte(long address, long index, byte value) {
     ALL.set(JAVA_BYTE, getOffset(address) + index, value);
+  }
+
+  /**
+   * Atomically replaces an aligned long that equals {@code expected}, and returns the old value.
+   */
+  public static long compareAndExchangeLong(long address, long index, long expected, long value) {
+    return (long)
+        LONG_HANDLE.compareAndExchange(
+            ALL, getOffset(address) + index * Long.BYTES, expected, value);
   }
 
   public static void copyBytes(long source, long target, long byteCount) {

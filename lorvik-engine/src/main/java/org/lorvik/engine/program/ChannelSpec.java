@@ -7,14 +7,23 @@ import org.lorvik.engine.proto.LayoutKey;
 /**
  * A declared channel.
  *
- * @param layoutKey the in-edge layout that it needs, or null without sendToNeighbors
+ * @param layoutKey the in-edge layout that it needs, or null if it is monotone or has no direction
  */
 public record ChannelSpec(
     String name,
     @Nullable Reducer reducer,
     @Nullable LayoutKey layoutKey,
     @Nullable DoubleBinaryOperator edgeFunction,
-    boolean alwaysDense) {
+    boolean alwaysDense,
+    @Nullable Monotone monotone) {
+
+  /**
+   * What a monotone channel has instead of a layout.
+   *
+   * @param property the index of the property that a message must improve
+   * @param edges the direction of sendToNeighbors, and whether it reads weights
+   */
+  public record Monotone(int property, LayoutKey edges) {}
 
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
   private static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
@@ -62,12 +63,24 @@ public final class ProgramSchema implements Schema {
 
   @Override
   public DoubleChannel addDoubleChannel(String name, ChannelOptions options) {
-    return new DoubleChannel(addChannel(name, options, true));
+    return new DoubleChannel(addChannel(name, options, true, null));
   }
 
   @Override
   public LongChannel addLongChannel(String name, ChannelOptions options) {
-    return new LongChannel(addChannel(name, options, false));
+    return new LongChannel(addChannel(name, options, false, null));
+  }
+
+  @Override
+  public DoubleChannel addMonotoneChannel(
+      String name, ChannelOptions options, DoubleProperty property) {
+    return new DoubleChannel(addChannel(name, options, true, property.index()));
+  }
+
+  @Override
+  public LongChannel addMonotoneChannel(
+      String name, ChannelOptions options, LongProperty property) {
+    return new LongChannel(addChannel(name, options, false, property.index()));
   }
 
   @Override
@@ -77,7 +90,7 @@ public final class ProgramSchema implements Schema {
           "channel '" + name + "' carries bytes, so it cannot have a combiner or an edge function");
     }
     // Its messages are always point-to-point, so it needs edge lists but no layout.
-    int index = addChannel(name, ChannelOptions.toVertices(), false);
+    int index = addChannel(name, ChannelOptions.toVertices(), false, null);
     if (options.direction() != null) {
       EdgeDirection direction = EdgeDirection.valueOf(options.direction().name());
       bytesEdgeLists.put(index, LayoutKey.newBuilder().setDirection(direction).build());
@@ -191,6 +204,16 @@ public final class ProgramSchema implements Schema {
     Set<LayoutKey> edgeLists = new LinkedHashSet<>(bytesEdgeLists.values());
     int columnCount = propertyCount + 2 * bytesPropertyNames.size();
     for (ChannelSpec channel : channels) {
+      ChannelSpec.Monotone monotone = channel.monotone();
+      if (monotone != null) {
+        // The shard's part of the candidate table.
+        columnCount++;
+        // Without an edge function, receivers also read the reverse edges.
+        edgeLists.add(
+            monotone.edges().getWeighted()
+                ? monotone.edges()
+                : monotone.edges().toBuilder().setDirection(EdgeDirection.BOTH).build());
+      }
       LayoutKey key = channel.layoutKey();
       if (key != null) {
         columnCount++;
@@ -209,7 +232,8 @@ public final class ProgramSchema implements Schema {
         .build();
   }
 
-  private int addChannel(String name, ChannelOptions options, boolean isDouble) {
+  private int addChannel(
+      String name, ChannelOptions options, boolean isDouble, @Nullable Integer monotoneProperty) {
     if (channels.size() == MAX_CHANNEL_COUNT) {
       throw new IllegalArgumentException(
           "channel '" + name + "' exceeds the limit of " + MAX_CHANNEL_COUNT + " channels");
@@ -229,8 +253,23 @@ public final class ProgramSchema implements Schema {
                 .setWeighted(hasEdgeFunction)
                 .build();
     Reducer reducer = combiner == null ? null : Reducer.forCombiner(combiner, isDouble);
+    ChannelSpec.Monotone monotone = null;
+    if (monotoneProperty != null) {
+      if (key == null
+          || (combiner != Combiner.MIN && combiner != Combiner.MAX)
+          || options.alwaysDense()) {
+        throw new IllegalArgumentException(
+            "channel '"
+                + name
+                + "' is monotone, so it needs a direction and a MIN or MAX combiner, and cannot be"
+                + " always dense");
+      }
+      monotone = new ChannelSpec.Monotone(monotoneProperty, key);
+      key = null;
+    }
     channels.add(
-        new ChannelSpec(name, reducer, key, options.edgeFunction(), options.alwaysDense()));
+        new ChannelSpec(
+            name, reducer, key, options.edgeFunction(), options.alwaysDense(), monotone));
     return channels.size() - 1;
   }
 }

@@ -42,9 +42,12 @@ public final class RecordBuilder extends SuperstepValues implements Master {
     }
     builder.reduceAggregates(reports);
     builder.chooseEncodings(reports);
-    builder.record.setHalted(
-        reports.stream().noneMatch(report -> report.getHasActiveVertex() || report.getHasOutbox()));
     builder.runMaster();
+    if (!builder.record.getActivatesAllVertices()
+        && reports.stream()
+            .noneMatch(report -> report.getHasActiveVertex() || report.getHasOutbox())) {
+      builder.haltJob();
+    }
     return builder.record.setSuperstep(builder.getSuperstep());
   }
 
@@ -61,6 +64,11 @@ public final class RecordBuilder extends SuperstepValues implements Master {
   @Override
   public void setSummary(String name, String value) {
     record.putSummary(name, value);
+  }
+
+  @Override
+  public void activateAllVertices() {
+    record.setActivatesAllVertices(true);
   }
 
   @Override

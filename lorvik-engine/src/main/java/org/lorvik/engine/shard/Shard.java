@@ -141,7 +141,7 @@ final class Shard implements AutoCloseable {
           context.runners[threadIndex].runSuperstep(
               partitions[index],
               previous,
-              exchange.getInputs(index, topologies[index], denseChannels));
+              exchange.getInputs(index, partitions[index], denseChannels));
           exchange.clearInputs(index);
           computeMicros[index] =
               Math.clamp((context.clock.getAsLong() - startNanos) / 1000, 0, Integer.MAX_VALUE);

@@ -52,7 +52,8 @@ class LargeSlotTest {
   void replaysSlotsBeyond32Bits() throws IOException {
     LayoutKey key = LayoutKey.getDefaultInstance();
     BoundChannel channel =
-        new BoundChannel(0, new ChannelSpec("values", null, key, null, true), key, null, null);
+        new BoundChannel(
+            0, new ChannelSpec("values", null, key, null, true, null), key, null, null, null);
     StoredGraph graph = createGraph(key);
     long[] firstSlots = graph.getFirstSlots(key);
     int[] sources = {1, 3, 5};

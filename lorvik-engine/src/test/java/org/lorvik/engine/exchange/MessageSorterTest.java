@@ -40,7 +40,8 @@ class MessageSorterTest {
             (isCombined ? values.stream().reduce(Double::sum).stream() : values.stream())
                 .forEach(value -> expected.add(new Message(key, value))));
 
-    new MessageSorter(pool).sortMessages(messages, isCombined ? Reducer.DOUBLE_SUM : null);
+    new MessageSorter(pool)
+        .sortMessages(messages, isCombined ? Reducer.DOUBLE_SUM::combineBits : null);
 
     assertThat(
             IntStream.range(0, messages.getCount())

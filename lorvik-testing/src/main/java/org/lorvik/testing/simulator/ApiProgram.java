@@ -38,6 +38,8 @@ final class ApiProgram implements VertexProgram {
   private final LongChannel longMax;
   private final DoubleChannel doubleSum;
   private final DoubleChannel doubleMin;
+  private final DoubleProperty maxReceived;
+  private final DoubleChannel monotoneMax;
   private final LongAggregator hashSum;
   private final DoubleAggregator maxTotal;
   private final LongGlobal salt;
@@ -69,6 +71,12 @@ final class ApiProgram implements VertexProgram {
     doubleMin =
         schema.addDoubleChannel(
             "double_min", ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN));
+    maxReceived = schema.addDoubleProperty("max_received");
+    monotoneMax =
+        schema.addMonotoneChannel(
+            "monotone_max",
+            ChannelOptions.toNeighbors(Direction.IN).withCombiner(Combiner.MAX),
+            maxReceived);
     hashSum = schema.addLongAggregator("hash_sum", Combiner.SUM);
     maxTotal = schema.addDoubleAggregator("max_total", Combiner.MAX);
     salt = schema.addLongGlobal("salt");
@@ -79,6 +87,9 @@ final class ApiProgram implements VertexProgram {
   @Override
   public void computeVertex(Vertex vertex) {
     vertex.setValue(total, vertex.getValue(total) + vertex.getCombinedMessage(doubleSum));
+    if (vertex.hasMessage(monotoneMax)) {
+      vertex.setValue(maxReceived, vertex.getCombinedMessage(monotoneMax));
+    }
     long state = hashInput(vertex);
     vertex.setValue(hash, state);
     vertex.addToAggregate(hashSum, state);
@@ -99,6 +110,9 @@ final class ApiProgram implements VertexProgram {
         salt,
         addToHash(master.getGlobal(salt), Double.doubleToLongBits(master.getAggregate(maxTotal))));
     master.setSummary("salt", Long.toString(master.getGlobal(salt)));
+    if (master.getSuperstep() % 5 == 2) {
+      master.activateAllVertices();
+    }
     if (master.getSuperstep() == LAST_SUPERSTEP) {
       master.haltJob();
     }
@@ -120,13 +134,14 @@ final class ApiProgram implements VertexProgram {
       state += addToHash(isOrderDependent ? state : 0, byteMessages.getBytes(index).hashCode());
     }
     state = addToHash(state, vertex.getValue(lastBytes).hashCode());
-    for (Channel channel : List.of(longSum, longMax, doubleSum, doubleMin)) {
+    for (Channel channel : List.of(longSum, longMax, doubleSum, doubleMin, monotoneMax)) {
       state = addToHash(state, vertex.hasMessage(channel) ? 1 : 0);
     }
     state = addToHash(state, vertex.getCombinedMessage(longSum));
     state = addToHash(state, vertex.getCombinedMessage(longMax));
     state = addToHash(state, Double.doubleToLongBits(vertex.getCombinedMessage(doubleMin)));
     state = addToHash(state, Double.doubleToLongBits(vertex.getValue(total)));
+    state = addToHash(state, Double.doubleToLongBits(vertex.getValue(maxReceived)));
     return isOrderDependent ? addToHash(state, vertex.getRandom().nextLong()) : state;
   }
 
@@ -150,6 +165,10 @@ final class ApiProgram implements VertexProgram {
     vertex.sendToNeighbors(bytes, ByteBuffer.wrap(content));
     long targetId = random.nextLong(vertex.getGraphVertexCount()) * ID_STRIDE;
     vertex.sendMessage(listChannels.get(random.nextInt(2)), targetId, random.nextLong());
+    // Some partitions' senders agree on one value, and different partitions on different ones.
+    vertex.sendToNeighbors(
+        monotoneMax, vertex.getSuperstep() - Math.floorDiv(vertex.getId(), 9 * ID_STRIDE) * 2.5);
+    vertex.sendMessage(monotoneMax, targetId, random.nextInt(-9, 1 + vertex.getSuperstep()));
     vertex.sendMessage(bytes, targetId, ByteBuffer.wrap(content));
     vertex.sendMessage(doubleSum, targetId, isOrderDependent ? random.nextDouble() : 0.5);
     if (vertex.getOutDegree() > 0) {

@@ -67,6 +67,7 @@ final class NaiveModel implements Schema, Vertex, Master {
   // An aggregator's contributions are messages on the channel -1.
   private Map<Mailbox, List<Number>> received = new HashMap<>();
   private Map<Mailbox, List<Number>> sent = new HashMap<>();
+  private final Map<Integer, Integer> monotoneProperties = new HashMap<>();
   private int propertyCount;
   private int superstep;
   private long id;
@@ -102,13 +103,32 @@ final class NaiveModel implements Schema, Vertex, Master {
         program.computeVertex(this);
       }
     }
+    sent.entrySet().removeIf(entry -> isDropped(entry.getKey(), entry.getValue()));
     received = sent;
     sent = new HashMap<>();
-    isHalted =
+    program.computeMaster(this);
+    isHalted |=
         haltedIds.size() == properties.size()
             && received.keySet().stream().allMatch(mailbox -> mailbox.channel() < 0);
-    program.computeMaster(this);
     superstep++;
+  }
+
+  /** Returns whether a mailbox is on a monotone channel and no message improves its vertex. */
+  private boolean isDropped(Mailbox mailbox, List<Number> messages) {
+    Integer property = monotoneProperties.get(mailbox.channel());
+    if (property == null) {
+      return false;
+    }
+    Number bound = properties.get(mailbox.vertexId()).getOrDefault(property, 0);
+    int sign = channels.get(mailbox.channel()).combiner() == Combiner.MIN ? 1 : -1;
+    return messages.stream()
+        .allMatch(
+            message ->
+                sign
+                        * (message instanceof Double value
+                            ? Double.compare(value, bound.doubleValue())
+                            : Long.compare(message.longValue(), bound.longValue()))
+                    >= 0);
   }
 
   private List<Workload.Edge> getOutEdges() {
@@ -163,6 +183,20 @@ final class NaiveModel implements Schema, Vertex, Master {
   public LongChannel addLongChannel(String name, ChannelOptions options) {
     channels.add(options);
     return new LongChannel(channels.size() - 1);
+  }
+
+  @Override
+  public DoubleChannel addMonotoneChannel(
+      String name, ChannelOptions options, DoubleProperty property) {
+    return new DoubleChannel(
+        addMonotoneChannel(name, options, new LongProperty(property.index())).index());
+  }
+
+  @Override
+  public LongChannel addMonotoneChannel(
+      String name, ChannelOptions options, LongProperty property) {
+    monotoneProperties.put(channels.size(), property.index());
+    return addLongChannel(name, options);
   }
 
   @Override
@@ -252,6 +286,11 @@ final class NaiveModel implements Schema, Vertex, Master {
 
   @Override
   public void setSummary(String name, String value) {}
+
+  @Override
+  public void activateAllVertices() {
+    haltedIds.clear();
+  }
 
   @Override
   public void haltJob() {

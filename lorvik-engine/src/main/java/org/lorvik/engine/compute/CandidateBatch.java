@@ -1,0 +1,75 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+/**
+ * One thread's pairs of target and rank, which reach the table in loops with many loads in flight.
+ */
+public final class CandidateBatch {
+  static final int ENTRY_BYTES = 2 * Long.BYTES;
+  static final int MAX_APPEND_COUNT = 512;
+  private static final int CAPACITY = 2 * MAX_APPEND_COUNT;
+
+  private final MonotoneChannel channel;
+  private final CandidateTable table;
+  private final MessageList otherMessages;
+  private final long entries;
+  private final Runnable flushLoop = this::offerCandidates;
+  private int count;
+
+  /** Creates an empty batch. Messages to targets outside the table go to {@code otherMessages}. */
+  public CandidateBatch(
+      MonotoneChannel channel,
+      CandidateTable table,
+      MessageList otherMessages,
+      ScratchBuffer scratch) {
+    this.channel = channel;
+    this.table = table;
+    this.otherMessages = otherMessages;
+    this.entries = scratch.reserveBytes((CAPACITY + 1L) * ENTRY_BYTES);
+  }
+
+  /** Returns the address of {@code length} new entries, which the caller fills. */
+  long appendCandidates(int length) {
+    if (count + length > CAPACITY) {
+      flushCandidates();
+    }
+    count += length;
+    return entries + (long) (count - length) * ENTRY_BYTES;
+  }
+
+  /** Keeps the compiler from removing the loads that produced {@code sum}. */
+  void consumePrefetch(long sum) {
+    setLong(entries, 2 * CAPACITY, sum);
+  }
+
+  void flushCandidates() {
+    CompilationBarrier.runSeparately(flushLoop);
+    count = 0;
+  }
+
+  private void offerCandidates() {
+    long end = entries + (long) count * ENTRY_BYTES;
+    table.offerCandidates(entries, table.coversGraph() ? end : divertCandidates(end));
+  }
+
+  private long divertCandidates(long end) {
+    long kept = entries;
+    for (long entry = entries; entry != end; entry += ENTRY_BYTES) {
+      long target = getLong(entry, 0);
+      long rank = getLong(entry, 1);
+      if (table.containsIndex(target)) {
+        setLong(kept, 0, target);
+        setLong(kept, 1, rank);
+        kept += ENTRY_BYTES;
+      } else {
+        otherMessages.addMessage(target, channel.toBits(rank));
+      }
+    }
+    return kept;
+  }
+}

@@ -1,0 +1,25 @@
+package org.lorvik.engine.compute;
+
+import java.util.function.DoubleBinaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.Adjacency;
+
+/** Expands the senders of a monotone channel to one candidate per edge. */
+interface PushKernel {
+  /** One compiled copy per edge function's class, so that its call stays monomorphic. */
+  ClassValue<PushKernel> COPIES =
+      new ClassValue<>() {
+        @Override
+        protected PushKernel computeValue(Class<?> type) {
+          return ClassSpecializer.createCopy(
+              PushKernel.class, PrefetchingPushKernel.class, type.getName());
+        }
+      };
+
+  void pushValues(
+      MonotoneChannel channel,
+      @Nullable DoubleBinaryOperator edgeFunction,
+      Adjacency edges,
+      MessageList senders,
+      CandidateBatch batch);
+}

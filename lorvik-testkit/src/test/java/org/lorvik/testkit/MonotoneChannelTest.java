@@ -1,0 +1,160 @@
+package org.lorvik.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import org.jgrapht.Graph;
+import org.jgrapht.alg.connectivity.ConnectivityInspector;
+import org.jgrapht.alg.shortestpath.BFSShortestPath;
+import org.jgrapht.alg.shortestpath.DijkstraShortestPath;
+import org.jgrapht.graph.DefaultWeightedEdge;
+import org.jgrapht.graph.DirectedWeightedPseudograph;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.algorithms.BreadthFirstSearch;
+import org.lorvik.algorithms.ConnectedComponents;
+import org.lorvik.algorithms.ShortestPaths;
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
+import org.lorvik.api.DoubleChannel;
+import org.lorvik.api.DoubleProperty;
+
+/**
+ * Monotone channels and the programs on them. Small shards and large ones send in different ways.
+ */
+class MonotoneChannelTest {
+  private final Graph<Long, DefaultWeightedEdge> graph =
+      new DirectedWeightedPseudograph<>(DefaultWeightedEdge.class);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uniform", "unit", "extreme"})
+  void delayedDistancesMatchDijkstra(String distribution) {
+    ToDoubleFunction<Random> weights =
+        switch (distribution) {
+          case "uniform" -> Random::nextDouble;
+          case "unit" -> _ -> 1;
+          default ->
+              random -> random.nextInt(50) == 0 ? 0 : Math.scalb(1.0, random.nextInt(-200, 200));
+        };
+    LocalJob job = LocalJob.forProgram(ShortestPaths.class).setParameter("source", 0);
+    addRandomEdges(job, 4000, 70_000, weights);
+
+    Map<Long, Double> distances = job.runJob().getDoubleValues();
+
+    var paths = new DijkstraShortestPath<>(graph).getPaths(0L);
+    assertThat(distances)
+        .hasSize(4000)
+        .allSatisfy((id, distance) -> assertThat(distance).isEqualTo(paths.getWeight(id)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 3000", "400, 700"})
+  void depthsMatchReference(int vertexCount, int edgeCount) {
+    LocalJob job = LocalJob.forProgram(BreadthFirstSearch.class).setParameter("source", 0);
+    addRandomEdges(job, vertexCount, edgeCount, _ -> 1);
+
+    Map<Long, Long> depths = job.setPartitionCount(9).assertDeterministic().getLongValues();
+
+    var paths = new BFSShortestPath<>(graph).getPaths(0L);
+    assertThat(depths)
+        .hasSize(vertexCount)
+        .allSatisfy((id, depth) -> assertThat(depth).isEqualTo((long) paths.getWeight(id)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 3000, false", "400, 250, false", "400, 250, true", "5, 0, false"})
+  void componentsMatchReference(int vertexCount, int edgeCount, boolean isUndirected) {
+    LocalJob job = LocalJob.forProgram(ConnectedComponents.class).setUndirected(isUndirected);
+    addRandomEdges(job, vertexCount, edgeCount, _ -> 1);
+    addEdge(job, Long.MIN_VALUE, Long.MAX_VALUE, 1);
+
+    Map<Long, Long> labels = job.setPartitionCount(9).assertDeterministic().getLongValues();
+
+    for (Set<Long> component : new ConnectivityInspector<>(graph).connectedSets()) {
+      assertThat(component.stream().map(labels::get)).containsOnly(Collections.min(component));
+    }
+  }
+
+  @Test
+  void deliversOnlyImprovementsInTheOrderOfDoubleCompare() {
+    double[] values = {
+      -2, -3, -0.0, 0.0, 0.0, Double.POSITIVE_INFINITY, -Double.NaN, Double.NaN, 1
+    };
+    LocalResult result =
+        ScriptedProgram.runWith(
+            ScriptedProgram.createJob().addEdge(1, 2).addEdge(3, 2)::assertDeterministic,
+            schema -> {
+              var superstepBits = schema.addLongProperty("superstep_bits");
+              DoubleProperty max = schema.addDoubleProperty("max");
+              DoubleChannel channel =
+                  schema.addMonotoneChannel(
+                      "values",
+                      ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MAX),
+                      max);
+              return vertex -> {
+                int superstep = vertex.getSuperstep();
+                if (superstep == 0) {
+                  vertex.setValue(max, Double.NEGATIVE_INFINITY);
+                } else if (vertex.hasMessage(channel)) {
+                  vertex.setValue(max, vertex.getCombinedMessage(channel));
+                  vertex.setValue(
+                      superstepBits, vertex.getValue(superstepBits) | 1L << (superstep - 1));
+                }
+                if (superstep < values.length) {
+                  vertex.sendToNeighbors(channel, values[superstep]);
+                } else {
+                  vertex.voteToHalt();
+                }
+              };
+            });
+
+    assertThat(result.getLongValues()).isEqualTo(Map.of(1L, 0L, 2L, 0b1101101L, 3L, 0L));
+  }
+
+  @Test
+  void rejectsSumCombiner() {
+    assertThatThrownBy(
+            () ->
+                ScriptedProgram.runWith(
+                    ScriptedProgram.createJob().addEdge(1, 2)::runJob,
+                    schema -> {
+                      schema.addMonotoneChannel(
+                          "sums",
+                          ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.SUM),
+                          schema.addLongProperty("sum"));
+                      return _ -> {};
+                    }))
+        .hasMessageContaining("channel 'sums' is monotone, so it needs");
+  }
+
+  private void addRandomEdges(
+      LocalJob job, int vertexCount, int edgeCount, ToDoubleFunction<Random> weights) {
+    Random random = new Random(edgeCount);
+    for (long id = 0; id < vertexCount; id++) {
+      graph.addVertex(id);
+      job.addVertex(id);
+    }
+    for (int edge = 0; edge < edgeCount; edge++) {
+      addEdge(
+          job,
+          edge < 3 ? 0 : random.nextInt(vertexCount),
+          random.nextInt(vertexCount),
+          weights.applyAsDouble(random));
+    }
+  }
+
+  private void addEdge(LocalJob job, long source, long target, double weight) {
+    graph.addVertex(source);
+    graph.addVertex(target);
+    graph.setEdgeWeight(graph.addEdge(source, target), weight);
+    job.addEdge(source, target, weight);
+  }
+}
