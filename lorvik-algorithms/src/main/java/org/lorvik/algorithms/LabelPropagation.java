@@ -20,7 +20,6 @@ public final class LabelPropagation implements VertexProgram {
   private final LongChannel votes;
   private final LongAggregator changedVertexCount;
   private final int iterationCount;
-  private final ModeFinder modeFinder = new ModeFinder(1 << 19);
 
   /** Reads {@code iterations}. */
   public LabelPropagation(Schema schema, Parameters parameters) {
@@ -28,7 +27,8 @@ public final class LabelPropagation implements VertexProgram {
     label = schema.addVertexIdProperty("label");
     votes =
         schema.addLongChannel(
-            "votes", ChannelOptions.toNeighbors(Direction.BOTH).withAlwaysDense());
+            "votes",
+            ChannelOptions.toNeighbors(Direction.BOTH).withMostFrequentValue().withAlwaysDense());
     changedVertexCount = schema.addLongAggregator("changed_vertex_count", Combiner.SUM);
   }
 
@@ -40,7 +40,7 @@ public final class LabelPropagation implements VertexProgram {
       newLabel = vertex.getId();
     } else {
       long oldLabel = vertex.getValue(label);
-      newLabel = modeFinder.findMode(vertex.getMessages(votes), oldLabel);
+      newLabel = vertex.hasMessage(votes) ? vertex.getCombinedMessage(votes) : oldLabel;
       vertex.addToAggregate(changedVertexCount, newLabel == oldLabel ? 0 : 1);
     }
     vertex.setValue(label, newLabel);

@@ -10,26 +10,38 @@ import org.jspecify.annotations.Nullable;
  * @param combiner reduces the messages to one vertex, or null to deliver each message
  * @param edgeFunction maps (value, edge weight) to the message that a neighbour receives
  * @param alwaysDense whether most vertices call {@code sendToNeighbors} in every superstep
+ * @param mostFrequent whether a vertex receives only the most frequent of its messages
  */
 public record ChannelOptions(
     @Nullable Direction direction,
     @Nullable Combiner combiner,
     @Nullable DoubleBinaryOperator edgeFunction,
-    boolean alwaysDense) {
+    boolean alwaysDense,
+    boolean mostFrequent) {
 
   /** Returns options for a channel that supports every send method. */
   public static ChannelOptions toNeighbors(Direction direction) {
-    return new ChannelOptions(direction, null, null, false);
+    return new ChannelOptions(direction, null, null, false, false);
   }
 
   /** Returns options for a channel that supports only sendMessage and sendAlongEdge. */
   public static ChannelOptions toVertices() {
-    return new ChannelOptions(null, null, null, false);
+    return new ChannelOptions(null, null, null, false, false);
   }
 
   /** Reduces the messages to a vertex to one value. */
   public ChannelOptions withCombiner(Combiner newCombiner) {
-    return new ChannelOptions(direction, newCombiner, edgeFunction, alwaysDense);
+    return new ChannelOptions(direction, newCombiner, edgeFunction, alwaysDense, mostFrequent);
+  }
+
+  /**
+   * Reduces the messages to a vertex to their most frequent value, and the smallest on a tie. Read
+   * it with {@code getCombinedMessage}, which returns 0 if there is none. Senders' partitions count
+   * the messages to a vertex with many neighbours. Needs a long channel with a direction and
+   * without a combiner.
+   */
+  public ChannelOptions withMostFrequentValue() {
+    return new ChannelOptions(direction, combiner, edgeFunction, alwaysDense, true);
   }
 
   /**
@@ -39,11 +51,11 @@ public record ChannelOptions(
    * nothing was sent.
    */
   public ChannelOptions withEdgeFunction(DoubleBinaryOperator newEdgeFunction) {
-    return new ChannelOptions(direction, combiner, newEdgeFunction, alwaysDense);
+    return new ChannelOptions(direction, combiner, newEdgeFunction, alwaysDense, mostFrequent);
   }
 
   /** Skips loading the edge lists that small frontiers use, which saves memory and load time. */
   public ChannelOptions withAlwaysDense() {
-    return new ChannelOptions(direction, combiner, edgeFunction, true);
+    return new ChannelOptions(direction, combiner, edgeFunction, true, mostFrequent);
   }
 }

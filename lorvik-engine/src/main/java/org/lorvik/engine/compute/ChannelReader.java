@@ -10,7 +10,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 
 /** One thread's view of the current partition's incoming messages on one channel. */
 abstract sealed class ChannelReader implements AutoCloseable
-    permits CombinedReader, UncombinedReader {
+    permits CombinedReader, ModeReader, UncombinedReader {
   final BoundChannel channel;
   final long absentBits;
   private final ScratchBuffer gatherScratch = new ScratchBuffer();
@@ -28,7 +28,10 @@ abstract sealed class ChannelReader implements AutoCloseable
     receivedBits = receivedScratch.reserveLongs(wordCount);
     fillLongs(receivedBits, wordCount, 0);
     LongConsumer imports = input.imports();
-    readInput(partition, input, imports == null ? 0 : collectValues(partition, imports));
+    readInput(
+        partition,
+        input,
+        imports != null && needsValues(partition, input) ? collectValues(partition, imports) : 0);
     if (!partition.hasHaltedVertex()) {
       return;
     }
@@ -58,7 +61,14 @@ abstract sealed class ChannelReader implements AutoCloseable
     setLong(receivedBits, vertex >>> 6, getLong(receivedBits, vertex >>> 6) | 1L << vertex);
   }
 
-  /** Prepares the messages. {@code values} is the array that rows index, or 0 if sparse. */
+  /** Called once in a dense superstep. Returns whether {@link #readInput} reads the values. */
+  boolean needsValues(Partition partition, ChannelInput input) {
+    return true;
+  }
+
+  /**
+   * Prepares the messages. {@code values} is the array that rows index, or 0 if it is not needed.
+   */
   abstract void readInput(Partition partition, ChannelInput input, long values);
 
   abstract boolean hasGatheredMessage(int vertex);

@@ -55,7 +55,9 @@ final class ChannelWriter {
         || (needsPositiveValues && (bits <= 0 || bits > Integer.MAX_VALUE))
         || getLong(values, vertex) != absentBits) {
       // The column holds one value per vertex, and none that could reduce to "no message".
-      outbox.sendAlongEdges(vertex, bits);
+      for (int copy = getCopyCount(bits); copy > 0; copy--) {
+        outbox.sendAlongEdges(vertex, bits);
+      }
     } else {
       setLong(values, vertex, bits);
       frontierSize += outDegree + 1L;
@@ -64,7 +66,14 @@ final class ChannelWriter {
 
   void sendMessage(KeySpace keySpace, long key, long bits) {
     digest = Digests.addToHash(Digests.addToHash(digest, key), bits);
-    outbox.addMessage(keySpace, key, bits);
+    for (int copy = getCopyCount(bits); copy > 0; copy--) {
+      outbox.addMessage(keySpace, key, bits);
+    }
+  }
+
+  /** On a mode channel, the absent bits start a partial unless they are repeated. */
+  private int getCopyCount(long bits) {
+    return bits == absentBits && channel.spec().isMode() ? 2 : 1;
   }
 
   /** Completes the outbox and returns its digest. */

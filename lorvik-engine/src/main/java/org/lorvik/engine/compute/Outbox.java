@@ -95,6 +95,12 @@ public final class Outbox {
     }
   }
 
+  /** Adds the partials of a mode channel, which accompany its export vector. */
+  public void addCountedPartials(ScratchBuffer scratch, MessageList remoteList) {
+    CountedPartials.addPartials(
+        topology.getLayout(channel.getLayoutKey()), values, scratch, remoteList);
+  }
+
   /** Turns each vertex's value into one message per edge, for this partition or for others. */
   public void expandValues(MessageList localList, MessageList remoteList) {
     if (frontierSize == 0) {

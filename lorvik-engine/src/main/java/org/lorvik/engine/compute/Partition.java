@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -21,6 +22,7 @@ public final class Partition implements AutoCloseable {
   private final long activeBits;
   private final Outbox[] outboxes;
   private final List<BytesColumn> bytesColumns = new ArrayList<>();
+  private final @Nullable ModeHistory[] modeHistories;
   private PartitionResult result = new PartitionResult(new long[0], 0, 0);
   private int activeVertexCount;
   private int computeCount;
@@ -42,6 +44,7 @@ public final class Partition implements AutoCloseable {
             + channels.stream().filter(channel -> channel.layoutKey() != null).count();
     this.columns = NativeBuffer.allocate((columnCount * vertexCount + getWordCount()) * Long.BYTES);
     this.activeBits = getColumnAddress((int) columnCount);
+    this.modeHistories = new ModeHistory[channels.size()];
     this.outboxes = new Outbox[channels.size()];
     for (int property = 0; property < propertyCount; property++) {
       NativeMemory.fillLongs(getColumnAddress(property), vertexCount, 0);
@@ -155,11 +158,25 @@ public final class Partition implements AutoCloseable {
       outbox.getLists().forEach(MessageList::clearMessages);
     }
     bytesColumns.forEach(BytesColumn::close);
+    for (ModeHistory history : modeHistories) {
+      if (history != null) {
+        history.close();
+      }
+    }
     columns.close();
   }
 
   BytesColumn getBytesColumn(int property) {
     return bytesColumns.get(property);
+  }
+
+  ModeHistory getModeHistory(int channel) {
+    ModeHistory history = modeHistories[channel];
+    if (history == null) {
+      history = new ModeHistory(vertexCount);
+      modeHistories[channel] = history;
+    }
+    return history;
   }
 
   long getActiveBitsAddress() {

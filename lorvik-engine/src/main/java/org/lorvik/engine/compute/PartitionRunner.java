@@ -31,9 +31,11 @@ public final class PartitionRunner implements AutoCloseable {
         channels.stream()
             .map(
                 channel ->
-                    channel.spec().reducer() == null
-                        ? new UncombinedReader(channel)
-                        : new CombinedReader(channel))
+                    channel.spec().isMode()
+                        ? new ModeReader(channel)
+                        : channel.spec().reducer() == null
+                            ? new UncombinedReader(channel)
+                            : new CombinedReader(channel))
             .toArray(ChannelReader[]::new);
     this.bytesAccess = new BytesAccess(graph, instance.schema(), readers);
   }

@@ -154,7 +154,9 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public long getCombinedMessage(LongChannel channel) {
-    return getCombinedReader(channel.index()).getCombinedLong(vertex);
+    return readers[channel.index()] instanceof ModeReader reader
+        ? reader.getMode(vertex)
+        : getCombinedReader(channel.index()).getCombinedLong(vertex);
   }
 
   @Override

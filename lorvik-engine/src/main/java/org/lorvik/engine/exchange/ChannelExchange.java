@@ -103,7 +103,9 @@ final class ChannelExchange implements AutoCloseable {
   ChannelInput getInput(int partitionIndex, long denseChannels, List<MessageRun> runs) {
     DenseInbox inbox = channel.isDense(denseChannels) ? denseInbox : null;
     return new ChannelInput(
-        inbox == null ? null : target -> inbox.copyImports(partitionIndex, target), runs);
+        inbox == null ? null : target -> inbox.copyImports(partitionIndex, target),
+        inbox != null && inbox.repeatsImports(partitionIndex),
+        runs);
   }
 
   @Override

@@ -36,6 +36,7 @@ final class DenseInbox implements AutoCloseable {
   private final ImportList[] importLists;
   private final ScratchBuffer storage = new ScratchBuffer();
   private @Nullable ImportStage stage;
+  private @Nullable ImportHistory history;
   private long slots;
   private boolean hasValues;
 
@@ -82,6 +83,14 @@ final class DenseInbox implements AutoCloseable {
         getWindowCount(), (threadIndex, window) -> resolveWindow(window, windows[threadIndex]));
     stage = new ImportStage(importLists, entryCount, executor);
     closeImportLists();
+    if (channel.spec().isMode() && channel.spec().alwaysDense()) {
+      history = new ImportHistory(stage, entryCount, importLists.length);
+    }
+  }
+
+  /** Returns whether a partition's imports are known to equal those of two supersteps ago. */
+  boolean repeatsImports(int partitionIndex) {
+    return history != null && history.repeatsImports(partitionIndex);
   }
 
   /** Writes a partition's imports of the current superstep to {@code target}. */
@@ -123,11 +132,16 @@ final class DenseInbox implements AutoCloseable {
       throw new IllegalStateException(
           "channel '" + channel.spec().name() + "' received differences before any values");
     }
+    boolean hadValues = hasValues;
     hasValues = !parts.isEmpty();
+    if (history != null) {
+      history.beginSuperstep(hadValues && hasValues);
+    }
     List<List<Part>> blocks =
         List.copyOf(parts.stream().collect(Collectors.groupingBy(DenseInbox::getBlock)).values());
     context.executor.runLoop(
-        blocks.size(), (threadIndex, index) -> receiveBlock(threadIndex, blocks.get(index)));
+        blocks.size(),
+        (threadIndex, index) -> receiveBlock(threadIndex, blocks.get(index), hadValues));
   }
 
   /** Rejects differences until the next whole values. */
@@ -142,13 +156,16 @@ final class DenseInbox implements AutoCloseable {
     if (stage != null) {
       stage.close();
     }
+    if (history != null) {
+      history.close();
+    }
   }
 
   private static int getBlock(Part part) {
     return part.offset() / ImportStage.BLOCK_LENGTH;
   }
 
-  private void receiveBlock(int threadIndex, List<Part> parts) {
+  private void receiveBlock(int threadIndex, List<Part> parts, boolean hadValues) {
     ImportStage target = Objects.requireNonNull(stage);
     int block = getBlock(parts.getFirst());
     long values = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
@@ -162,6 +179,23 @@ final class DenseInbox implements AutoCloseable {
         DifferenceCodec.swapWithZero(partValues, part.count(), channel.spec().getAbsentBits());
       }
       isWholeValue.set(offset, offset + part.count(), part.type() == Part.Type.VALUES);
+    }
+    ImportHistory changes = history;
+    if (changes != null && hadValues) {
+      if (!isWholeValue.isEmpty()) {
+        long staged = context.secondScratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
+        CompilationBarrier.runSeparately(() -> target.collectBlock(block, staged));
+        isWholeValue.stream()
+            .forEach(
+                offset ->
+                    NativeMemory.setLong(
+                        values,
+                        offset,
+                        NativeMemory.getLong(values, offset)
+                            - NativeMemory.getLong(staged, offset)));
+      }
+      CompilationBarrier.runSeparately(() -> changes.applyDifferences(block, values));
+      return;
     }
     boolean hasDifferences = parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES);
     if (hasDifferences && !isWholeValue.isEmpty()) {

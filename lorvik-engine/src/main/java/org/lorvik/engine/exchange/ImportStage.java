@@ -63,6 +63,39 @@ final class ImportStage implements AutoCloseable {
     }
   }
 
+  /** Adds the values of one block that are not 0 to the runs that read them. */
+  void expandChanges(int block, long source) {
+    int start = runStarts[0][block];
+    int count = runStarts[runStarts.length - 1][block] - start;
+    long offsets = blockOffsets + (long) start * Character.BYTES;
+    long target = values + (long) start * Long.BYTES;
+    for (int index = 0; index < count; index++) {
+      long difference = getLong(source, getUnsignedShort(offsets, index));
+      if (difference != 0) {
+        setLong(target, index, getLong(target, index) + difference);
+      }
+    }
+  }
+
+  /** Returns whether a partition reads a value that is not 0 from the block at {@code source}. */
+  boolean readsNonZero(int partitionIndex, int block, long source) {
+    int end = runStarts[partitionIndex + 1][block];
+    for (int index = runStarts[partitionIndex][block]; index < end; index++) {
+      if (getLong(source, getUnsignedShort(blockOffsets, index)) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Writes the staged values of one block to {@code target}, which reverses its expansion. */
+  void collectBlock(int block, long target) {
+    int end = runStarts[runStarts.length - 1][block];
+    for (int index = runStarts[0][block]; index < end; index++) {
+      setLong(target, getUnsignedShort(blockOffsets, index), getLong(values, index));
+    }
+  }
+
   /** Sets the values of a block to 0 where {@code isCleared} has their offset. */
   void clearValues(int block, BitSet isCleared) {
     for (int index = runStarts[0][block]; index < runStarts[runStarts.length - 1][block]; index++) {

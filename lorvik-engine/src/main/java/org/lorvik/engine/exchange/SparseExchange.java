@@ -23,7 +23,8 @@ final class SparseExchange implements AutoCloseable {
   private final BoundChannel channel;
   private final @Nullable LongBinaryOperator combiner;
   private final @Nullable MonotoneExchange monotone;
-  // Two lists per partition: its expanded sendToNeighbors calls, then its other messages.
+  // Two lists per partition: its expanded or counted sendToNeighbors calls, then its other
+  // messages.
   private final MessageStream indexStream;
   private final MessageStream idStream;
   private final List<MessageStream> streams = new ArrayList<>();
@@ -54,12 +55,12 @@ final class SparseExchange implements AutoCloseable {
 
   /** Encodes the current outboxes, and logs them if given a segment. */
   void encodeOutboxes(Partition[] partitions, long denseChannels, @Nullable LogSegment segment) {
-    boolean expandsValues = channel.layoutKey() != null && !channel.isDense(denseChannels);
+    boolean isDense = channel.isDense(denseChannels);
+    boolean readsValues = isDense ? channel.spec().isMode() : channel.layoutKey() != null;
     int[] indexes =
         selectPartitions(
             partitions,
-            outbox ->
-                outbox.hasRemoteMessages() || (expandsValues && outbox.getFrontierSize() > 0));
+            outbox -> outbox.hasRemoteMessages() || (readsValues && outbox.getFrontierSize() > 0));
     context.executor.runLoop(
         indexes.length,
         (threadIndex, position) ->
@@ -69,7 +70,7 @@ final class SparseExchange implements AutoCloseable {
                         threadIndex,
                         indexes[position],
                         partitions[indexes[position]],
-                        expandsValues,
+                        isDense,
                         segment)));
     if (monotone != null) {
       monotone.encodeOutboxes(
@@ -144,11 +145,13 @@ final class SparseExchange implements AutoCloseable {
       int threadIndex,
       int partitionIndex,
       Partition partition,
-      boolean expandsValues,
+      boolean isDense,
       @Nullable LogSegment segment) {
     Outbox outbox = partition.getOutbox(channel.index());
     MessageList expanded = indexStream.getOwnList(2 * partitionIndex);
-    if (expandsValues) {
+    if (isDense && channel.spec().isMode()) {
+      outbox.addCountedPartials(context.scratches[threadIndex], expanded);
+    } else if (!isDense && channel.layoutKey() != null) {
       // An epoch change can repeat the encoding before the messages were consumed.
       localLists[partitionIndex].clearMessages();
       outbox.expandValues(localLists[partitionIndex], expanded);

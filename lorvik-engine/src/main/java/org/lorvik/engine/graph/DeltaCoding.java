@@ -11,12 +11,18 @@ public final class DeltaCoding {
 
   /** Appends the difference between a value and its predecessor. */
   public static void appendDelta(SectionBuilder section, long delta) {
-    long address = section.reserveBytes(MAX_DELTA_BYTES);
-    for (; (delta & -128) != 0; delta >>>= 7) {
-      NativeMemory.setByte(address++, 0, (byte) (delta | 128));
+    section.appendReservedBytes(writeNumber(section.reserveBytes(MAX_DELTA_BYTES), delta));
+  }
+
+  /** Writes {@code number} as unsigned LEB128 at {@code target}, and returns the end address. */
+  public static long writeNumber(long target, long number) {
+    long address = target;
+    long rest = number;
+    for (; (rest & -128) != 0; rest >>>= 7) {
+      NativeMemory.setByte(address++, 0, (byte) (rest | 128));
     }
-    NativeMemory.setByte(address, 0, (byte) delta);
-    section.appendReservedBytes(address + 1);
+    NativeMemory.setByte(address, 0, (byte) rest);
+    return address + 1;
   }
 
   /** Returns the {@code count} values of a section as int64. */

@@ -15,8 +15,9 @@ import org.lorvik.engine.proto.SectionKind;
  * <p>Row entries index a scratch array: 0 is padding, 1 to n are the partition's own vertices, and
  * the imports follow in order. A row's entries ascend, with ties ordered by weight bits.
  *
- * <p>EXPORTS holds the direct count, the direct vertices and the rows of the partials. IMPORTS
- * holds delta-coded global slots. ROWS holds one row per vertex.
+ * <p>EXPORTS holds the direct count, the direct vertices and the rows of the partials, which a
+ * counted layout precedes with their count and targets. IMPORTS holds delta-coded global slots.
+ * ROWS holds one row per vertex.
  */
 public final class PartitionLayout implements AutoCloseable {
   private final OwnedBuffers buffers;
@@ -24,6 +25,8 @@ public final class PartitionLayout implements AutoCloseable {
   private final long directVerticesAddress;
   private final int importCount;
   private final @Nullable SlicedRows partials;
+  private final long countedTargetsAddress;
+  private final @Nullable PlainRows countedRows;
   private final @Nullable SlicedRows slicedRows;
   private final @Nullable PlainRows plainRows;
   private final NativeBuffer importsSection;
@@ -37,6 +40,15 @@ public final class PartitionLayout implements AutoCloseable {
     long partialsAddress =
         directVerticesAddress + Sections.alignSize((long) directCount * Integer.BYTES);
     partials = key.getCombined() ? new SlicedRows(partialsAddress, key.getWeighted()) : null;
+    countedTargetsAddress = partialsAddress + Sections.alignSize(Integer.BYTES);
+    countedRows =
+        key.getCounted()
+            ? new PlainRows(
+                countedTargetsAddress
+                    + Sections.alignSize(
+                        (long) NativeMemory.getInt(partialsAddress, 0) * Long.BYTES),
+                false)
+            : null;
     importCount = table.getElementCount(SectionKind.IMPORTS, partition);
     importsSection = buffers.addBuffer(table.loadSection(SectionKind.IMPORTS, partition));
     long rowsAddress = buffers.loadPayload(table, SectionKind.ROWS, partition);
@@ -60,6 +72,16 @@ public final class PartitionLayout implements AutoCloseable {
    */
   public SlicedRows getPartials() {
     return Objects.requireNonNull(partials, "the layout is not combined");
+  }
+
+  /** Returns a row per remote target whose messages this partition counts. They have no slots. */
+  public PlainRows getCountedRows() {
+    return Objects.requireNonNull(countedRows, "the layout is not counted");
+  }
+
+  /** Returns the address of the ascending int64 dense index of each counted row's target. */
+  public long getCountedTargetsAddress() {
+    return countedTargetsAddress;
   }
 
   public int getImportCount() {

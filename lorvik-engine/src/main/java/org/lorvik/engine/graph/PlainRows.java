@@ -9,19 +9,27 @@ import org.lorvik.engine.memory.NativeMemory;
  * offsets, entries and weights.
  */
 public final class PlainRows {
+  /** The zero entries after the last row, so that a kernel can read whole blocks. */
+  public static final int PADDING_ENTRY_COUNT = 8;
+
+  private final int rowCount;
   private final boolean wide;
   private final long offsetsAddress;
   private final long entriesAddress;
   private final long weightsAddress;
 
   PlainRows(long address, boolean weighted) {
-    int rowCount = NativeMemory.getInt(address, 0);
+    rowCount = NativeMemory.getInt(address, 0);
     long entryBytes = NativeMemory.getInt(address, 1);
     wide = entryBytes == Integer.BYTES;
     offsetsAddress = address + Sections.alignSize(2 * Integer.BYTES);
     entriesAddress = offsetsAddress + Sections.alignSize((rowCount + 1L) * Integer.BYTES);
-    long entryCount = NativeMemory.getInt(offsetsAddress, rowCount);
+    long entryCount = (long) NativeMemory.getInt(offsetsAddress, rowCount) + PADDING_ENTRY_COUNT;
     weightsAddress = weighted ? entriesAddress + Sections.alignSize(entryCount * entryBytes) : 0;
+  }
+
+  public int getRowCount() {
+    return rowCount;
   }
 
   /** Returns whether entries are int32 instead of uint16. */

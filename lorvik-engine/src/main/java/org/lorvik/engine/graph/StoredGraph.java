@@ -94,7 +94,7 @@ public final class StoredGraph {
   /** Returns the manifest name of a normalized key, such as {@code out-combined}. */
   public static String getLayoutName(LayoutKey key) {
     return key.getDirection().name().toLowerCase(Locale.ROOT)
-        + (key.getCombined() ? "-combined" : "-plain")
+        + (key.getCombined() ? "-combined" : key.getCounted() ? "-counted" : "-plain")
         + (key.getWeighted() ? "-weighted" : "");
   }
 

@@ -10,7 +10,12 @@ import org.lorvik.engine.proto.LayoutKey;
 final class ExportBuilder implements AutoCloseable {
   static final int MIN_PARTIAL_EDGE_COUNT = 4;
 
+  // A counted partial costs a sort in every superstep, so it must replace this many imports, or
+  // 1/32 of the vertices of a small partition.
+  private static final int HUB_SOURCE_COUNT = 64;
+
   private final LayoutKey key;
+  private final int minPartialSize;
 
   /** Records (target, edge count), ascending. */
   private final RecordBuffer partials;
@@ -20,11 +25,17 @@ final class ExportBuilder implements AutoCloseable {
 
   private long groupTarget = -1;
   private long groupSize;
+  private long groupSourceCount;
+  private long previousSource;
   private int nextPartial;
   private long maxPartialEntry;
 
   ExportBuilder(LayoutKey key, int vertexCount) {
     this.key = key;
+    minPartialSize =
+        key.getCounted()
+            ? Math.clamp(vertexCount / 32, MIN_PARTIAL_EDGE_COUNT, HUB_SOURCE_COUNT)
+            : MIN_PARTIAL_EDGE_COUNT;
     slots = new IntArray(vertexCount);
     partials = new RecordBuffer(false, Long.MAX_VALUE);
   }
@@ -32,15 +43,15 @@ final class ExportBuilder implements AutoCloseable {
   /**
    * Appends the EXPORTS payload to {@code section} and returns the slot count.
    *
-   * @param edges records (target index, local source), sorted if the layout is combined
+   * @param edges records (target index, local source), sorted if the layout has partials
    * @param references receives (target index, {@code firstSlot} + slot)
    */
   long buildExports(
       RecordSource edges, SectionBuilder section, long firstSlot, RecordSink references)
       throws IOException {
-    if (key.getCombined()) {
-      edges.scanRecords((target, _, _) -> countEdge(target));
-      countEdge(-1);
+    if (key.getCombined() || key.getCounted()) {
+      edges.scanRecords((target, vertex, _) -> countEdge(target, vertex));
+      countEdge(-1, -1);
     }
     edges.scanRecords(
         (target, vertex, _) -> {
@@ -55,7 +66,12 @@ final class ExportBuilder implements AutoCloseable {
     try (IntArray lengths = new IntArray(partials.getCount())) {
       for (int row = 0; row < partials.getCount(); row++) {
         lengths.setValue(row, SectionWriter.checkElementCount(partials.getValue(row)));
-        references.addRecord(partials.getKey(row), firstSlot + directCount + row, partialWeight);
+        if (key.getCombined()) {
+          references.addRecord(partials.getKey(row), firstSlot + directCount + row, partialWeight);
+        }
+      }
+      if (key.getCounted()) {
+        appendTargets(section);
       }
       nextPartial = 0;
       try (RowWriter rows = new RowWriter(section, key, lengths, maxPartialEntry)) {
@@ -69,7 +85,7 @@ final class ExportBuilder implements AutoCloseable {
             });
       }
     }
-    return (long) directCount + partials.getCount();
+    return (long) directCount + (key.getCombined() ? partials.getCount() : 0);
   }
 
   @Override
@@ -78,14 +94,17 @@ final class ExportBuilder implements AutoCloseable {
     partials.close();
   }
 
-  private void countEdge(long target) {
+  private void countEdge(long target, long vertex) {
     if (target != groupTarget) {
-      if (groupSize >= MIN_PARTIAL_EDGE_COUNT) {
+      if ((key.getCounted() ? groupSourceCount : groupSize) >= minPartialSize) {
         partials.addRecord(groupTarget, groupSize, RecordSink.UNIT_WEIGHT);
       }
       groupTarget = target;
       groupSize = 0;
+      groupSourceCount = 0;
     }
+    groupSourceCount += groupSize == 0 || vertex != previousSource ? 1 : 0;
+    previousSource = vertex;
     groupSize++;
   }
 
@@ -95,6 +114,14 @@ final class ExportBuilder implements AutoCloseable {
       nextPartial++;
     }
     return nextPartial < partials.getCount() && partials.getKey(nextPartial) == target;
+  }
+
+  private void appendTargets(SectionBuilder section) {
+    section.appendInts(partials.getCount());
+    long address = section.appendArray((long) partials.getCount() * Long.BYTES);
+    for (int row = 0; row < partials.getCount(); row++) {
+      NativeMemory.setLong(address, row, partials.getKey(row));
+    }
   }
 
   private int appendDirectVertices(SectionBuilder section) {

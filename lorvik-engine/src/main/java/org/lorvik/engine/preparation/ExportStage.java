@@ -48,7 +48,7 @@ final class ExportStage implements PreparationStage {
                     new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted());
                 ExportBuilder builder = new ExportBuilder(key, edges.getVertexCount())) {
               RecordSource remoteEdges = sink -> edges.scanEdges(sink, false, true);
-              if (key.getCombined()) {
+              if (key.getCombined() || key.getCounted()) {
                 remoteEdges.scanRecords(sortedEdges);
                 remoteEdges = sortedEdges;
               }

@@ -37,7 +37,11 @@ final class PreparedGraphs {
                     StoredGraph.splitDirection(key.getDirection()).stream()
                         .map(
                             outOrIn ->
-                                key.toBuilder().setDirection(outOrIn).clearCombined().build()))
+                                key.toBuilder()
+                                    .setDirection(outOrIn)
+                                    .clearCombined()
+                                    .clearCounted()
+                                    .build()))
             .distinct()
             .toList();
     SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
@@ -89,7 +93,7 @@ final class PreparedGraphs {
       valueCount += table.getElementCount(SectionKind.EXPORTS, partition);
       valueCount += table.getElementCount(SectionKind.IMPORTS, partition);
       entryCount += table.getElementCount(SectionKind.ROWS, partition);
-      if (key.getCombined()) {
+      if (key.getCombined() || key.getCounted()) {
         // The manifest does not count the entries of the partials, which fill most of this section.
         int entryBytes = Short.BYTES + (key.getWeighted() ? Double.BYTES : 0);
         entryCount += table.getSectionBytes(SectionKind.EXPORTS, partition) / entryBytes;

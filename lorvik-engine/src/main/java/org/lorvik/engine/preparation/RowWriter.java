@@ -32,8 +32,9 @@ final class RowWriter implements AutoCloseable {
       int entryCount = sliced ? appendSlices(section) : appendOffsets(section);
       long weightBytes = key.getWeighted() ? (long) entryCount * Double.BYTES : 0;
       long paddingBytes = 32;
-      section.reserveBytes((long) entryCount * entryBytes + weightBytes + paddingBytes);
-      entriesAddress = section.appendArray((long) entryCount * entryBytes);
+      long size = ((long) entryCount + (sliced ? 0 : PlainRows.PADDING_ENTRY_COUNT)) * entryBytes;
+      section.reserveBytes(size + weightBytes + paddingBytes);
+      entriesAddress = section.appendArray(size);
       if (key.getWeighted()) {
         weightsAddress = section.appendArray(weightBytes);
         NativeMemory.fillLongs(weightsAddress, entryCount, SlicedRows.NO_WEIGHT_BITS);

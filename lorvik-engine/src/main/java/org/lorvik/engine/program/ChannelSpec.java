@@ -26,7 +26,12 @@ public record ChannelSpec(
   public record Monotone(int property, LayoutKey edges) {}
 
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
-  private static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
+  public static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
+
+  /** Returns whether a vertex receives the most frequent of its messages. */
+  public boolean isMode() {
+    return layoutKey != null && layoutKey.getCounted();
+  }
 
   /** Returns the bits that stand for "no message" in outboxes, export vectors and inboxes. */
   public long getAbsentBits() {

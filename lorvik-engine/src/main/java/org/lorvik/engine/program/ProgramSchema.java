@@ -85,9 +85,12 @@ public final class ProgramSchema implements Schema {
 
   @Override
   public BytesChannel addBytesChannel(String name, ChannelOptions options) {
-    if (options.combiner() != null || options.edgeFunction() != null) {
+    if (options.combiner() != null || options.edgeFunction() != null || options.mostFrequent()) {
       throw new IllegalArgumentException(
-          "channel '" + name + "' carries bytes, so it cannot have a combiner or an edge function");
+          "channel '"
+              + name
+              + "' carries bytes, so it cannot have a combiner, an edge function or a most frequent"
+              + " value");
     }
     // Its messages are always point-to-point, so it needs edge lists but no layout.
     int index = addChannel(name, ChannelOptions.toVertices(), false, null);
@@ -217,6 +220,8 @@ public final class ProgramSchema implements Schema {
       LayoutKey key = channel.layoutKey();
       if (key != null) {
         columnCount++;
+        // The own values and modes of two supersteps.
+        columnCount += channel.isMode() ? 2 : 0;
         layouts.add(key);
         if (!channel.alwaysDense()) {
           edgeLists.add(key);
@@ -244,12 +249,20 @@ public final class ProgramSchema implements Schema {
       throw new IllegalArgumentException(
           "channel '" + name + "' has an edge function, so it needs doubles and a combiner");
     }
+    if (options.mostFrequent() && (isDouble || combiner != null || options.direction() == null)) {
+      throw new IllegalArgumentException(
+          "channel '"
+              + name
+              + "' delivers the most frequent value, so it needs longs, a direction and no"
+              + " combiner");
+    }
     LayoutKey key =
         options.direction() == null
             ? null
             : LayoutKey.newBuilder()
                 .setDirection(EdgeDirection.valueOf(options.direction().name()))
                 .setCombined(combiner != null)
+                .setCounted(options.mostFrequent())
                 .setWeighted(hasEdgeFunction)
                 .build();
     Reducer reducer = combiner == null ? null : Reducer.forCombiner(combiner, isDouble);

@@ -3,6 +3,8 @@ package org.lorvik.testing.simulator;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -344,6 +346,14 @@ final class NaiveModel implements Schema, Vertex, Master {
 
   @Override
   public long getCombinedMessage(LongChannel channel) {
+    if (channels.get(channel.index()).mostFrequent()) {
+      List<Long> values = getReceived(channel.index(), id).stream().map(Number::longValue).toList();
+      return values.stream()
+          .min(
+              Comparator.<Long>comparingInt(value -> -Collections.frequency(values, value))
+                  .thenComparing(Comparator.naturalOrder()))
+          .orElse(0L);
+    }
     return combineMessages(channel.index(), false).longValue();
   }
 

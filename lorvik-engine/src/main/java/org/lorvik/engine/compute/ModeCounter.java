@@ -1,0 +1,74 @@
+package org.lorvik.engine.compute;
+
+import java.util.Arrays;
+
+/** A list of (value, count) pairs that finds its most frequent value, and the smallest on a tie. */
+final class ModeCounter {
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private long[] values = new long[64];
+  // Input for a weighted search. Then each pair's running total.
+  private long[] counts = new long[64];
+  // An open-addressing table of (value, base + total). Raising the base empties it.
+  private long[] table = new long[0];
+  private long base;
+  private long modeCount;
+
+  /** Returns the array of values, with a capacity of at least {@code length}. */
+  long[] reserveValues(int length) {
+    if (length > values.length) {
+      values = Arrays.copyOf(values, Math.max(length, 2 * values.length));
+      counts = Arrays.copyOf(counts, values.length);
+    }
+    return values;
+  }
+
+  void setPair(int index, long value, long count) {
+    reserveValues(index + 1)[index] = value;
+    counts[index] = count;
+  }
+
+  /** Returns the total count of the value that {@link #findMode} last returned. */
+  long getModeCount() {
+    return modeCount;
+  }
+
+  /** Returns the mode of the first {@code length} pairs. Unless weighted, each count is 1. */
+  long findMode(int length, boolean isWeighted) {
+    // Short lists get a sparser table, since a mispredicted probe costs more than an L1 line.
+    int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(length) + (length < 256 ? 3 : 1);
+    if (table.length < 2 << slotBits) {
+      table = new long[2 << slotBits];
+    }
+    long[] slots = table;
+    int slotMask = (2 << slotBits) - 2;
+    long emptyTotal = base;
+    long maxTotal = emptyTotal;
+    for (int index = 0; index < length; index++) {
+      long value = values[index];
+      int slot = (int) ((value * HASH_MULTIPLIER) >>> (63 - slotBits)) & slotMask;
+      // One predictable branch: the slot is in use and holds another value.
+      while (((slots[slot] ^ value) & ((emptyTotal - slots[slot + 1]) >> 63)) != 0) {
+        slot = (slot + 2) & slotMask;
+      }
+      long total = getMax(slots[slot + 1], emptyTotal) + (isWeighted ? counts[index] : 1);
+      slots[slot] = value;
+      slots[slot + 1] = total;
+      counts[index] = total;
+      maxTotal = getMax(maxTotal, total);
+    }
+    long mode = Long.MAX_VALUE;
+    for (int index = 0; index < length; index++) {
+      long lessMask = (counts[index] - maxTotal) >> 63;
+      mode = Math.min(mode, (values[index] & ~lessMask) | (lessMask >>> 1));
+    }
+    modeCount = maxTotal - emptyTotal;
+    base = maxTotal;
+    return mode;
+  }
+
+  /** Math.max for non-negative values, which the JIT compiler cannot turn into a branch. */
+  private static long getMax(long left, long right) {
+    return left - ((left - right) & ((left - right) >> 63));
+  }
+}

@@ -1,0 +1,81 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+
+import org.lorvik.engine.graph.PlainRows;
+import org.lorvik.engine.program.ChannelSpec;
+
+/**
+ * Plain rows over an array of values, and their modes. See journal/label-propagation-mode.md.
+ *
+ * @param values the address of the array that the entries index
+ */
+record ModeGather(long offsets, long entries, boolean isWide, long values) {
+  static final long ABSENT_BITS = ChannelSpec.UNCOMBINED_ABSENT_BITS;
+
+  private static final int BLOCK_LENGTH = PlainRows.PADDING_ENTRY_COUNT;
+
+  ModeGather(PlainRows rows, long values) {
+    this(rows.getOffsetsAddress(), rows.getEntriesAddress(), rows.isWide(), values);
+  }
+
+  /** Returns the position of a row's first entry, which is the end of the row before it. */
+  int getRowStart(int row) {
+    return getInt(offsets, row);
+  }
+
+  /**
+   * Returns a value that more than half of the entries have, or the absent bits if it finds none.
+   */
+  long findMajority(int start, int end) {
+    int length = end - start;
+    // An entry predicts the majority better than the last mode, which often oscillates.
+    long candidate = readValue(start + length / 2);
+    int missingCount = length / 2 + 1;
+    int entryBytes = isWide ? Integer.BYTES : Character.BYTES;
+    long block = entries + (long) start * entryBytes;
+    do {
+      int matches = 0;
+      if (isWide) {
+        for (int lane = 0; lane < BLOCK_LENGTH; lane++) {
+          matches += matches + countMatch(getInt(block, lane), candidate);
+        }
+      } else {
+        for (int lane = 0; lane < BLOCK_LENGTH; lane++) {
+          matches += matches + countMatch(getUnsignedShort(block, lane), candidate);
+        }
+      }
+      length -= BLOCK_LENGTH;
+      missingCount -= Integer.bitCount(matches >> (-length & length >> 31));
+      block += (long) BLOCK_LENGTH * entryBytes;
+      // Ends once the majority is certain, or impossible.
+    } while (((missingCount - 1) | (length - missingCount)) >= 0);
+    return missingCount <= 0 ? candidate : ABSENT_BITS;
+  }
+
+  /** Copies the values that are not absent to {@code target}, and returns their count. */
+  int copyValues(int start, int end, long[] target) {
+    int count = 0;
+    for (int position = start; position < end; position++) {
+      long value = readValue(position);
+      target[count] = value;
+      count += value != ABSENT_BITS ? 1 : 0;
+    }
+    return count;
+  }
+
+  long readValue(int position) {
+    return getLong(values, readEntry(position));
+  }
+
+  int readEntry(int position) {
+    return isWide ? getInt(entries, position) : getUnsignedShort(entries, position);
+  }
+
+  /** Returns 1 if the value at {@code entry} is {@code candidate} and else 0, without a branch. */
+  private int countMatch(int entry, long candidate) {
+    return Long.numberOfLeadingZeros(getLong(values, entry) ^ candidate) >> 6;
+  }
+}

@@ -1,0 +1,163 @@
+package org.lorvik.engine.compute;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+/**
+ * Finds the mode of any number of values and {@link CountedRun}s. It counts one range of values at
+ * a time, so the table stays in the CPU cache however many distinct values there are.
+ */
+final class ModeMerger implements AutoCloseable {
+  private static final int SAMPLES_PER_RANGE = 64;
+  // Every range visits every run, so many runs need larger ranges.
+  private static final int MIN_PAIRS_PER_RUN = 4;
+
+  private final ModeCounter counter;
+  private final int maxListLength;
+  private final ScratchBuffer scratch = new ScratchBuffer();
+  private final List<NativeBuffer> ownRuns = new ArrayList<>();
+  private long[] runAddresses = new long[16];
+  private int runCount;
+  // The single values in the counter.
+  private int listLength;
+
+  /** Creates a merger that encodes single values as a run whenever it has {@code maxListLength}. */
+  ModeMerger(ModeCounter counter, int maxListLength) {
+    this.counter = counter;
+    this.maxListLength = maxListLength;
+  }
+
+  void addValue(long value) {
+    if (listLength == maxListLength) {
+      encodeList();
+    }
+    counter.setPair(listLength++, value, 1);
+  }
+
+  /** Adds the values of a row that are not absent. */
+  void addRow(ModeGather gather, int row) {
+    for (int position = gather.getRowStart(row);
+        position < gather.getRowStart(row + 1);
+        position++) {
+      long value = gather.readValue(position);
+      if (value != ModeGather.ABSENT_BITS) {
+        addValue(value);
+      }
+    }
+  }
+
+  /** Adds a run, whose memory must stay valid until {@link #takeMode}. */
+  void addRun(long address) {
+    if (runCount == runAddresses.length) {
+      runAddresses = Arrays.copyOf(runAddresses, 2 * runCount);
+    }
+    runAddresses[runCount++] = address;
+  }
+
+  /** Returns the smallest most frequent value, or the absent bits, and empties the merger. */
+  long takeMode() {
+    List<CountedRun> runs = new ArrayList<>(runCount + 1);
+    long pairCount = listLength;
+    for (int index = 0; index < runCount; index++) {
+      pairCount += openRun(index, runs);
+    }
+    long[] maxValues = {Long.MAX_VALUE};
+    if (pairCount > maxListLength) {
+      if (listLength > 0) {
+        encodeList();
+        openRun(runCount - 1, runs);
+      }
+      maxValues = chooseRanges();
+    }
+    long mode = ModeGather.ABSENT_BITS;
+    long modeCount = 0;
+    for (long maxValue : maxValues) {
+      long candidate = counter.findMode(takePairs(runs, maxValue), true);
+      if (counter.getModeCount() > modeCount) {
+        modeCount = counter.getModeCount();
+        mode = candidate;
+      }
+    }
+    clearRuns();
+    return mode;
+  }
+
+  @Override
+  public void close() {
+    clearRuns();
+    scratch.close();
+  }
+
+  private void clearRuns() {
+    ownRuns.forEach(NativeBuffer::close);
+    ownRuns.clear();
+    runCount = 0;
+  }
+
+  /** Adds a cursor at the run's first value to {@code runs}, and returns its pair count. */
+  private int openRun(int index, List<CountedRun> runs) {
+    CountedRun run = new CountedRun(runAddresses[index]);
+    int pairCount = run.getRemainingCount();
+    if (run.moveToNext()) {
+      runs.add(run);
+    }
+    return pairCount;
+  }
+
+  private void encodeList() {
+    long words = scratch.reserveLongs(CountedRun.getMaxWordCount(listLength));
+    int wordCount = CountedRun.encodeValues(counter.reserveValues(listLength), listLength, words);
+    NativeBuffer run = NativeBuffer.allocate((long) wordCount * Long.BYTES);
+    ownRuns.add(run);
+    NativeMemory.copyBytes(words, run.getAddress(), run.getSize());
+    addRun(run.getAddress());
+    listLength = 0;
+  }
+
+  /** Returns each range's largest value, in ascending order. */
+  private long[] chooseRanges() {
+    int rangeLength = Math.max(maxListLength / 4, MIN_PAIRS_PER_RUN * runCount);
+    int stride = Math.ceilDiv(rangeLength, SAMPLES_PER_RANGE);
+    LongStream.Builder samples = LongStream.builder();
+    int skippedCount = 0;
+    for (int index = 0; index < runCount; index++) {
+      for (CountedRun run = new CountedRun(runAddresses[index]); run.moveToNext(); ) {
+        if (++skippedCount == stride) {
+          skippedCount = 0;
+          samples.add(run.getValue());
+        }
+      }
+    }
+    long[] sorted = samples.build().sorted().toArray();
+    long[] maxValues = new long[sorted.length / SAMPLES_PER_RANGE + 1];
+    for (int range = 0; range < maxValues.length - 1; range++) {
+      maxValues[range] = sorted[(range + 1) * SAMPLES_PER_RANGE - 1];
+    }
+    maxValues[maxValues.length - 1] = Long.MAX_VALUE;
+    return maxValues;
+  }
+
+  /** Moves the pairs up to {@code maxValue} to the counter, and drops the runs that end. */
+  private int takePairs(List<CountedRun> runs, long maxValue) {
+    int length = listLength;
+    listLength = 0;
+    int keptCount = 0;
+    for (int index = 0; index < runs.size(); index++) {
+      CountedRun run = runs.get(index);
+      boolean hasValue = true;
+      for (; hasValue && run.getValue() <= maxValue; hasValue = run.moveToNext()) {
+        counter.setPair(length++, run.getValue(), run.getCount());
+      }
+      if (hasValue) {
+        runs.set(keptCount++, run);
+      }
+    }
+    runs.subList(keptCount, runs.size()).clear();
+    return length;
+  }
+}
