@@ -22,4 +22,4 @@ The choices that matter:
   send fewer of them.
 - **Redo has no barrier.** See `superstep-protocol.md`.
 
-The best published ratio to a rollback is 30, on 40 nodes. Nothing here has been measured at that size yet.
+The best published ratio to a rollback is 30, on 40 nodes. `docs/benchmarks.md` has ours.

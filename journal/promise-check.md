@@ -95,6 +95,14 @@ Limits of this evidence:
 - The client reads each output three times between jobs, so many faults hit an idle or loading cluster: the runs had only 12 and 9
   recoveries. Longer jobs would test recovery better.
 
+A third check, at 59b321d, used 14 workers, 3 coordinators and HDFS, with about 26 random faults and destroyed machines. A replaced coordinator
+restarted after a power loss, which confirms the snapshot fix.
+
+| Run | Jobs | Result |
+|---|---|---|
+| a | 28 | One job hung after a power loss, because formatting the NameNode had not synced its image; the manual now says to. With the image restored, it completed. All 27 outputs that were read again were whole. |
+| b | 31 | No violation, with two power losses of the whole cluster just after a completion |
+
 ## The search for flaky tests
 
 Up to three builds ran at once on 32 cores. The real-process and benchmark tests ran 6 times, the engine's 4 times and storage's 3 times.

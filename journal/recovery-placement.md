@@ -14,12 +14,26 @@ neighbours in id order as from anywhere, so the bytes of a contiguous run are cl
 Bandwidth enters through the measured speeds, which are scaled by the share of a superstep that the slowest worker is busy. What scattering does add
 is a fixed cost per transfer. Its 0.02 ms is an estimate, not a measurement.
 
-Speeds are measured, but a worker's own counts only after 8 supersteps of 100 ms or more and a deviation of 15%. On a shared machine, anything more
-eager would move partitions because of noise.
+Speeds are measured, but a worker's own counts only if it deviates by 15%, in supersteps of 100 ms or more. The first version averaged 8 supersteps.
+On virtual machines, noise then caused a move at nearly every checkpoint, and a failure-free job took 61.4 s. With the best superstep of the last 20,
+and a gain threshold that doubles after each optional move, it took 34.2 s.
+
+## Partition costs
+
+The first version used only the graph's estimate, which counts layout entries. Wrong guess: that it would do for any program, as partitions are
+balanced. `CoupledOscillators` costs per vertex. On 128 single-core machines its three stalls were 5.2, 19.1 and 19.6 s, where 13 supersteps of an
+average partition take 1.4 s. The later two also followed moves that the wrong costs had caused.
+
+Workers now report each partition's compute time. A time cannot tell a heavy partition from a slow machine, so it only shifts cost among the
+partitions of one worker, and differences between workers count as speed.
 
 ## The search
 
-For each of several adopter counts, the least busy workers get contiguous runs by one of four blends of equal redo time and equal final load.
+For each of several adopter counts, the least busy workers get shares by one of four blends of equal redo time and equal final load.
+
+Cutting the runs in proportion to the shares fails where a share is about one partition: a heavy partition is passed over by worker after worker,
+and those after it get two each. So the planner bisects on the largest ratio of cost to share, and gives each next partition to the smallest share
+that holds it. The first placement and moves still cut in proportion, because the bisection leaves all the slack on one worker.
 
 | Search, 300 workers and 32,768 partitions | First call | Warm |
 |---|---|---|
@@ -34,10 +48,24 @@ program looks like a tiny graph, and that error costs a factor of the worker cou
 
 ## Moves
 
-Splitting a shard reloads the part that stays, so the move planner first tries to move whole shards. After a crash those are the adopted ones, and a
-replacement takes them without any other worker reloading.
+On 30 two-core machines with 133M edges each, a move first cost 11 to 24 s, against 2 to 3.5 s for the crash that it repaired. The new owner read
+its topology at the barrier, in a cold JVM, and a split shard reloaded the part that stayed.
+
+| Option | Result |
+|---|---|
+| Every new owner loads in a background thread | Not built. It needs a second executor and memory for two inboxes, and a busy worker gains little, as it takes only a few partitions. |
+| **An idle worker loads its share on its unused compute thread** | The barrier waits only for the checkpoint and the state |
+| **A split shard hands its partitions to its successors** | Only the inbox is rebuilt |
+| Move by a short redo, without holding a barrier | Rejected: it recomputes healthy partitions |
+
+Wrong guess: that a preload always ends before the next checkpoint. With short supersteps a job can end first, so the second checkpoint waits for it.
+
+With three workers, two of them on one core, the move after superstep 30 shortened the superstep from about 810 to 620 ms, where 607 is ideal. The
+superstep that contained the move took 848 ms. That was one run, on a machine with other load.
+
+An idle worker is a poor adopter: it took 1 s to reload what a warm one reloads in 0.2 s. The planner charges it a cold start.
 
 ## The alternatives
 
-A global rollback keeps each shard's topology and inbox, and restores only the state. It still lets the interrupted superstep finish first, and it
-still writes a log that it never reads. Both count against it in a comparison.
+A global rollback keeps each shard's topology and inbox, restores only the state, and cancels the interrupted superstep. It still writes a log that
+only a redelivery reads. That does not lengthen its stall much, but it does count against it in a comparison.
