@@ -27,6 +27,9 @@ public final class Main {
   private static final String DANGLING_RANK = "dangling_rank";
   private static final String CHECKSUM = "checksum";
 
+  /** Superstep 0 creates the dangling vertices, 1 counts them, and 2 initialises the ranks. */
+  private static final int SETUP_SUPERSTEP_COUNT = 3;
+
   private Main() {}
 
   /** Takes the edge directory, the iteration count and the thread count. */
@@ -58,6 +61,7 @@ public final class Main {
       extends BasicComputation<LongWritable, DoubleWritable, NullWritable, DoubleWritable> {
     private final DoubleWritable scratch = new DoubleWritable();
     private double baseRank;
+    private double messageFactor;
     private double danglingRank;
     private double checksum;
     private boolean isLast;
@@ -66,8 +70,10 @@ public final class Main {
     public void preSuperstep() {
       double previousDanglingRank = this.<DoubleWritable>getAggregatedValue(DANGLING_RANK).get();
       baseRank =
-          (getSuperstep() == 0 ? 1 : 0.15 + 0.85 * previousDanglingRank) / getTotalNumVertices();
-      isLast = getSuperstep() == getConf().getInt(ITERATIONS, 0);
+          (getSuperstep() < SETUP_SUPERSTEP_COUNT ? 1 : 0.15 + 0.85 * previousDanglingRank)
+              / getTotalNumVertices();
+      messageFactor = getSuperstep() < SETUP_SUPERSTEP_COUNT ? 0 : 0.85;
+      isLast = getSuperstep() == getConf().getInt(ITERATIONS, 0) + SETUP_SUPERSTEP_COUNT - 1;
     }
 
     @Override
@@ -76,7 +82,7 @@ public final class Main {
         Iterable<DoubleWritable> messages) {
       double rank = baseRank;
       for (DoubleWritable message : messages) {
-        rank += 0.85 * message.get();
+        rank += messageFactor * message.get();
       }
       vertex.getValue().set(rank);
       if (isLast) {
@@ -109,14 +115,15 @@ public final class Main {
     @Override
     public void compute() {
       int iterationCount = getConf().getInt(ITERATIONS, 0);
-      if (getSuperstep() == 2) {
+      long completedCount = getSuperstep() - SETUP_SUPERSTEP_COUNT;
+      if (completedCount == 1) {
         startMillis = System.currentTimeMillis();
         System.out.println(
             "first_iteration_s " + ManagementFactory.getRuntimeMXBean().getUptime() / 1e3);
-      } else if (getSuperstep() == iterationCount) {
+      } else if (completedCount == iterationCount - 1) {
         System.out.println(
             "mean_ms " + (System.currentTimeMillis() - startMillis) / (iterationCount - 2));
-      } else if (getSuperstep() > iterationCount) {
+      } else if (completedCount == iterationCount) {
         System.out.println("checksum " + getAggregatedValue(CHECKSUM));
         haltComputation();
       }
