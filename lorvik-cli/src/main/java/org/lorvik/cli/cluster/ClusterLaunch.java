@@ -153,7 +153,7 @@ final class ClusterLaunch implements AutoCloseable {
             resources.logBudgetBytes(),
             cluster.secret())
         .writeFile(optionsFile);
-    return startProcess(id, JavaCommands.createWorkerProcess(optionsFile, resources));
+    return startProcess(id, JavaCommands.createWorkerProcess(optionsFile, settings));
   }
 
   private Process startProcess(String id, ProcessBuilder builder) throws IOException {

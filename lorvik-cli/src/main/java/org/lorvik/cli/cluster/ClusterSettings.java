@@ -18,6 +18,11 @@ public record ClusterSettings(
     return new ClusterSettings(workerCount, 0, null, resources, 0, false);
   }
 
+  /** Returns the number of workers per core in multiples of four, rounded down. */
+  int getOversubscription() {
+    return workerCount / (4 * Runtime.getRuntime().availableProcessors());
+  }
+
   ClusterSettings withFallback(ClusterSettings fallback) {
     return new ClusterSettings(
         workerCount > 0 ? workerCount : fallback.workerCount,

@@ -1,6 +1,8 @@
 package org.lorvik.cli.cluster;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,10 +16,21 @@ import java.util.stream.Stream;
 public final class JavaCommands {
   private static final String MAIN_CLASS = "org.lorvik.cli.Main";
   private static final String WORKER_MAIN_CLASS = "org.lorvik.engine.process.WorkerMain";
+
   private static final long MIN_WORKER_HEAP_BYTES = 512L << 20;
 
   /** Below this memory limit, 2 MiB pages would waste a noticeable part of a worker's share. */
   private static final long HUGE_PAGE_MIN_MEMORY_BYTES = 1L << 30;
+
+  /** C2 skips the libraries and the protocol, and C1 does not inline the off-heap accessors. */
+  private static final String COMPILER_DIRECTIVES =
+      """
+      [{match: ["java/*.*", "jdk/*.*", "sun/*.*", "com/sun/*.*", "com/google/*.*", "io/netty/*.*",
+                "org/lorvik/engine/proto*.*", "org/lorvik/engine/process/*.*",
+                "org/lorvik/engine/transport/*.*", "org/lorvik/engine/worker/*.*"],
+        c1: {inline: "-org/lorvik/engine/memory/NativeMemory.*"}, c2: {Exclude: true}},
+       {match: "*.*", c1: {inline: "-org/lorvik/engine/memory/NativeMemory.*"}}]
+      """;
 
   private JavaCommands() {}
 
@@ -38,7 +51,9 @@ public final class JavaCommands {
     return createDetachedProcess(command);
   }
 
-  static ProcessBuilder createWorkerProcess(Path optionsFile, WorkerResources resources) {
+  static ProcessBuilder createWorkerProcess(Path optionsFile, ClusterSettings settings)
+      throws IOException {
+    WorkerResources resources = settings.resources();
     long memoryBytes = resources.memoryBytes();
     List<String> command = createBaseCommand();
     command.add("-Xms32m");
@@ -48,9 +63,16 @@ public final class JavaCommands {
     command.add("-XX:MaxDirectMemorySize=" + Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes));
     // Sizes the compiler's and the libraries' thread pools for this worker's share.
     command.add("-XX:ActiveProcessorCount=" + Math.max(2, resources.threadCount()));
+    boolean isOversubscribed = settings.getOversubscription() > 0;
+    if (isOversubscribed) {
+      addOversubscriptionOptions(command, Path.of(optionsFile + ".directives"));
+    }
     command.addAll(getExtraOptions("LORVIK_WORKER_JAVA_OPTIONS"));
     command.addAll(List.of(WORKER_MAIN_CLASS, optionsFile.toString()));
-    ProcessBuilder builder = createDetachedProcess(command);
+    // Linux shares the CPU among sessions first, so a session per worker would starve the
+    // coordinators whatever the workers' nice value.
+    ProcessBuilder builder =
+        isOversubscribed ? new ProcessBuilder(command) : createDetachedProcess(command);
     if (memoryBytes >= HUGE_PAGE_MIN_MEMORY_BYTES) {
       builder
           .environment()
@@ -63,6 +85,19 @@ public final class JavaCommands {
   static ProcessBuilder createDetachedProcess(List<String> command) {
     // A new child leads no process group, so setsid does not fork and the pid stays the same.
     return new ProcessBuilder(Stream.concat(Stream.of("setsid"), command.stream()).toList());
+  }
+
+  /** Saves CPU time and memory where many workers share a core (journal/many-local-workers.md). */
+  private static void addOversubscriptionOptions(List<String> command, Path directivesFile)
+      throws IOException {
+    Files.writeString(directivesFile, COMPILER_DIRECTIVES);
+    command.addAll(
+        List.of(
+            "-XX:CompilerDirectivesFile=" + directivesFile,
+            "-Xmn4m",
+            "-XX:TrimNativeHeapInterval=10000"));
+    // A batch thread does not preempt on wake-up, so it finds several frames when its turn comes.
+    command.addAll(0, List.of("nice", "chrt", "--batch", "0"));
   }
 
   private static List<String> createBaseCommand() {

@@ -95,12 +95,7 @@ public final class LocalCluster {
         Files.exists(directory.getSettingsFile())
             ? readSettings()
             : new ClusterSettings(
-                getDefaultWorkerCount(),
-                1,
-                null,
-                WorkerResources.DEFAULTS,
-                CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS,
-                false);
+                getDefaultWorkerCount(), 1, null, WorkerResources.DEFAULTS, 0, false);
     ClusterSettings settings = requested.withFallback(previous);
     if (Files.exists(directory.getClusterFile())) {
       ClusterFile cluster = ClusterFile.readFile(directory.root());
@@ -118,7 +113,12 @@ public final class LocalCluster {
 
   private ClusterSettings resolveResources(ClusterSettings settings) throws IOException {
     WorkerResources share = WorkerResources.computeShare(settings.workerCount(), directory.root());
-    return settings.withFallback(ClusterSettings.forWorkers(0, share));
+    // A worker's pauses, such as garbage collections, lengthen with the workers that share its
+    // core.
+    long timeoutMillis =
+        CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS
+            * Math.max(1, settings.getOversubscription());
+    return settings.withFallback(new ClusterSettings(0, 0, null, share, timeoutMillis, false));
   }
 
   private String getStorage(ClusterSettings settings) throws IOException {

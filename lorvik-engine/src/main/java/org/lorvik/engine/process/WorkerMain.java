@@ -2,6 +2,8 @@ package org.lorvik.engine.process;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ public final class WorkerMain {
       System.err.println("usage: WorkerMain OPTIONS_FILE");
       System.exit(2);
     }
+    leaveProcessGroup();
     try {
       runWorker(Path.of(arguments[0]));
     } catch (IOException | IllegalArgumentException exception) {
@@ -28,6 +31,19 @@ public final class WorkerMain {
     }
     // A worker keeps nothing that must outlive it.
     System.exit(0);
+  }
+
+  /** Keeps out the signals for the launcher's process group. Does nothing in a session leader. */
+  private static void leaveProcessGroup() {
+    Linker linker = Linker.nativeLinker();
+    try {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("setpgrp"), FunctionDescriptor.ofVoid())
+          .invokeExact();
+    } catch (Throwable throwable) {
+      throw new AssertionError(throwable);
+    }
   }
 
   private static void runWorker(Path optionsFile) throws IOException {

@@ -1,8 +1,8 @@
 package org.lorvik.engine.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,10 +34,22 @@ final class MessageCodec extends LengthFieldBasedFrameDecoder {
 
   /** Sends the concatenation of {@code parts} as one message. Thread-safe. */
   static void sendMessage(Channel channel, byte[]... parts) {
-    ByteBuf message = Unpooled.wrappedBuffer(parts);
     channel
-        .writeAndFlush(Unpooled.wrappedBuffer(Unpooled.copyInt(message.readableBytes()), message))
+        .writeAndFlush(encodeMessage(channel.alloc(), parts))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** Returns an off-heap buffer, which sockets write without a further copy. */
+  static ByteBuf encodeMessage(ByteBufAllocator allocator, byte[]... parts) {
+    int size = 0;
+    for (byte[] part : parts) {
+      size += part.length;
+    }
+    ByteBuf message = allocator.directBuffer(Integer.BYTES + size).writeInt(size);
+    for (byte[] part : parts) {
+      message.writeBytes(part);
+    }
+    return message;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.lorvik.engine.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -22,6 +23,9 @@ public final class WorkerConnections {
   private final Executor eventThread;
   private final AtomicLong lastConnectionId = new AtomicLong();
   private final Map<Long, Channel> channelsById = new HashMap<>();
+
+  private @Nullable CoordinatorMessage lastMessage;
+  private ByteBuf lastEncoding = Unpooled.EMPTY_BUFFER;
 
   /** Null while this member does not lead. */
   private @Nullable CoordinatorEvents leader;
@@ -49,12 +53,24 @@ public final class WorkerConnections {
     leader = null;
     channelsById.values().forEach(Transport::closeChannel);
     channelsById.clear();
+    lastEncoding.release();
+    lastEncoding = Unpooled.EMPTY_BUFFER;
+    lastMessage = null;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public void sendMessage(long connectionId, CoordinatorMessage message) {
     Channel channel = channelsById.get(connectionId);
     if (channel != null) {
-      MessageCodec.sendMessage(channel, message.toByteArray());
+      // A broadcast passes the same object for every connection.
+      if (message != lastMessage) {
+        lastMessage = message;
+        lastEncoding.release();
+        lastEncoding = MessageCodec.encodeMessage(channel.alloc(), message.toByteArray());
+      }
+      channel
+          .writeAndFlush(lastEncoding.retainedDuplicate())
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
   }
 
