@@ -143,6 +143,7 @@ final class InProcessCluster implements AutoCloseable {
                 previous.getDenseChannels(),
                 targets,
                 subscriptions.get(worker),
+                _ -> false,
                 (_, target, _, payload) -> getBuffers(inputs, target.getId()).add(payload));
         workers.get(worker).deliverOutboxes(worker, previous.getSuperstep(), delivery);
       }

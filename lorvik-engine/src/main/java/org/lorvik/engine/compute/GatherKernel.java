@@ -6,6 +6,7 @@ import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.Reducer;
 
 /** Reduces each row of a layout over an array of values, in an order that the layout fixes. */
@@ -37,10 +38,11 @@ interface GatherKernel {
                 variant ->
                     ClassSpecializer.createCopy(
                         GatherKernel.class, SlicedGatherKernel.class, variant));
+    NativeMemory.fillLongs(results, rows.getRowCount(), reducer.getAbsentBits());
     DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
     CompilationBarrier.runSeparately(() -> kernel.reduceRows(rows, function, values, results));
   }
 
-  /** Reduces the rows. Only a weighted variant calls {@code edgeFunction}. */
+  /** Reduces the non-empty rows. Only a weighted variant calls {@code edgeFunction}. */
   void reduceRows(SlicedRows rows, DoubleBinaryOperator edgeFunction, long values, long results);
 }

@@ -80,10 +80,15 @@ final class ChannelExchange implements AutoCloseable {
   }
 
   /** Adds this channel's parts of the transfer that {@code subscription} asks for. */
-  void planParts(long denseChannels, List<Part> subscription, List<Part.Builder> parts) {
+  void planParts(
+      Delivery delivery,
+      ShardAssignment target,
+      List<Part> subscription,
+      List<Part.Builder> parts) {
     for (Part slots : subscription) {
-      if (channel.isDense(denseChannels) && slots.channel() == channel.index()) {
-        parts.add(() -> getExportVector().buildPayload(slots));
+      if (channel.isDense(delivery.denseChannels()) && slots.channel() == channel.index()) {
+        boolean isOnSameHost = delivery.isOnSameHost().test(target);
+        parts.add(() -> getExportVector().buildPayload(slots, isOnSameHost));
       }
     }
   }
@@ -93,9 +98,7 @@ final class ChannelExchange implements AutoCloseable {
     if (denseInbox != null) {
       denseInbox.receiveParts(
           parts.stream()
-              .filter(part -> part.channel() == channel.index())
-              .filter(
-                  part -> part.type() == Part.Type.VALUES || part.type() == Part.Type.DIFFERENCES)
+              .filter(part -> part.channel() == channel.index() && part.type().hasSlotValues())
               .toList());
     }
   }

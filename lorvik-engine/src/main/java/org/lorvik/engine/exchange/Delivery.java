@@ -3,6 +3,7 @@ package org.lorvik.engine.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -10,11 +11,14 @@ import org.lorvik.engine.proto.ShardAssignment;
  * Where one shard's outboxes of one superstep go.
  *
  * @param subscriptions by shard id, the subscription of each target that reads a slot
+ * @param isOnSameHost whether a target is reached without a network, so that packing costs more
+ *     than it saves
  */
 public record Delivery(
     long denseChannels,
     List<ShardAssignment> targets,
     Map<Integer, List<NativeBuffer>> subscriptions,
+    Predicate<ShardAssignment> isOnSameHost,
     PayloadSink sink) {
 
   List<Part> getSubscription(ShardAssignment target) {

@@ -126,7 +126,7 @@ final class DenseInbox implements AutoCloseable {
     return parts;
   }
 
-  /** Stages a superstep's VALUES and DIFFERENCES parts, which cover the whole inbox. */
+  /** Stages a superstep's parts with slot values, which cover the whole inbox. */
   void receiveParts(List<Part> parts) {
     if (!hasValues && parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES)) {
       throw new IllegalStateException(
@@ -168,42 +168,47 @@ final class DenseInbox implements AutoCloseable {
   private void receiveBlock(int threadIndex, List<Part> parts, boolean hadValues) {
     ImportStage target = Objects.requireNonNull(stage);
     int block = getBlock(parts.getFirst());
-    long values = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
     BitSet isWholeValue = new BitSet();
     for (Part part : parts) {
       int offset = part.offset() % ImportStage.BLOCK_LENGTH;
-      long partValues = values + (long) offset * Long.BYTES;
+      isWholeValue.set(offset, offset + part.count(), part.type() != Part.Type.DIFFERENCES);
+    }
+    long values = joinParts(threadIndex, parts);
+    ImportHistory changes = hadValues ? history : null;
+    boolean needsDifferences =
+        changes != null || parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES);
+    if (needsDifferences && !isWholeValue.isEmpty()) {
+      long staged = context.secondScratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
       CompilationBarrier.runSeparately(
-          () -> DifferenceCodec.decodeValues(part.data(), part.count(), partValues));
-      if (!channel.spec().alwaysDense()) {
-        DifferenceCodec.swapWithZero(partValues, part.count(), channel.spec().getAbsentBits());
-      }
-      isWholeValue.set(offset, offset + part.count(), part.type() == Part.Type.VALUES);
+          () -> target.subtractStagedValues(block, values, isWholeValue, staged));
     }
-    ImportHistory changes = history;
-    if (changes != null && hadValues) {
-      if (!isWholeValue.isEmpty()) {
-        long staged = context.secondScratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
-        CompilationBarrier.runSeparately(() -> target.collectBlock(block, staged));
-        isWholeValue.stream()
-            .forEach(
-                offset ->
-                    NativeMemory.setLong(
-                        values,
-                        offset,
-                        NativeMemory.getLong(values, offset)
-                            - NativeMemory.getLong(staged, offset)));
-      }
+    if (changes != null) {
       CompilationBarrier.runSeparately(() -> changes.applyDifferences(block, values));
-      return;
+    } else {
+      CompilationBarrier.runSeparately(
+          () -> target.expandBlock(block, values, needsDifferences ? -1 : 0));
     }
-    boolean hasDifferences = parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES);
-    if (hasDifferences && !isWholeValue.isEmpty()) {
-      // Only some sources took part in a checkpoint that a failure interrupted.
-      target.clearValues(block, isWholeValue);
+  }
+
+  /** Returns the address of a block's values, without a copy if one plain part holds them all. */
+  private long joinParts(int threadIndex, List<Part> parts) {
+    if (parts.size() == 1 && parts.getFirst().type() == Part.Type.PLAIN_VALUES) {
+      return parts.getFirst().data();
     }
-    CompilationBarrier.runSeparately(
-        () -> target.expandBlock(block, values, hasDifferences ? -1 : 0));
+    long values = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
+    for (Part part : parts) {
+      long target = values + (long) (part.offset() % ImportStage.BLOCK_LENGTH) * Long.BYTES;
+      if (part.type() == Part.Type.PLAIN_VALUES) {
+        NativeMemory.copyBytes(part.data(), target, (long) part.count() * Long.BYTES);
+      } else {
+        CompilationBarrier.runSeparately(
+            () -> DifferenceCodec.decodeValues(part.data(), part.count(), target));
+      }
+      if (!channel.spec().alwaysDense()) {
+        DifferenceCodec.swapWithZero(target, part.count(), channel.spec().getAbsentBits());
+      }
+    }
+    return values;
   }
 
   private void closeImportLists() {

@@ -12,6 +12,7 @@ import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
@@ -28,7 +29,7 @@ final class ExportVector implements AutoCloseable {
   private final BoundChannel channel;
   private final int firstSlot;
   private final int[] partitionOffsets;
-  private final NativeBuffer previousValues;
+  private final NativeBuffer latestValues;
 
   // By partition, and null for one without slots or, in a replay, without subscribed slots.
   private final @Nullable PackedSlots[] encoded;
@@ -52,8 +53,8 @@ final class ExportVector implements AutoCloseable {
     }
     this.encoded = new PackedSlots[shard.getPartitionCount()];
     this.replayed = new PackedSlots[encoded.length];
-    long previousCount = channel.spec().alwaysDense() ? partitionOffsets[encoded.length] : 0;
-    this.previousValues = NativeBuffer.allocate(previousCount * Long.BYTES);
+    long keptCount = channel.spec().alwaysDense() ? partitionOffsets[encoded.length] : 0;
+    this.latestValues = NativeBuffer.allocate(keptCount * Long.BYTES);
   }
 
   /** Chooses what {@link #encodePartition} writes. An epoch change can repeat a superstep. */
@@ -84,7 +85,7 @@ final class ExportVector implements AutoCloseable {
     }
     long previous =
         keepsValues
-            ? previousValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES
+            ? latestValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES
             : values;
     long previousMask = encodedType == Part.Type.DIFFERENCES ? -1 : 0;
     releaseSlots(encoded, partitionIndex);
@@ -141,8 +142,16 @@ final class ExportVector implements AutoCloseable {
   }
 
   /** Returns the values that one part of a subscription names. */
-  NativeBuffer buildPayload(Part subscription) {
+  NativeBuffer buildPayload(Part subscription, boolean isOnSameHost) {
     boolean isReplay = replayedParts != null;
+    // Whole values are always packed, so that the code of a replay is compiled before a crash. A
+    // mode channel's differences are mostly 0, and its receivers skip those.
+    if (isOnSameHost
+        && !isReplay
+        && encodedType == Part.Type.DIFFERENCES
+        && !channel.spec().isMode()) {
+      return buildPlainPayload(subscription);
+    }
     int count = subscription.count();
     NativeBuffer payload =
         Part.createPayload(
@@ -161,7 +170,31 @@ final class ExportVector implements AutoCloseable {
   public void close() {
     releaseAllSlots(encoded);
     releaseAllSlots(replayed);
-    previousValues.close();
+    latestValues.close();
+  }
+
+  private NativeBuffer buildPlainPayload(Part subscription) {
+    int count = subscription.count();
+    NativeBuffer payload =
+        Part.createPayload(
+            context.pool,
+            Part.Type.PLAIN_VALUES,
+            channel.index(),
+            subscription.offset(),
+            count,
+            (long) count * Long.BYTES);
+    long slots = subscription.data();
+    long source = latestValues.getAddress();
+    long target = payload.getAddress() + Part.HEADER_BYTES;
+    int first = firstSlot;
+    CompilationBarrier.runSeparately(
+        () -> {
+          for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(
+                target, index, NativeMemory.getLong(source, getInt(slots, index) - first));
+          }
+        });
+    return payload;
   }
 
   private void selectValues(
@@ -169,14 +202,14 @@ final class ExportVector implements AutoCloseable {
     long slots = subscription.data();
     int count = subscription.count();
     long target = payload.getAddress() + Part.HEADER_BYTES;
-    long data = target + DifferenceCodec.getDataOffset(count);
+    int size = DifferenceCodec.getDataOffset(count);
     for (int start = 0; start < count; ) {
       int partitionIndex = findPartition(getInt(slots, start) - firstSlot);
       PackedSlots source = Objects.requireNonNull(sources[partitionIndex]);
       int end =
           DenseInbox.findSlot(
               slots, start, count, firstSlot + partitionOffsets[partitionIndex + 1]);
-      data =
+      size =
           DifferenceCodec.copyValues(
               source.column().getAddress(),
               source.index().getAddress(),
@@ -185,11 +218,11 @@ final class ExportVector implements AutoCloseable {
               start,
               end,
               target,
-              data);
+              size);
       start = end;
     }
     DifferenceCodec.finishColumn(target, count);
-    payload.truncateSize(data - payload.getAddress());
+    payload.truncateSize((long) Part.HEADER_BYTES + size);
   }
 
   private boolean isSubscribed(int partitionIndex) {

@@ -88,20 +88,21 @@ final class ImportStage implements AutoCloseable {
     return false;
   }
 
-  /** Writes the staged values of one block to {@code target}, which reverses its expansion. */
-  void collectBlock(int block, long target) {
+  /**
+   * Turns the values of a block at {@code source} whose offsets are in {@code isWholeValue} into
+   * differences.
+   *
+   * @param scratch space for one block
+   */
+  void subtractStagedValues(int block, long source, BitSet isWholeValue, long scratch) {
     int end = runStarts[runStarts.length - 1][block];
     for (int index = runStarts[0][block]; index < end; index++) {
-      setLong(target, getUnsignedShort(blockOffsets, index), getLong(values, index));
+      setLong(scratch, getUnsignedShort(blockOffsets, index), getLong(values, index));
     }
-  }
-
-  /** Sets the values of a block to 0 where {@code isCleared} has their offset. */
-  void clearValues(int block, BitSet isCleared) {
-    for (int index = runStarts[0][block]; index < runStarts[runStarts.length - 1][block]; index++) {
-      if (isCleared.get(getUnsignedShort(blockOffsets, index))) {
-        setLong(values, index, 0);
-      }
+    for (int offset = isWholeValue.nextSetBit(0);
+        offset >= 0;
+        offset = isWholeValue.nextSetBit(offset + 1)) {
+      setLong(source, offset, getLong(source, offset) - getLong(scratch, offset));
     }
   }
 

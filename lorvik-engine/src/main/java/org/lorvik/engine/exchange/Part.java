@@ -25,7 +25,9 @@ record Part(Type type, int channel, int offset, int count, long data) {
 
     /** The low 32 bits of each subscribed slot, ascending. */
     SLOTS,
-    /** One value per subscribed slot, as a {@code DifferenceCodec} column. */
+    /** One int64 per subscribed slot. */
+    PLAIN_VALUES,
+    /** The same, as a {@code DifferenceCodec} column. */
     VALUES,
     /** The same, less each slot's value in the previous superstep. */
     DIFFERENCES,
@@ -39,6 +41,10 @@ record Part(Type type, int channel, int offset, int count, long data) {
      * The vertices that sent on a monotone channel, in the same form; see {@link FrontierBitmap}.
      */
     FRONTIER;
+
+    boolean hasSlotValues() {
+      return this == PLAIN_VALUES || this == VALUES || this == DIFFERENCES;
+    }
 
     /** Returns the key of a log chunk of this type. */
     long getChunkKey(int partitionIndex, int channel) {

@@ -126,7 +126,7 @@ public final class ShardExchange implements AutoCloseable {
       List<Part> subscription = delivery.getSubscription(target);
       List<Part.Builder> parts = new ArrayList<>();
       for (ChannelExchange channel : channels) {
-        channel.planParts(delivery.denseChannels(), subscription, parts);
+        channel.planParts(delivery, target, subscription, parts);
       }
       sparseExchanges.forEach(sparse -> sparse.planParts(target, parts));
       batch.addTransfer(target, parts);

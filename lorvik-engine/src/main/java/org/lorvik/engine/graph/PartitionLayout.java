@@ -67,7 +67,7 @@ public final class PartitionLayout implements AutoCloseable {
   }
 
   /**
-   * Returns the export slots after the direct ones: a row per remote target with 4 or more edges
+   * Returns the export slots after the direct ones: a row per remote target with 6 or more edges
    * from this partition, ascending by target.
    */
   public SlicedRows getPartials() {

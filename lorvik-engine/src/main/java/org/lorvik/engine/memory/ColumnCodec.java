@@ -59,8 +59,12 @@ public final class ColumnCodec {
       int length = Math.min(BLOCK_LENGTH, count - start);
       long mask = 0;
       int storedCount = 0;
-      for (int index = 0; index < length; index++) {
-
+      // A constant column, such as an unused property, needs only this loop.
+      int firstChanged = 0;
+      while (firstChanged < length && getLong(values, start + firstChanged) == baseValue) {
+        firstChanged++;
+      }
+      for (int index = firstChanged; index < length; index++) {
         long difference = getLong(values, start + index) - baseValue;
         long nonZero = (difference | -difference) >>> 63;
         differences[storedCount & (BLOCK_LENGTH - 1)] = difference;

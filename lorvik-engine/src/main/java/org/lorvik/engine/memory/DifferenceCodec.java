@@ -2,21 +2,34 @@ package org.lorvik.engine.memory;
 
 import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.getLongAtOffset;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
+import static org.lorvik.engine.memory.NativeMemory.setLongAtOffset;
 
 /**
  * Losslessly packs 64-bit differences, so that a subset can be copied out without decoding.
  *
- * <p>An encoded column has one 4-bit byte count per value, 16 to a word, and then each value's
- * zigzag code in that many bytes. Every method may access {@link NativeAllocator#PADDING_BYTES}
- * past the end. See journal/message-log.md.
+ * <p>An encoded column has one 4-bit byte count per value, 16 to a word, and then each value in
+ * that many bytes, biased to be non-negative. Every method may access {@link
+ * NativeAllocator#PADDING_BYTES} past the end. See journal/message-log.md.
  */
 public final class DifferenceCodec {
   private static final int WORD_LENGTH = 16;
   private static final int WIDTH_BITS = 4;
   private static final int WIDTH_MASK = 15;
   private static final long LOW_WIDTHS = 0x0f0f_0f0f_0f0f_0f0fL;
+
+  // By byte count. With 16 elements, a masked index needs no bounds check.
+  private static final long[] MASKS = new long[WIDTH_MASK + 1];
+  private static final long[] BIASES = new long[WIDTH_MASK + 1];
+
+  static {
+    for (int width = 1; width <= Long.BYTES; width++) {
+      BIASES[width] = 1L << (width * Byte.SIZE - 1);
+      MASKS[width] = 2 * BIASES[width] - 1;
+    }
+  }
 
   private DifferenceCodec() {}
 
@@ -31,8 +44,8 @@ public final class DifferenceCodec {
   }
 
   /** Returns the offset of the first value's bytes, after the byte counts. */
-  public static long getDataOffset(int count) {
-    return (long) Math.ceilDiv(count, WORD_LENGTH) * Long.BYTES;
+  public static int getDataOffset(int count) {
+    return Math.ceilDiv(count, WORD_LENGTH) * Long.BYTES;
   }
 
   /**
@@ -40,23 +53,23 @@ public final class DifferenceCodec {
    *
    * @param previousMask -1 for the differences from {@code previous}, or 0 for the values
    */
-  public static long encodeValues(
+  public static int encodeValues(
       long values, int count, long previous, long previousMask, long target) {
-    long data = target + getDataOffset(count);
+    int size = getDataOffset(count);
     long widths = 0;
     for (int index = 0; index < count; index++) {
       long value = getLong(values, index);
       long difference = value - (getLong(previous, index) & previousMask);
-      long code = difference << 1 ^ difference >> 63;
-      long width = (Long.SIZE + 7L - Long.numberOfLeadingZeros(code)) >>> 3;
+      int leadingBitCount = Long.numberOfLeadingZeros(difference ^ difference << 1);
+      int width = (Long.SIZE + 7 - leadingBitCount) >>> 3 & WIDTH_MASK;
       setLong(previous, index, value);
-      setLong(data, 0, code);
-      data += width;
-      widths = widths >>> WIDTH_BITS | width << (Long.SIZE - WIDTH_BITS);
+      setLongAtOffset(target, size, difference + BIASES[width]);
+      size += width;
+      widths = widths >>> WIDTH_BITS | (long) width << (Long.SIZE - WIDTH_BITS);
       setLong(target, index >>> 4, widths);
     }
     finishColumn(target, count);
-    return data - target;
+    return size;
   }
 
   /** Writes the offset of every 16th value of {@code column}, for {@link #copyValues}. */
@@ -71,12 +84,12 @@ public final class DifferenceCodec {
 
   /**
    * Sets the values {@code [start, end)} of {@code target}, whose earlier values are set and end at
-   * {@code targetData}, and returns the new end. {@link #finishColumn} follows the last call.
+   * {@code targetSize}, and returns the new size. {@link #finishColumn} follows the last call.
    *
    * @param positions per target value, an int32: {@code firstPosition} plus its index in {@code
    *     column}
    */
-  public static long copyValues(
+  public static int copyValues(
       long column,
       long columnIndex,
       long positions,
@@ -84,21 +97,20 @@ public final class DifferenceCodec {
       int start,
       int end,
       long target,
-      long targetData) {
-    long data = targetData;
+      int targetSize) {
+    int size = targetSize;
     long widths = getLong(target, start >>> 4);
     for (int index = start; index < end; index++) {
       int position = getInt(positions, index) - firstPosition;
-      long word = getLong(column, position >>> 4);
-      int shift = position * WIDTH_BITS;
-      int offset = getInt(columnIndex, position >>> 4) + sumWidths(word & ~(-1L << shift));
-      long width = word >>> shift & WIDTH_MASK;
-      setLong(data, 0, getLong(column + offset, 0));
-      data += width;
-      widths = widths >>> WIDTH_BITS | width << (Long.SIZE - WIDTH_BITS);
+      // This value's byte count in the top 4 bits, and those of the word's earlier values below.
+      long word = getLong(column, position >>> 4) << ~position * WIDTH_BITS;
+      int offset = getInt(columnIndex, position >>> 4) + sumWidths(word << WIDTH_BITS);
+      setLongAtOffset(target, size, getLongAtOffset(column, offset));
+      size += (int) (word >>> (Long.SIZE - WIDTH_BITS));
+      widths = widths >>> WIDTH_BITS | word & ~(-1L >>> WIDTH_BITS);
       setLong(target, index >>> 4, widths);
     }
-    return data;
+    return size;
   }
 
   /** Aligns the byte counts of an incomplete last word, which were shifted in from the top. */
@@ -111,14 +123,12 @@ public final class DifferenceCodec {
 
   /** Writes the {@code count} differences or values of {@code column} to {@code target}. */
   public static void decodeValues(long column, int count, long target) {
-    long data = column + getDataOffset(count);
-    for (int index = 0; index < count; index++) {
-      int width = (int) (getLong(column, index >>> 4) >>> index * WIDTH_BITS) & WIDTH_MASK;
-      // Two shifts, because one of 64 bits would shift by 0.
-      long code = getLong(data, 0) & ~(-1L << width * 4 << width * 4);
-      data += width;
-      setLong(target, index, code >>> 1 ^ -(code & 1));
+    int offset = getDataOffset(count);
+    int wordCount = count / WORD_LENGTH;
+    for (int word = 0; word < wordCount; word++) {
+      offset = decodeWord(column, word, WORD_LENGTH, offset, target);
     }
+    decodeWord(column, wordCount, count % WORD_LENGTH, offset, target);
   }
 
   /** Exchanges 0 and {@code frequentValue}, so that the latter encodes in no bytes. */
@@ -129,6 +139,19 @@ public final class DifferenceCodec {
       long keepMask = ((value | -value) & (swapped | -swapped)) >> 63;
       setLong(values, index, swapped ^ (frequentValue & keepMask));
     }
+  }
+
+  /** With a constant {@code count} the loop is unrolled. Returns the offset after its values. */
+  private static int decodeWord(long column, int word, int count, int startOffset, long target) {
+    long widths = getLong(column, word);
+    long values = target + (long) word * WORD_LENGTH * Long.BYTES;
+    int offset = startOffset;
+    for (int index = 0; index < count; index++, widths >>>= WIDTH_BITS) {
+      int width = (int) widths & WIDTH_MASK;
+      setLong(values, index, (getLongAtOffset(column, offset) & MASKS[width]) - BIASES[width]);
+      offset += width;
+    }
+    return offset;
   }
 
   private static int sumWidths(long widths) {

@@ -36,6 +36,15 @@ public final class NativeMemory {
     ALL.set(JAVA_LONG_UNALIGNED, getOffset(address) + index * Long.BYTES, value);
   }
 
+  /** Returns the long that starts {@code byteOffset} bytes after {@code address}. */
+  public static long getLongAtOffset(long address, long byteOffset) {
+    return ALL.get(JAVA_LONG_UNALIGNED, getOffset(address) + byteOffset);
+  }
+
+  public static void setLongAtOffset(long address, long byteOffset, long value) {
+    ALL.set(JAVA_LONG_UNALIGNED, getOffset(address) + byteOffset, value);
+  }
+
   public static double getDouble(long address, long index) {
     return ALL.get(JAVA_DOUBLE_UNALIGNED, getOffset(address) + index * Double.BYTES);
   }

@@ -8,7 +8,8 @@ import org.lorvik.engine.proto.LayoutKey;
 
 /** Divides one partition's remote edges into direct edges and partials. */
 final class ExportBuilder implements AutoCloseable {
-  static final int MIN_PARTIAL_EDGE_COUNT = 4;
+  static final int MIN_PARTIAL_EDGE_COUNT = 6;
+  private static final int MIN_COUNTED_SOURCE_COUNT = 4;
 
   // A counted partial costs a sort in every superstep, so it must replace this many imports, or
   // 1/32 of the vertices of a small partition.
@@ -34,7 +35,7 @@ final class ExportBuilder implements AutoCloseable {
     this.key = key;
     minPartialSize =
         key.getCounted()
-            ? Math.clamp(vertexCount / 32, MIN_PARTIAL_EDGE_COUNT, HUB_SOURCE_COUNT)
+            ? Math.clamp(vertexCount / 32, MIN_COUNTED_SOURCE_COUNT, HUB_SOURCE_COUNT)
             : MIN_PARTIAL_EDGE_COUNT;
     slots = new IntArray(vertexCount);
     partials = new RecordBuffer(false, Long.MAX_VALUE);

@@ -108,6 +108,13 @@ final class EpochPeers {
     return shard.getIncarnation() == channel.incarnation;
   }
 
+  boolean isOnSameHost(ShardAssignment shard) {
+    return owners
+        .get(getOwnerIndex(shard.getId()))
+        .getHost()
+        .equals(owners.get(ownIndex).getHost());
+  }
+
   boolean isOwner(long incarnation) {
     return ownerIndexes.containsKey(incarnation);
   }

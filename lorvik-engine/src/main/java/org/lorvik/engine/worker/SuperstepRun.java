@@ -81,6 +81,7 @@ final class SuperstepRun {
               previous == null ? 0 : previous.getDenseChannels(),
               ownSenders.contains(shard) ? targets : List.of(),
               job.subscriptions.getSubscriptions(shard.getId()),
+              peers::isOnSameHost,
               output));
     }
     return () -> {

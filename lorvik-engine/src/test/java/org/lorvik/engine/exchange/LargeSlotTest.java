@@ -114,7 +114,7 @@ class LargeSlotTest {
     try (ExportVector vector = new ExportVector(context, channel, shard)) {
       vector.beginReplay(parts);
       vector.replayPartition(0, segment);
-      return parts.stream().map(vector::buildPayload).toList();
+      return parts.stream().map(part -> vector.buildPayload(part, false)).toList();
     } finally {
       subscription.forEach(NativeBuffer::close);
       segment.releaseSegment();

@@ -44,10 +44,10 @@ class DifferenceCodecTest {
 
       DifferenceCodec.buildIndex(column.getAddress(), count, index.getAddress());
       slots.getSegment().copyFrom(MemorySegment.ofArray(positions));
-      long data = subset.getAddress() + DifferenceCodec.getDataOffset(positions.length);
+      int subsetSize = DifferenceCodec.getDataOffset(positions.length);
       for (int start = 0; start < positions.length; ) {
         int end = random.nextInt(start, positions.length) + 1;
-        data =
+        subsetSize =
             DifferenceCodec.copyValues(
                 column.getAddress(),
                 index.getAddress(),
@@ -56,7 +56,7 @@ class DifferenceCodecTest {
                 start,
                 end,
                 subset.getAddress(),
-                data);
+                subsetSize);
         start = end;
       }
       DifferenceCodec.finishColumn(subset.getAddress(), positions.length);

@@ -148,13 +148,15 @@ final class GraphDecoder {
           } else {
             assertThat(entry.weightBits())
                 .isEqualTo(key.getWeighted() ? SlicedRows.NO_WEIGHT_BITS : RecordSink.UNIT_WEIGHT);
-            assertThat(partialsBySlot.get(slot)).hasSizeGreaterThanOrEqualTo(4);
+            assertThat(partialsBySlot.get(slot))
+                .hasSizeGreaterThanOrEqualTo(ExportBuilder.MIN_PARTIAL_EDGE_COUNT);
             partialsBySlot
                 .get(slot)
                 .forEach(edge -> edges.add(new Edge(edge.source(), receiver, edge.weightBits())));
           }
         }
-        assertThat(directCounts.values()).allMatch(count -> count < 4 || !key.getCombined());
+        assertThat(directCounts.values())
+            .allMatch(count -> count < ExportBuilder.MIN_PARTIAL_EDGE_COUNT || !key.getCombined());
       }
     }
     assertThat(importedSlots).hasSameSizeAs(directSenders);

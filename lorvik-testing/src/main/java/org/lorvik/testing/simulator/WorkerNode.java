@@ -44,7 +44,8 @@ final class WorkerNode implements WorkerNetwork {
     WorkerInfo info =
         WorkerInfo.newBuilder()
             .setId(getId())
-            .setHost("simulated")
+            // Frames are encoded differently within a host and between hosts.
+            .setHost("simulated-" + host / 2)
             .setPort(host)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
             .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.scenario.workerMemoryBytes(), 1))
