@@ -17,7 +17,7 @@ final class EdgeSampleStage implements PreparationStage {
     GraphGenerator generator = GenerateStage.createGenerator(task.getContext());
     int partitionCount = task.getContext().spec().getGenerate().getPartitionCount();
     PreparationResult.Builder result = PreparationResult.newBuilder();
-    try (RecordSorter edges = new RecordSorter(task, 12);
+    try (RecordSorter edges = RecordSorter.createForShuffle(task, 12);
         PartitionSampler sampler = new PartitionSampler(task, partitionCount)) {
       task.forEachPartition(
           chunk -> {

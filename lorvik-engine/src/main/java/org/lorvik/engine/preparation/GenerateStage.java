@@ -35,7 +35,9 @@ final class GenerateStage implements PreparationStage {
           generator.getDenseVertexCount() > 0
               ? PreparationPhase.SAMPLE_EDGES
               : PreparationPhase.READ_INPUT);
-      return TaskBounds.assignTasks(context, state, chunkCount, _ -> 1);
+      long smallIdLimit = IdBitmap.chooseIdLimit(context, spec.getEdgeCount());
+state.setSmallIdLimit(spec.getVertexCount() <= smallIdLimit ? smallIdLimit : 0);
+return TaskBounds.assignTasks(context, state, chunkCount, _ -> 1);
     }
     int fileCount = Math.clamp(chunkCount / MIN_CHUNKS_PER_FILE, 1, MAX_FILE_COUNT);
     for (long file = 0; file <= fileCount; file++) {

@@ -20,8 +20,8 @@ import org.lorvik.formats.InputSplit;
 import org.lorvik.formats.SplitSummary;
 
 /**
- * Parses, generates or numbers the edges, and shuffles (target id, source id) and the other vertex
- * ids.
+ * Parses, generates or numbers the edges. If the ids are small, it shuffles (source id, target id)
+ * and the distinct ids. Otherwise it shuffles (target id, source id) and the other ids.
  */
 final class InputStage implements PreparationStage {
   /** Passes one split to a sink of the input's id type. */
@@ -45,10 +45,10 @@ final class InputStage implements PreparationStage {
     InputSpec input = getInput(spec);
     PreparationResult.Builder result = PreparationResult.newBuilder();
     boolean hasStringIds = task.getState().getPhase() == PreparationPhase.NUMBER_EDGES;
-    try (RecordSorter edges = new RecordSorter(task, hasStringIds ? 7 : 10);
+    try (RecordSorter edges = RecordSorter.createForShuffle(task, hasStringIds ? 7 : 10);
         RecordSorter ids = new RecordSorter(task, 2);
-        PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount())) {
-      EdgeSink sink = new ShuffleSink(edges, ids, sampler, input.getUndirected());
+        PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount());
+ShuffleSink sink = new ShuffleSink(edges, ids, sampler, input.getUndirected(), task.getState().getSmallIdLimit())) {
       if (spec.hasGenerate()) {
         GenerateStage.generateChunks(task, sink);
       } else if (hasStringIds) {
@@ -56,15 +56,20 @@ final class InputStage implements PreparationStage {
       } else {
         readSplits(task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
       }
-      sampler.finishSamples(result);
+      sink.finishIds(); sampler.finishSamples(result);
       return result.addAllEdgeRuns(edges.finishRuns()).addAllIdRuns(ids.finishRuns()).build();
-    }
+} catch (ShuffleSink.LargeIdException _) {
+return PreparationResult.newBuilder().setHasLargeId(true).build();
+}
   }
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
-    return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
+    if (results.getHasLargeId()) {
+return new NextStep.RunStage(planner.getState().toBuilder().clearSmallIdLimit());
+}
+return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
   }
 
   /** Chooses the partition bounds from the samples in {@code results}, and plans {@code phase}. */
@@ -138,57 +143,4 @@ final class InputStage implements PreparationStage {
     }
   }
 
-  private static final class ShuffleSink implements EdgeSink {
-    private final RecordSorter edges;
-    private final RecordSorter ids;
-    private final PartitionSampler sampler;
-    private final boolean undirected;
-    private boolean hasPreviousId;
-    private long previousId;
-
-    ShuffleSink(
-        RecordSorter edges, RecordSorter ids, PartitionSampler sampler, boolean undirected) {
-      this.edges = edges;
-      this.ids = ids;
-      this.sampler = sampler;
-      this.undirected = undirected;
-    }
-
-    @Override
-    public void addEdge(long source, long target, double weight) {
-      // This conversion maps every NaN to one value, which is not SlicedRows.NO_WEIGHT_BITS.
-      long weightBits = Double.doubleToLongBits(weight);
-      addDirectedEdge(source, target, weightBits);
-      if (undirected) {
-        addDirectedEdge(/* source= */ target, /* target= */ source, weightBits);
-      } else {
-        addVertex(source);
-      }
-    }
-
-    @Override
-    public void addVertex(long id) {
-      if (hasPreviousId && id == previousId) {
-        return;
-      }
-      hasPreviousId = true;
-      previousId = id;
-      sampler.addVertex(id);
-      try {
-        ids.addRecord(id, 0, RecordSink.UNIT_WEIGHT);
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
-    }
-
-    private void addDirectedEdge(long source, long target, long weightBits) {
-      sampler.addVertex(target);
-      try {
-        sampler.addEdge(source, target);
-        edges.addRecord(target, source, weightBits);
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
-    }
-  }
 }

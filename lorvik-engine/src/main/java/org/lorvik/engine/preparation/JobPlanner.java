@@ -108,7 +108,7 @@ final class JobPlanner {
         PreparationState.newBuilder()
             .setPhase(
                 hasStringIds ? PreparationPhase.READ_STRING_INPUT : PreparationPhase.READ_INPUT)
-            .setEdgeCount(edgeCount);
+            .setEdgeCount(edgeCount).setSmallIdLimit(IdBitmap.chooseIdLimit(context, edgeCount));
     for (InputSplit split : splits) {
       state.addSplits(
           PreparationSplit.newBuilder()

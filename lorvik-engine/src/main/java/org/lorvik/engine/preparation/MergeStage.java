@@ -90,7 +90,7 @@ final class MergeStage implements PreparationStage {
             .mapToObj(runs::get)
             .toList();
     try (ShuffleReader reader = new ShuffleReader(task, group, firstKeys, range, range + 1);
-        RecordSorter sorter = new RecordSorter(task, 14)) {
+        RecordSorter sorter = RecordSorter.createForShuffle(task, 14)) {
       reader.readPartition(range, sorter);
       return sorter.finishRuns();
     }

@@ -49,24 +49,47 @@ final class PartitionEdges implements RecordSource, AutoCloseable {
     scanEdges(sink, true, true);
   }
 
-  /** Scans the edges whose targets are in this partition, in other partitions, or both. */
-  void scanEdges(RecordSink sink, boolean withLocal, boolean withRemote) throws IOException {
-    for (int vertex = 0; vertex < vertexCount; vertex++) {
-      for (int index = 0; index < adjacencies.size(); index++) {
-        Adjacency adjacency = adjacencies.get(index);
-        int endEdge = adjacency.getFirstEdge(vertex + 1);
-        for (int edge = adjacency.getFirstEdge(vertex); edge < endEdge; edge++) {
-          long target = adjacency.getTarget(edge);
-          if (Long.compareUnsigned(target - firstIndex, vertexCount) < 0 ? withLocal : withRemote) {
-            sink.addRecord(target, vertex, Double.doubleToRawLongBits(adjacency.getWeight(edge)));
-          }
+  /**
+   * Scans the edges whose targets are in this partition, in other partitions, or both, and returns
+   * their count. They are ordered by source, then target, then weight bits.
+   */
+  long scanEdges(RecordSink sink, boolean withLocal, boolean withRemote) throws IOException {
+    Adjacency first = adjacencies.getFirst();
+    Adjacency second = adjacencies.getLast();
+    long count = 0;
+    for (int vertex = 0, firstEdge = 0, secondEdge = 0; vertex < vertexCount; vertex++) {
+      int firstEnd = first.getFirstEdge(vertex + 1);
+      int secondEnd = adjacencies.size() == 1 ? 0 : second.getFirstEdge(vertex + 1);
+      while (firstEdge < firstEnd || secondEdge < secondEnd) {
+        boolean isFirst =
+            secondEdge == secondEnd
+                || (firstEdge < firstEnd && precedesEdge(first, firstEdge, second, secondEdge));
+        Adjacency adjacency = isFirst ? first : second;
+        int edge = isFirst ? firstEdge++ : secondEdge++;
+        long target = adjacency.getTarget(edge);
+        if (Long.compareUnsigned(target - firstIndex, vertexCount) < 0 ? withLocal : withRemote) {
+          sink.addRecord(target, vertex, getWeightBits(adjacency, edge));
+          count++;
         }
       }
     }
+    return count;
   }
 
   @Override
   public void close() {
     adjacencies.forEach(Adjacency::close);
+  }
+
+
+  private static boolean precedesEdge(Adjacency left, int leftEdge, Adjacency right, int rightEdge) {
+    long difference = left.getTarget(leftEdge) - right.getTarget(rightEdge);
+    return difference == 0
+        ? getWeightBits(left, leftEdge) < getWeightBits(right, rightEdge)
+        : difference < 0;
+  }
+
+  private static long getWeightBits(Adjacency adjacency, int edge) {
+    return Double.doubleToRawLongBits(adjacency.getWeight(edge));
   }
 }

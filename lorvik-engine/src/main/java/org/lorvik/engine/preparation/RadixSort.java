@@ -12,9 +12,10 @@ final class RadixSort {
   private static final int MAX_LSD_COUNT = 1 << 20;
 
   private final int fieldCount;
-  private final long recordBytes;
+  private final int sortedFieldCount; private final long recordBytes;
 
-  RadixSort(int fieldCount) {
+  /** Creates a sort that compares the first {@code sortedFieldCount} fields. */
+RadixSort(int fieldCount, int sortedFieldCount) { this.sortedFieldCount = sortedFieldCount;
     this.fieldCount = fieldCount;
     this.recordBytes = (long) fieldCount * Long.BYTES;
   }
@@ -30,7 +31,7 @@ final class RadixSort {
     } else {
       sortByField(records, scratch, count, field, records);
     }
-    if (field + 1 == fieldCount) {
+    if (field + 1 == sortedFieldCount) {
       return;
     }
     // Sorts each group of ties that is not already strictly ascending in the next field.

@@ -34,10 +34,10 @@ final class RowStage implements PreparationStage {
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
     private final RecordSorter rowsBySlot;
-    private final RecordSorter entriesByRow;
+    
     private final SectionBuilder section;
     private int exportingPartition;
-    private long maxEntry;
+    private long maxEntry; private long previousSlot; private int importEntry;
 
     RowBuilder(PreparationTask task, StoredGraph graph, SectionWriter writer) {
       this.graph = graph;
@@ -45,8 +45,8 @@ final class RowStage implements PreparationStage {
       key = task.getState().getLayoutKey();
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
       firstSlots = task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
-      rowsBySlot = new RecordSorter(task, 5);
-      entriesByRow = new RecordSorter(task, 6);
+      rowsBySlot = new RecordSorter(task, 10);
+      
       section = new SectionBuilder();
     }
 
@@ -55,33 +55,38 @@ final class RowStage implements PreparationStage {
       int vertexCount = (int) (graph.getFirstVertexIndexes()[partition + 1] - firstIndex);
       exportingPartition = 0;
       maxEntry = 0;
-      try (IntArray lengths = new IntArray(vertexCount)) {
-        try (PartitionEdges edges =
-            new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted())) {
-          edges.scanEdges(
-              (target, vertex, weight) ->
-                  addEntry(lengths, target - firstIndex, vertex + 1, weight),
-              true,
-              false);
-        }
-        reader.readPartition(
-            partition,
-            (target, slot, weight) -> rowsBySlot.addRecord(slot, target - firstIndex, weight));
+      reader.readPartition(
+          partition,
+          (target, slot, weight) -> rowsBySlot.addRecord(slot, target - firstIndex, weight));
+      // Entries ascend in both scans, so one counts each row's entries and the other places them.
+      try (IntArray lengths = new IntArray(vertexCount);
+          PartitionEdges edges =
+              new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted())) {
+        SectionWriter.checkElementCount(rowsBySlot.getRecordCount() + vertexCount);
+        long localCount = edges.scanEdges((target, vertex, _) -> { lengths.incrementValue((int) (target - firstIndex)); maxEntry = vertex + 1; }, true, false);
+        int entryCount = SectionWriter.checkElementCount(localCount + rowsBySlot.getRecordCount());
         AscendingListWriter imports = new AscendingListWriter(section);
         rowsBySlot.scanRecords(
-            (slot, row, weight) -> {
+            (slot, row, _) -> {
               imports.addValue(toGlobalSlot(slot));
-              addEntry(lengths, row, vertexCount + imports.getCount(), weight);
+              lengths.incrementValue((int) row);
+              maxEntry = vertexCount + imports.getCount();
             });
-        rowsBySlot.clearRecords();
         writer.writeSection(section, SectionKind.IMPORTS, partition, imports.getCount());
-        int entryCount = SectionWriter.checkElementCount(entriesByRow.getRecordCount());
-        try (RowWriter rows =
-            new RowWriter(section, key, lengths, SectionWriter.checkElementCount(maxEntry))) {
-          entriesByRow.scanRecords(
-              (row, entry, weight) -> rows.addEntry((int) row, (int) entry, weight));
+        try (RowWriter rows = new RowWriter(section, key, lengths, maxEntry)) {
+          edges.scanEdges(
+              (target, vertex, weight) ->
+                  rows.addEntry((int) (target - firstIndex), (int) vertex + 1, weight), true, false);
+          previousSlot = -1;
+          importEntry = vertexCount;
+          rowsBySlot.scanRecords(
+              (slot, row, weight) -> {
+                importEntry += slot == previousSlot ? 0 : 1;
+                previousSlot = slot;
+                rows.addEntry((int) row, importEntry, weight);
+              });
         }
-        entriesByRow.clearRecords();
+        rowsBySlot.clearRecords();
         writer.writeSection(section, SectionKind.ROWS, partition, entryCount);
       }
     }
@@ -89,15 +94,7 @@ final class RowStage implements PreparationStage {
     @Override
     public void close() {
       rowsBySlot.close();
-      entriesByRow.close();
       section.close();
-    }
-
-    private void addEntry(IntArray lengths, long row, long entry, long weightBits)
-        throws IOException {
-      lengths.incrementValue((int) row);
-      maxEntry = Math.max(maxEntry, entry);
-      entriesByRow.addRecord(row, entry, weightBits);
     }
 
     /** Converts ascending provisional slots. */

@@ -119,7 +119,7 @@ final class StringTable implements AutoCloseable {
 
   /** Sorts records (word, entry offset) by the first word, each tie by the next word, and so on. */
   private void sortRecords(long records, long scratch) {
-    RadixSort sort = new RadixSort(2);
+    RadixSort sort = new RadixSort(2, 2);
     ArrayDeque<Range> ranges = new ArrayDeque<>(List.of(new Range(0, stringCount, 1)));
     while (!ranges.isEmpty()) {
       Range range = ranges.pop();

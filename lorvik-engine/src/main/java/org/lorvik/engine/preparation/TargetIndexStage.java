@@ -14,7 +14,7 @@ final class TargetIndexStage implements PreparationStage {
     long[] firstIndexes = table.getFirstElementIndexes(SectionKind.VERTEX_IDS);
     try (ShuffleReader reader =
             task.openRuns(task.getState().getEdgeRunsList(), task.getFirstVertexIds());
-        RecordSorter edges = new RecordSorter(task, 12)) {
+        RecordSorter edges = RecordSorter.createForShuffle(task, 12)) {
       task.forEachPartition(
           partition -> {
             long firstIndex = firstIndexes[partition];

@@ -11,7 +11,7 @@ final class TransposeStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     StoredGraph graph = task.openGraph();
-    try (RecordSorter sorter = new RecordSorter(task, 12)) {
+    try (RecordSorter sorter = RecordSorter.createForShuffle(task, 12)) {
       task.forEachPartition(
           partition -> {
             try (PartitionEdges edges =

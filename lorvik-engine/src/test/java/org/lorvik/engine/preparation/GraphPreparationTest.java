@@ -44,8 +44,9 @@ class GraphPreparationTest {
     assertThat(graph.getPartitionCostsList()).hasSize(1);
   }
 
-  @Test
-  void onlyTheLastStagesInputRemains() throws IOException {
+  @ParameterizedTest
+@CsvSource({"4, 4", "-4, 5", "4000, 5"})
+void onlyTheLastStagesInputRemains(long id, int expectedDirectoryCount) throws IOException {
     cluster.taskMemoryBytes = 1024;
     List<String> runDirectories = new ArrayList<>();
     cluster.stageListener =
@@ -53,9 +54,9 @@ class GraphPreparationTest {
             runDirectories.addAll(
                 PreparationState.parseFrom(stage.getState()).getRunDirectoriesList());
 
-    cluster.prepareGraph(cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40)), REQUIREMENTS);
+    cluster.prepareGraph(cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40) + id + " 1\n"), REQUIREMENTS);
 
-    assertThat(runDirectories).hasSize(5);
+    assertThat(runDirectories).hasSize(expectedDirectoryCount);
     assertThat(cluster.listFiles("mem:/cluster/job0/shuffle/"))
         .isNotEmpty()
         .allMatch(location -> location.startsWith(runDirectories.getLast() + "/"));

@@ -17,11 +17,11 @@ import org.lorvik.storage.Storage;
 record ModelGraph(List<Edge> lines, List<Long> extraIds, boolean undirected, int partitionCount) {
   static ModelGraph createRandomGraph(Random random) {
     long[] ids = new long[1 + random.nextInt(random.nextBoolean() ? 8 : 300)];
-    int idKind = random.nextInt(3);
+    int idKind = random.nextInt(4);
     Arrays.setAll(
         ids,
         index ->
-            idKind == 0 ? index : idKind == 1 ? random.nextInt(1000) - 500 : random.nextLong());
+            switch (idKind) { case 0 -> index; case 1 -> random.nextInt(1000); case 2 -> random.nextInt(1000) - 500; default -> random.nextLong(); });
     if (random.nextInt(4) == 0) {
       ids[0] = Long.MIN_VALUE;
       ids[ids.length - 1] = Long.MAX_VALUE;
@@ -37,7 +37,7 @@ record ModelGraph(List<Edge> lines, List<Long> extraIds, boolean undirected, int
               Double.doubleToLongBits(weighted ? weights[random.nextInt(weights.length)] : 1)));
     }
     List<Long> extraIds =
-        random.longs(random.nextInt(3) + (lines.isEmpty() ? 1 : 0), -2000, 2000).boxed().toList();
+        random.longs(random.nextInt(3) + (lines.isEmpty() ? 1 : 0), idKind < 2 ? 0 : -2000, 2000).boxed().toList();
     return new ModelGraph(lines, extraIds, random.nextInt(3) == 0, random.nextInt(12));
   }
 

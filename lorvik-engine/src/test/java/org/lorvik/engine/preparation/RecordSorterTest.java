@@ -17,7 +17,7 @@ class RecordSorterTest {
   @Property(tries = 100, seed = "1")
   void scansRecordsInOrderWithAnyMemory(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
-    int recordCount = random.nextInt(random.nextInt(10) == 0 ? 80_000 : 500);
+    int recordCount = random.nextInt(random.nextInt(10) == 0 ? 150_000 : 1000);
     int[] shifts = random.ints(3, 0, 64).toArray();
     int firstWeightedRecord = random.nextInt(2 * recordCount + 1);
     TaskContext context =
