@@ -2,6 +2,7 @@ package org.lorvik.formats;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 
 /** A wrapper of a stream whose reads and skips all go through one method. */
 abstract class BlockInputStream extends InputStream {
@@ -9,6 +10,20 @@ abstract class BlockInputStream extends InputStream {
 
   BlockInputStream(InputStream delegate) {
     this.delegate = delegate;
+  }
+
+  /** Returns a stream whose reads throw {@link UncheckedIOException} instead of IOException. */
+  static InputStream uncheckExceptions(InputStream source) {
+    return new BlockInputStream(source) {
+      @Override
+      public int read(byte[] buffer, int offset, int length) {
+        try {
+          return delegate.read(buffer, offset, length);
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+    };
   }
 
   @Override

@@ -13,17 +13,7 @@ final class DecodingStream extends BlockInputStream {
 
   DecodingStream(
       InputStream source, IOFunction<InputStream, InputStream> openDecoder, String errorMessage) {
-    super(
-        new BlockInputStream(source) {
-          @Override
-          public int read(byte[] buffer, int offset, int length) {
-            try {
-              return delegate.read(buffer, offset, length);
-            } catch (IOException exception) {
-              throw new UncheckedIOException(exception);
-            }
-          }
-        });
+    super(uncheckExceptions(source));
     this.openDecoder = openDecoder;
     this.errorMessage = errorMessage;
   }

@@ -86,6 +86,9 @@ final class InputFile {
   InputStream openText(long offset) throws IOException {
     Charset charset = getCharset();
     InputStream content = openDecompressed(offset);
+    if (!compression.isEmpty() && head.length == LineBuffer.BLOCK_BYTES) {
+      content = new ReadAheadStream(content);
+    }
     return charset.equals(UTF_8)
         ? content
         : decodeStream(

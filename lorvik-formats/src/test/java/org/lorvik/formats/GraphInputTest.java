@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -116,6 +119,28 @@ class GraphInputTest {
       assertThatThrownBy(input::read).isSameAs(failure);
     } catch (IOException closeFailure) {
       assertThat(closeFailure).isSameAs(failure);
+    }
+  }
+
+  @Test
+  void readAheadKeepsEveryFailure() throws IOException {
+    for (Exception failure :
+        List.of(new EOFException("short file"), new InvalidInputException("corrupt"))) {
+      InputStream source =
+          new SequenceInputStream(
+              new ByteArrayInputStream(new byte[3 << 20]),
+              new BlockInputStream(InputStream.nullInputStream()) {
+                @Override
+                public int read(byte[] buffer, int offset, int length) throws IOException {
+                  if (failure instanceof IOException exception) {
+                    throw exception;
+                  }
+                  throw (RuntimeException) failure;
+                }
+              });
+      try (InputStream input = new ReadAheadStream(source)) {
+        assertThatThrownBy(input::readAllBytes).isSameAs(failure);
+      }
     }
   }
 

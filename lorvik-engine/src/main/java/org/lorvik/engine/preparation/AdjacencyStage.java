@@ -9,8 +9,8 @@ import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SectionKind;
 
 /**
- * Writes out-edges from records (source id, target index or small id), or in-edges from records (target index,
- * source index), in the format that {@link Adjacency} describes.
+ * Writes out-edges from records (source id, target index or small id), or in-edges from records
+ * (target index, source index), in the format that {@link Adjacency} describes.
  */
 final class AdjacencyStage implements PreparationStage {
   @Override
@@ -29,12 +29,17 @@ final class AdjacencyStage implements PreparationStage {
             task.openRuns(
                 task.getState().getEdgeRunsList(),
                 isOut ? task.getFirstVertexIds() : firstIndexes);
-        RecordSorter edges = new RecordSorter(task, 10); IdBitmap smallIds = new IdBitmap();
+        RecordSorter edges = new RecordSorter(task, 10);
+        IdBitmap smallIds = new IdBitmap();
         SectionWriter writer = new SectionWriter(task, "edges");
         AdjacencyWriter adjacency = new AdjacencyWriter(writer, targetBitCount, weighted)) {
       smallIds.readWords(task);
-RecordSink sink = task.getState().getSmallIdLimit() == 0 ? edges : (source, target, weight) -> edges.addRecord(source, smallIds.getIndex(target), weight);
-task.forEachPartition(
+      RecordSink sink =
+          task.getState().getSmallIdLimit() == 0
+              ? edges
+              : (source, target, weight) ->
+                  edges.addRecord(source, smallIds.getIndex(target), weight);
+      task.forEachPartition(
           partition -> {
             reader.readPartition(partition, sink);
             SectionWriter.checkElementCount(edges.getRecordCount());

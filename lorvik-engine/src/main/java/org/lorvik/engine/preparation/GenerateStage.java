@@ -36,8 +36,8 @@ final class GenerateStage implements PreparationStage {
               ? PreparationPhase.SAMPLE_EDGES
               : PreparationPhase.READ_INPUT);
       long smallIdLimit = IdBitmap.chooseIdLimit(context, spec.getEdgeCount());
-state.setSmallIdLimit(spec.getVertexCount() <= smallIdLimit ? smallIdLimit : 0);
-return TaskBounds.assignTasks(context, state, chunkCount, _ -> 1);
+      state.setSmallIdLimit(spec.getVertexCount() <= smallIdLimit ? smallIdLimit : 0);
+      return TaskBounds.assignTasks(context, state, chunkCount, _ -> 1);
     }
     int fileCount = Math.clamp(chunkCount / MIN_CHUNKS_PER_FILE, 1, MAX_FILE_COUNT);
     for (long file = 0; file <= fileCount; file++) {

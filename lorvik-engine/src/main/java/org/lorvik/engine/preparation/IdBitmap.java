@@ -1,8 +1,8 @@
 package org.lorvik.engine.preparation;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -12,14 +12,12 @@ final class IdBitmap implements AutoCloseable {
   private static final int MAX_IDS_PER_EDGE = 16;
   private static final long MIN_ID_LIMIT = 1 << 24;
 
-  
-
   private NativeBuffer entries = NativeBuffer.allocate(0);
   private long address;
   private long entryCount;
 
-/** Per entry of 64 bits, the number of ids before it. Null if each id is its own index. */
-private @Nullable NativeBuffer counts;
+  /** Per entry of 64 bits, the number of ids before it. Null if each id is its own index. */
+  private @Nullable NativeBuffer counts;
 
   /** Returns the limit of ids whose bitmap takes a small part of each task's time and memory. */
   static long chooseIdLimit(TaskContext context, long edgeCount) {
@@ -38,20 +36,27 @@ private @Nullable NativeBuffer counts;
       reader.readPartition(0, (entry, bits, _) -> addWord(entry, bits));
     }
     NativeBuffer buffer = NativeBuffer.allocate(entries.getSize());
-long count = 0;
-long endId = 0;
-for (long entry = 0; entry < entryCount; entry++) {
-long bits = NativeMemory.getLong(address, entry);
-NativeMemory.setLong(buffer.getAddress(), entry, count);
-count += Long.bitCount(bits);
-endId = bits == 0 ? endId : (entry + 1) * Long.SIZE - Long.numberOfLeadingZeros(bits);
-}
-if (count == endId) { buffer.close(); } else { counts = buffer; }
+    long count = 0;
+    long endId = 0;
+    for (long entry = 0; entry < entryCount; entry++) {
+      long bits = NativeMemory.getLong(address, entry);
+      NativeMemory.setLong(buffer.getAddress(), entry, count);
+      count += Long.bitCount(bits);
+      endId = bits == 0 ? endId : (entry + 1) * Long.SIZE - Long.numberOfLeadingZeros(bits);
+    }
+    if (count == endId) {
+      buffer.close();
+    } else {
+      counts = buffer;
+    }
   }
 
   /** Returns the number of ids below {@code id}, which {@link #readWords} has added. */
   long getIndex(long id) {
-    return counts == null ? id : NativeMemory.getLong(counts.getAddress(), id >>> 6) + Long.bitCount(NativeMemory.getLong(address, id >>> 6) & ((1L << id) - 1));
+    return counts == null
+        ? id
+        : NativeMemory.getLong(counts.getAddress(), id >>> 6)
+            + Long.bitCount(NativeMemory.getLong(address, id >>> 6) & ((1L << id) - 1));
   }
 
   void forEachId(LongConsumer consumer) {
@@ -65,7 +70,11 @@ if (count == endId) { buffer.close(); } else { counts = buffer; }
 
   @Override
   public void close() {
-    entries.close(); if (counts != null) { counts.close(); } }
+    entries.close();
+    if (counts != null) {
+      counts.close();
+    }
+  }
 
   private void addWord(long entry, long bits) {
     if (entry >= entryCount) {
@@ -83,7 +92,9 @@ if (count == endId) { buffer.close(); } else { counts = buffer; }
     entryCount = newEntryCount;
   }
 
-  /** Converts ascending ids to records (id / 64, bits), of which a full one takes a byte in a run. */
+  /**
+   * Converts ascending ids to records (id / 64, bits), of which a full one takes a byte in a run.
+   */
   static final class WordWriter {
     private final RecordSink sink;
     private long entry;

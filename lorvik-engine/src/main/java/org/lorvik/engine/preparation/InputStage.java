@@ -1,7 +1,6 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
@@ -14,7 +13,6 @@ import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
-import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.GraphInput;
 import org.lorvik.formats.InputSplit;
 import org.lorvik.formats.SplitSummary;
@@ -48,7 +46,9 @@ final class InputStage implements PreparationStage {
     try (RecordSorter edges = RecordSorter.createForShuffle(task, hasStringIds ? 7 : 10);
         RecordSorter ids = new RecordSorter(task, 2);
         PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount());
-ShuffleSink sink = new ShuffleSink(edges, ids, sampler, input.getUndirected(), task.getState().getSmallIdLimit())) {
+        ShuffleSink sink =
+            new ShuffleSink(
+                edges, ids, sampler, input.getUndirected(), task.getState().getSmallIdLimit())) {
       if (spec.hasGenerate()) {
         GenerateStage.generateChunks(task, sink);
       } else if (hasStringIds) {
@@ -56,20 +56,21 @@ ShuffleSink sink = new ShuffleSink(edges, ids, sampler, input.getUndirected(), t
       } else {
         readSplits(task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
       }
-      sink.finishIds(); sampler.finishSamples(result);
+      sink.finishIds();
+      sampler.finishSamples(result);
       return result.addAllEdgeRuns(edges.finishRuns()).addAllIdRuns(ids.finishRuns()).build();
-} catch (ShuffleSink.LargeIdException _) {
-return PreparationResult.newBuilder().setHasLargeId(true).build();
-}
+    } catch (ShuffleSink.LargeIdException _) {
+      return PreparationResult.newBuilder().setHasLargeId(true).build();
+    }
   }
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
     if (results.getHasLargeId()) {
-return new NextStep.RunStage(planner.getState().toBuilder().clearSmallIdLimit());
-}
-return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
+      return new NextStep.RunStage(planner.getState().toBuilder().clearSmallIdLimit());
+    }
+    return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
   }
 
   /** Chooses the partition bounds from the samples in {@code results}, and plans {@code phase}. */
@@ -142,5 +143,4 @@ return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
       }
     }
   }
-
 }

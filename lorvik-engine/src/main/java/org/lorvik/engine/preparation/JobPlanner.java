@@ -108,7 +108,8 @@ final class JobPlanner {
         PreparationState.newBuilder()
             .setPhase(
                 hasStringIds ? PreparationPhase.READ_STRING_INPUT : PreparationPhase.READ_INPUT)
-            .setEdgeCount(edgeCount).setSmallIdLimit(IdBitmap.chooseIdLimit(context, edgeCount));
+            .setEdgeCount(edgeCount)
+            .setSmallIdLimit(IdBitmap.chooseIdLimit(context, edgeCount));
     for (InputSplit split : splits) {
       state.addSplits(
           PreparationSplit.newBuilder()

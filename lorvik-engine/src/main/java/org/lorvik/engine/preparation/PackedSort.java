@@ -35,7 +35,8 @@ final class PackedSort {
   }
 
   /** Returns false, and changes nothing, if the records are too few or their ranges too wide. */
-  static boolean trySortRecords(long records, long scratch, int count, boolean sortsValues) { if (count < MIN_COUNT) {
+  static boolean trySortRecords(long records, long scratch, int count, boolean sortsValues) {
+    if (count < MIN_COUNT) {
       return false;
     }
     long minKey = Long.MAX_VALUE;
@@ -43,7 +44,7 @@ final class PackedSort {
     long minValue = Long.MAX_VALUE;
     long maxValue = Long.MIN_VALUE;
     // Negative after a descent. The differences are exact whenever the records can be packed.
-long keySigns = 0;
+    long keySigns = 0;
     long valueSigns = 0;
     for (int index = 0; index < count; index++) {
       long key = NativeMemory.getLong(records, 2L * index);
@@ -52,13 +53,18 @@ long keySigns = 0;
       maxKey = Math.max(maxKey, key);
       minValue = Math.min(minValue, value);
       maxValue = Math.max(maxValue, value);
-      keySigns |= key - maxKey; valueSigns |= value - maxValue;
+      keySigns |= key - maxKey;
+      valueSigns |= value - maxValue;
     }
     int valueBitCount = countBits(maxValue - minValue);
     int bitCount = countBits(maxKey - minKey) + valueBitCount;
-    if (bitCount >= Long.SIZE) { return false; }
-int firstBit = sortsValues && valueSigns < 0 ? 0 : valueBitCount;
-if (keySigns >= 0 && firstBit == valueBitCount) { return true; }
+    if (bitCount >= Long.SIZE) {
+      return false;
+    }
+    int firstBit = sortsValues && valueSigns < 0 ? 0 : valueBitCount;
+    if (keySigns >= 0 && firstBit == valueBitCount) {
+      return true;
+    }
     for (int index = 0; index < count; index++) {
       long key = NativeMemory.getLong(records, 2L * index) - minKey;
       long value = NativeMemory.getLong(records, 2L * index + 1) - minValue;
@@ -102,7 +108,7 @@ if (keySigns >= 0 && firstBit == valueBitCount) { return true; }
 
   /** Orders words stably by one digit, and leaves each digit's end index in the positions. */
   private void scatterWords(long source, long target, int count, int shift, int digitBits) {
-    
+
     int mask = (1 << digitBits) - 1;
     Arrays.fill(positions, 0, mask + 1, 0);
     for (int index = 0; index < count; index++) {

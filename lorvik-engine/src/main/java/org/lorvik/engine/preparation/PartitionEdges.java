@@ -81,8 +81,8 @@ final class PartitionEdges implements RecordSource, AutoCloseable {
     adjacencies.forEach(Adjacency::close);
   }
 
-
-  private static boolean precedesEdge(Adjacency left, int leftEdge, Adjacency right, int rightEdge) {
+  private static boolean precedesEdge(
+      Adjacency left, int leftEdge, Adjacency right, int rightEdge) {
     long difference = left.getTarget(leftEdge) - right.getTarget(rightEdge);
     return difference == 0
         ? getWeightBits(left, leftEdge) < getWeightBits(right, rightEdge)

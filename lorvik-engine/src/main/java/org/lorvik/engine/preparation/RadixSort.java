@@ -12,10 +12,12 @@ final class RadixSort {
   private static final int MAX_LSD_COUNT = 1 << 20;
 
   private final int fieldCount;
-  private final int sortedFieldCount; private final long recordBytes;
+  private final int sortedFieldCount;
+  private final long recordBytes;
 
   /** Creates a sort that compares the first {@code sortedFieldCount} fields. */
-RadixSort(int fieldCount, int sortedFieldCount) { this.sortedFieldCount = sortedFieldCount;
+  RadixSort(int fieldCount, int sortedFieldCount) {
+    this.sortedFieldCount = sortedFieldCount;
     this.fieldCount = fieldCount;
     this.recordBytes = (long) fieldCount * Long.BYTES;
   }

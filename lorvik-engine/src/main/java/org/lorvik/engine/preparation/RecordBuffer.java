@@ -70,17 +70,20 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
   }
 
   /** Sorts by key, and if {@code sortsValues} is set also by value and weight. */
-void sortRecords(boolean sortsValues) {
+  void sortRecords(boolean sortsValues) {
     NativeBuffer buffer = scratch != null ? scratch : NativeBuffer.allocate(getBytes(capacity));
     scratch = buffer;
-    if (isWeighted() || !PackedSort.trySortRecords(address, buffer.getAddress(), count, sortsValues)) {
-      new RadixSort(fieldCount, sortsValues ? fieldCount : 1).sortRecords(address, buffer.getAddress(), count);
+    if (isWeighted()
+        || !PackedSort.trySortRecords(address, buffer.getAddress(), count, sortsValues)) {
+      new RadixSort(fieldCount, sortsValues ? fieldCount : 1)
+          .sortRecords(address, buffer.getAddress(), count);
     }
   }
 
   /** Sorts the records, and keeps the first record of each of the first {@code limit} keys. */
   void retainDistinctKeys(int limit) {
-    sortRecords(false); int oldCount = count;
+    sortRecords(false);
+    int oldCount = count;
     count = 0;
     for (int index = 0; index < oldCount && count < limit; index++) {
       if (count == 0 || getKey(index) != getKey(count - 1)) {

@@ -16,7 +16,8 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
   private static final long USEFUL_BYTES_PER_READER = 512 << 10;
 
   private final PreparationTask task;
-  private final long memoryBytes; private final boolean sortsValues;
+  private final long memoryBytes;
+  private final boolean sortsValues;
   private final List<SortedRun> runs = new ArrayList<>();
   private RecordBuffer records;
   private long spilledCount;
@@ -24,11 +25,11 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
 
   /** Creates a sorter that uses at most {@code memoryShare} sixteenths of the task's memory. */
   RecordSorter(PreparationTask task, int memoryShare) {
-this(task, memoryShare, true);
-}
+    this(task, memoryShare, true);
+  }
 
-private RecordSorter(PreparationTask task, int memoryShare, boolean sortsValues) {
-this.sortsValues = sortsValues;
+  private RecordSorter(PreparationTask task, int memoryShare, boolean sortsValues) {
+    this.sortsValues = sortsValues;
     this.task = task;
     long readerCount = task.getState().getTaskBoundsCount();
     long usefulBytes = Math.max(MIN_USEFUL_BYTES, readerCount * USEFUL_BYTES_PER_READER);
@@ -38,11 +39,12 @@ this.sortsValues = sortsValues;
   }
 
   /** Creates a sorter that orders only the keys, which is all that the next stage needs. */
-static RecordSorter createForShuffle(PreparationTask task, int memoryShare) {
-return new RecordSorter(task, memoryShare, false);
-}
+  static RecordSorter createForShuffle(PreparationTask task, int memoryShare) {
+    return new RecordSorter(task, memoryShare, false);
+  }
 
-@Override public void addRecord(long key, long value, long weightBits) throws IOException {
+  @Override
+  public void addRecord(long key, long value, long weightBits) throws IOException {
     if (records.isFull()) {
       spillRecords();
     }

@@ -34,10 +34,12 @@ final class RowStage implements PreparationStage {
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
     private final RecordSorter rowsBySlot;
-    
+
     private final SectionBuilder section;
     private int exportingPartition;
-    private long maxEntry; private long previousSlot; private int importEntry;
+    private long maxEntry;
+    private long previousSlot;
+    private int importEntry;
 
     RowBuilder(PreparationTask task, StoredGraph graph, SectionWriter writer) {
       this.graph = graph;
@@ -46,7 +48,7 @@ final class RowStage implements PreparationStage {
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
       firstSlots = task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
       rowsBySlot = new RecordSorter(task, 10);
-      
+
       section = new SectionBuilder();
     }
 
@@ -63,7 +65,14 @@ final class RowStage implements PreparationStage {
           PartitionEdges edges =
               new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted())) {
         SectionWriter.checkElementCount(rowsBySlot.getRecordCount() + vertexCount);
-        long localCount = edges.scanEdges((target, vertex, _) -> { lengths.incrementValue((int) (target - firstIndex)); maxEntry = vertex + 1; }, true, false);
+        long localCount =
+            edges.scanEdges(
+                (target, vertex, _) -> {
+                  lengths.incrementValue((int) (target - firstIndex));
+                  maxEntry = vertex + 1;
+                },
+                true,
+                false);
         int entryCount = SectionWriter.checkElementCount(localCount + rowsBySlot.getRecordCount());
         AscendingListWriter imports = new AscendingListWriter(section);
         rowsBySlot.scanRecords(
@@ -76,7 +85,9 @@ final class RowStage implements PreparationStage {
         try (RowWriter rows = new RowWriter(section, key, lengths, maxEntry)) {
           edges.scanEdges(
               (target, vertex, weight) ->
-                  rows.addEntry((int) (target - firstIndex), (int) vertex + 1, weight), true, false);
+                  rows.addEntry((int) (target - firstIndex), (int) vertex + 1, weight),
+              true,
+              false);
           previousSlot = -1;
           importEntry = vertexCount;
           rowsBySlot.scanRecords(

@@ -21,7 +21,12 @@ final class ShuffleSink implements EdgeSink, AutoCloseable {
   private long previousId;
 
   /** Creates a sink for ids below {@code smallIdLimit}, or for any ids if that is 0. */
-  ShuffleSink(RecordSorter edges, RecordSorter ids, PartitionSampler sampler, boolean undirected, long smallIdLimit) {
+  ShuffleSink(
+      RecordSorter edges,
+      RecordSorter ids,
+      PartitionSampler sampler,
+      boolean undirected,
+      long smallIdLimit) {
     this.edges = edges;
     this.ids = ids;
     this.sampler = sampler;

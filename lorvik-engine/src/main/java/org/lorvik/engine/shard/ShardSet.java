@@ -118,6 +118,7 @@ public final class ShardSet implements AutoCloseable {
       }
       for (ShardAssignment assignment : ownShards) {
         if (!shards.containsKey(assignment.getId())) {
+          ShardLimits.checkShard(context.graph, context.channels, assignment);
           unfinishedId = assignment.getId();
           shards.put(
               assignment.getId(), new Shard(context, assignment, checkpoint, retired, logSink));

@@ -64,17 +64,24 @@ class DamagedFilesTest {
     TestCluster cluster = new TestCluster();
     cluster.taskMemoryBytes = 2048;
     boolean hasSmallIds = random.nextBoolean();
-InputSpec input = cluster.writeInput( IntStream.range(0, 300) .mapToObj(_ -> random.nextInt(hasSmallIds ? 0 : -9, 90) + " " + random.nextInt(90) + "\n")
+    InputSpec input =
+        cluster.writeInput(
+            IntStream.range(0, 300)
+                .mapToObj(
+                    _ -> random.nextInt(hasSmallIds ? 0 : -9, 90) + " " + random.nextInt(90) + "\n")
                 .collect(Collectors.joining()));
     String stageName =
-        List.of("collect vertices", "write adjacency", "build rows", "index targets") .get(random.nextInt(hasSmallIds ? 3 : 4));
+        List.of("collect vertices", "write adjacency", "build rows", "index targets")
+            .get(random.nextInt(hasSmallIds ? 3 : 4));
     List<String> damagedLocations = new ArrayList<>();
     cluster.stageListener =
         stage -> {
           if (stage.getName().equals(stageName)) {
             PreparationState state = PreparationState.parseFrom(stage.getState());
-List<SortedRun> runs = new ArrayList<>(state.getIdRunsList());
-if (!hasSmallIds || !stageName.equals("collect vertices")) { runs.addAll(state.getEdgeRunsList()); }
+            List<SortedRun> runs = new ArrayList<>(state.getIdRunsList());
+            if (!hasSmallIds || !stageName.equals("collect vertices")) {
+              runs.addAll(state.getEdgeRunsList());
+            }
             damagedLocations.add(runs.get(random.nextInt(runs.size())).getLocation());
             damageFile(cluster.files, damagedLocations.getFirst(), truncate, random);
           }

@@ -45,8 +45,8 @@ class GraphPreparationTest {
   }
 
   @ParameterizedTest
-@CsvSource({"4, 4", "-4, 5", "4000, 5"})
-void onlyTheLastStagesInputRemains(long id, int expectedDirectoryCount) throws IOException {
+  @CsvSource({"4, 4", "-4, 5", "4000, 5"})
+  void onlyTheLastStagesInputRemains(long id, int expectedDirectoryCount) throws IOException {
     cluster.taskMemoryBytes = 1024;
     List<String> runDirectories = new ArrayList<>();
     cluster.stageListener =
@@ -54,7 +54,8 @@ void onlyTheLastStagesInputRemains(long id, int expectedDirectoryCount) throws I
             runDirectories.addAll(
                 PreparationState.parseFrom(stage.getState()).getRunDirectoriesList());
 
-    cluster.prepareGraph(cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40) + id + " 1\n"), REQUIREMENTS);
+    cluster.prepareGraph(
+        cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40) + id + " 1\n"), REQUIREMENTS);
 
     assertThat(runDirectories).hasSize(expectedDirectoryCount);
     assertThat(cluster.listFiles("mem:/cluster/job0/shuffle/"))

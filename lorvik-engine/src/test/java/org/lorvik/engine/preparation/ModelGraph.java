@@ -21,7 +21,12 @@ record ModelGraph(List<Edge> lines, List<Long> extraIds, boolean undirected, int
     Arrays.setAll(
         ids,
         index ->
-            switch (idKind) { case 0 -> index; case 1 -> random.nextInt(1000); case 2 -> random.nextInt(1000) - 500; default -> random.nextLong(); });
+            switch (idKind) {
+              case 0 -> index;
+              case 1 -> random.nextInt(1000);
+              case 2 -> random.nextInt(1000) - 500;
+              default -> random.nextLong();
+            });
     if (random.nextInt(4) == 0) {
       ids[0] = Long.MIN_VALUE;
       ids[ids.length - 1] = Long.MAX_VALUE;
@@ -37,7 +42,10 @@ record ModelGraph(List<Edge> lines, List<Long> extraIds, boolean undirected, int
               Double.doubleToLongBits(weighted ? weights[random.nextInt(weights.length)] : 1)));
     }
     List<Long> extraIds =
-        random.longs(random.nextInt(3) + (lines.isEmpty() ? 1 : 0), idKind < 2 ? 0 : -2000, 2000).boxed().toList();
+        random
+            .longs(random.nextInt(3) + (lines.isEmpty() ? 1 : 0), idKind < 2 ? 0 : -2000, 2000)
+            .boxed()
+            .toList();
     return new ModelGraph(lines, extraIds, random.nextInt(3) == 0, random.nextInt(12));
   }
 

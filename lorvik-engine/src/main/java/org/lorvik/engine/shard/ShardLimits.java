@@ -1,0 +1,44 @@
+package org.lorvik.engine.shard;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.graph.SectionTable;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** Refuses a shard whose vertices, export slots or imports cannot be indexed by int. */
+final class ShardLimits {
+  private ShardLimits() {}
+
+  static void checkShard(StoredGraph graph, List<BoundChannel> channels, ShardAssignment shard) {
+    checkCount(
+        graph.getAdjacencyTable(EdgeDirection.OUT), SectionKind.VERTEX_IDS, "vertices", shard);
+    for (BoundChannel channel : channels) {
+      LayoutKey key = channel.layoutKey();
+      if (key != null) {
+        checkCount(graph.getLayoutTable(key), SectionKind.EXPORTS, "export slots", shard);
+        checkCount(graph.getLayoutTable(key), SectionKind.IMPORTS, "imports", shard);
+      }
+    }
+  }
+
+  static void checkCount(SectionTable table, SectionKind kind, String name, ShardAssignment shard) {
+    int first = shard.getFirstPartition();
+    int end = first + shard.getPartitionCount();
+    long count =
+        IntStream.range(first, end)
+            .mapToLong(partition -> table.getElementCount(kind, partition))
+            .sum();
+    if (count >= Integer.MAX_VALUE) {
+      throw new JobFailedException(
+          ("one worker would load partitions %d to %d with %d %s, but the limit is %d;"
+                  + " start more workers, also on the same machines")
+              .formatted(first, end - 1, count, name, Integer.MAX_VALUE - 1));
+    }
+  }
+}
