@@ -18,9 +18,6 @@ final class RowWriter implements AutoCloseable {
   private final IntArray positions;
   private long entriesAddress;
   private long weightsAddress;
-  private int currentRow = -1;
-  private long position;
-  private int positionStep;
 
   /** Appends the arrays. Nothing else may be appended until the last {@link #addEntry}. */
   RowWriter(SectionBuilder section, LayoutKey key, IntArray lengths, long maxEntry) {
@@ -45,23 +42,19 @@ final class RowWriter implements AutoCloseable {
     }
   }
 
-  /** Adds the next entry. The entries of a row are consecutive. */
+  /** Adds the next entry of {@code row}. */
   void addEntry(int row, int entry, long weightBits) {
-    if (row != currentRow) {
-      currentRow = row;
-      position = positions.getValue(row);
-      positionStep = sliced && lengths.getValue(row) <= MAX_SHORT_LENGTH ? LANE_COUNT : 1;
-    }
+    int position = positions.getValue(row);
+    boolean isInterleaved = sliced && lengths.getValue(row) <= MAX_SHORT_LENGTH;
+    positions.setValue(row, position + (isInterleaved ? LANE_COUNT : 1));
     if (entryBytes == Integer.BYTES) {
       NativeMemory.setInt(entriesAddress, position, entry);
     } else {
-      NativeMemory.setByte(entriesAddress, 2 * position, (byte) entry);
-      NativeMemory.setByte(entriesAddress, 2 * position + 1, (byte) (entry >>> 8));
+      NativeMemory.setUnsignedShort(entriesAddress, position, entry);
     }
     if (weightsAddress != 0) {
       NativeMemory.setLong(weightsAddress, position, weightBits);
     }
-    position += positionStep;
   }
 
   @Override

@@ -45,19 +45,23 @@ class GraphPreparationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 4", "-4, 5", "4000, 5"})
-  void onlyTheLastStagesInputRemains(long id, int expectedDirectoryCount) throws IOException {
+  @CsvSource({"4, false", "-4, true", "4000, true"})
+  void onlyTheLastStagesInputRemains(long id, boolean isLargeId) throws IOException {
     cluster.taskMemoryBytes = 1024;
     List<String> runDirectories = new ArrayList<>();
+    List<String> stageNames = new ArrayList<>();
     cluster.stageListener =
-        stage ->
-            runDirectories.addAll(
-                PreparationState.parseFrom(stage.getState()).getRunDirectoriesList());
+        stage -> {
+          stageNames.add(stage.getName());
+          runDirectories.addAll(
+              PreparationState.parseFrom(stage.getState()).getRunDirectoriesList());
+        };
 
     cluster.prepareGraph(
         cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40) + id + " 1\n"), REQUIREMENTS);
 
-    assertThat(runDirectories).hasSize(expectedDirectoryCount);
+    assertThat(runDirectories).hasSize(5);
+    assertThat(stageNames.contains("index targets")).isEqualTo(isLargeId);
     assertThat(cluster.listFiles("mem:/cluster/job0/shuffle/"))
         .isNotEmpty()
         .allMatch(location -> location.startsWith(runDirectories.getLast() + "/"));
