@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Checks PageRank with the default damping. */
 final class PageRankCheck {
-  private static final double DAMPING = 0.85;
+  static final double DAMPING = 0.85;
   private static final double TOLERANCE = 1e-9;
 
   private final ResultGraph graph;
@@ -14,12 +14,15 @@ final class PageRankCheck {
 
   PageRankCheck(ResultGraph graph) {
     this.graph = graph;
-    double sum = graph.streamIndexes().mapToDouble(graph::getDouble).sum();
+    checkRankSum(graph.streamIndexes().mapToDouble(graph::getDouble).sum());
+    this.outDegrees = new AtomicIntegerArray(graph.ids.length);
+    graph.visitEdges((source, _, _) -> outDegrees.incrementAndGet(source));
+  }
+
+  static void checkRankSum(double sum) {
     if (Double.isNaN(sum) || Math.abs(sum - 1) > TOLERANCE) {
       throw new WrongAnswerException("the ranks sum to " + sum + ", expected 1");
     }
-    this.outDegrees = new AtomicIntegerArray(graph.ids.length);
-    graph.visitEdges((source, _, _) -> outDegrees.incrementAndGet(source));
   }
 
   void compareWithReference(int iterationCount) {
