@@ -52,3 +52,34 @@ DuckDB read the same 8M doubles, `Infinity` included, from all three.
 - Variants of ten sample files (305 in all) found two silent misreads. `1.425` for 1425 in a semicolon file is now an ambiguity error.
   `#DIV/0!` in a tab-separated weight was taken for a comment, and now fails as a number. Title rows, decimal commas and thousands separators stay errors that name the cause.
 - Wrong guess: that decoding needs only `webgraph-big`, `dsiutils` and `fastutil-core`. Class verification also needs `webgraph` and `jsap`.
+
+## Every format on an idle machine
+
+`scripts/benchmark-formats` gave the table in `docs/input-and-output.md`; its three runs differed by up to 45% in single rows. A first run on the loaded machine showed quoted CSV
+at 3.4 times plain text and URLs at 5.1, because the general path examined each byte twice. Scanning eight bytes at a time took them from 102 to 51 ns
+and from 151 to 118 ns there (one run each, only a guide). On the idle machine, these remain above 3 times:
+
+| Case | Ratio | Reason |
+|---|---|---|
+| URLs | 4.1 | 6.5 times the bytes, so it is faster per byte than plain text |
+| bzip2 | 26, and 8 for a small file | The inverse Burrows-Wheeler transform, at about 30 MB/s |
+| Reading a small Parquet file | 5.4 | 1.7 ms per file: the footer is parsed and the library's threads start twice, for the id type and for the rows. Only an input's first file pays twice. |
+| Writing a small Parquet file of integers | 13 | About 0.25 ms per file for buffers, schema and footer, against 0.02 ms for all of the text |
+
+The reasons for Parquet come from reading the code, not from a profile.
+
+## A first row of words
+
+Words above numbers used to be a header. That dropped the edge `alice bob` above `1 2`, and `start end` in any graph of words, without a message.
+
+| Option | Verdict |
+|---|---|
+| Keep guessing, and show the header in the summary | Rejected: a script does not read the summary |
+| Require `header` for every file | Rejected: `origin,destination,count` is not ambiguous |
+| Skip the row only on evidence, otherwise fail with the option's name | Chosen |
+
+Evidence is the customary names, a word where the weight must be, or a pair such as `user_id,friend_id` above integers. With string ids, two customary names are still
+a valid edge, so the reader fails if either occurs as an id anywhere in the file. The cost is that `user,friend` above integers now needs `header=true`.
+One case remains: an edge such as `from to` in the first line, whose two vertices occur nowhere else.
+
+341 variants of twelve samples, for every text reader, showed no further silent misread.

@@ -46,3 +46,15 @@ Numeric text through 3 PageRank iterations to the output, before and after, on o
 | After | 21.8, 13.7, 9.3, 11.1, 12.3 |
 
 The difference is within the noise.
+
+## At 200 million edges
+
+An idle 32-core AMD EPYC, 4 workers with 8 threads, files in memory. `generate web` with 10M vertices and 200M edges, as numbers (2.9 GiB) and as URLs (18.3 GiB)
+whose order is that of the numbers. Three clusters, each importing both twice, alternately.
+
+| Ids | First import, seconds | Second import |
+|---|---|---|
+| Numbers | 6.1, 5.8, 5.4 | 3.7, 4.2, 3.6 |
+| URLs | 11.9, 10.8, 10.2 | 9.4, 9.5, 8.4 |
+
+With the URLs converted back, the outputs of `pagerank` and `wcc` had the same hashes as the numeric jobs', and those jobs were no slower.

@@ -5,6 +5,7 @@ import static org.lorvik.cli.UsageException.checkUsage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -50,9 +51,18 @@ final class RunCommand implements Callable<Integer> {
   private static final List<String> RECOVERY_STRATEGIES =
       List.of("planned", "even-scatter", "one-replacement", "global-rollback");
 
+  /** The candidates of shell completion. */
+  static final class AlgorithmNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Algorithms.getNames().iterator();
+    }
+  }
+
   @Parameters(
       arity = "0..1",
       paramLabel = "ALGORITHM",
+      completionCandidates = AlgorithmNames.class,
       description = "pagerank, sssp, cdlp (label propagation), wcc or bfs.")
   private @Nullable String algorithm;
 

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -41,7 +42,11 @@ final class ClusterTls {
     }
   }
 
-  ChannelHandler createHandler(Channel channel, boolean isServer) {
-    return (isServer ? serverContext : clientContext).newHandler(channel.alloc());
+  ChannelHandler createHandler(Channel channel, boolean isServer, long handshakeTimeoutMillis) {
+    SslHandler handler = (isServer ? serverContext : clientContext).newHandler(channel.alloc());
+    // Netty's default of 10 s would ignore a longer heartbeat timeout.
+    handler.setHandshakeTimeoutMillis(
+        Math.max(handler.getHandshakeTimeoutMillis(), handshakeTimeoutMillis));
+    return handler;
   }
 }

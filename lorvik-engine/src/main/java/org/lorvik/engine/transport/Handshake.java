@@ -118,7 +118,8 @@ final class Handshake extends ByteToMessageDecoder {
   private void completeHandshake(ChannelHandlerContext context) {
     ClusterTls tls = secret.getTls();
     if (tls != null) {
-      Transport.addHandler(context.channel(), tls.createHandler(context.channel(), isServer));
+      Transport.addHandler(
+          context.channel(), tls.createHandler(context.channel(), isServer, timeoutMillis));
     }
     onAuthenticated.run();
     // Passes the bytes after the handshake to the handlers that were just added.

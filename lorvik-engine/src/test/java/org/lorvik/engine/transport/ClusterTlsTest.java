@@ -35,7 +35,7 @@ class ClusterTlsTest {
   private static EmbeddedChannel createChannel(String secret, boolean isServer) {
     EmbeddedChannel channel = new EmbeddedChannel();
     ClusterTls tls = requireNonNull(new ClusterSecret(secret, true).getTls());
-    channel.pipeline().addLast(tls.createHandler(channel, isServer));
+    channel.pipeline().addLast(tls.createHandler(channel, isServer, 0));
     return channel;
   }
 

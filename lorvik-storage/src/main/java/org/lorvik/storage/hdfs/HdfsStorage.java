@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FileStatus;
@@ -59,6 +61,8 @@ public final class HdfsStorage extends RemoteStorage {
       return Optional.of(new FileStatus(location, status.getLen(), status.isDirectory()));
     } catch (FileNotFoundException e) {
       return Optional.empty();
+    } catch (AccessControlException e) {
+      throw new AccessDeniedException(location, null, e.getMessage());
     }
   }
 
@@ -76,6 +80,8 @@ public final class HdfsStorage extends RemoteStorage {
       }
     } catch (FileNotFoundException e) {
       return List.of();
+    } catch (AccessControlException e) {
+      throw new AccessDeniedException(location, null, e.getMessage());
     }
     return children;
   }
@@ -152,6 +158,8 @@ public final class HdfsStorage extends RemoteStorage {
       return getFileSystem(location).open(toPath(location));
     } catch (FileNotFoundException e) {
       throw createMissingFileException(location);
+    } catch (AccessControlException e) {
+      throw new AccessDeniedException(location, null, e.getMessage());
     }
   }
 

@@ -122,6 +122,7 @@ final class S3Download extends InputStream {
     } catch (NoSuchKeyException e) {
       throw createMissingFileException(location);
     } catch (S3Exception e) {
+      S3Storage.checkNotDenied(location, e);
       if (e.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
         throw new IOException("the object was replaced while it was read", e);
       }

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.net.HttpURLConnection;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -55,7 +57,29 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
-  protected Optional<FileStatus> fetchStatus(String location) {
+  protected Optional<FileStatus> fetchStatus(String location) throws IOException {
+    try {
+      return findObjectOrPrefix(location);
+    } catch (NoSuchBucketException e) {
+      return Optional.empty();
+    } catch (S3Exception e) {
+      checkNotDenied(location, e);
+      if (e.statusCode() == HttpURLConnection.HTTP_FORBIDDEN) {
+        // The answer to HEAD has no error code, and expired credentials also get this status.
+        S3Download.openRange(client, location, 0, 1).close();
+      }
+      throw e;
+    }
+  }
+
+  /** Throws if a policy forbids the request, which a retry cannot change. */
+  static void checkNotDenied(String location, S3Exception failure) throws AccessDeniedException {
+    if ("AccessDenied".equals(failure.awsErrorDetails().errorCode())) {
+      throw new AccessDeniedException(location, null, failure.getMessage());
+    }
+  }
+
+  private Optional<FileStatus> findObjectOrPrefix(String location) {
     ObjectName name = ObjectName.parseLocation(location);
     Optional<HeadObjectResponse> metadata = fetchMetadata(client, name);
     if (metadata.isPresent()) {

@@ -1,16 +1,22 @@
 package org.lorvik.storage.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.security.PrivilegedExceptionAction;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -52,6 +58,24 @@ class HdfsStorageTest extends StorageContract {
     storage.writeFile(file, createContent(1));
     var status = cluster.getFileSystem().getFileStatus(new org.apache.hadoop.fs.Path(file));
     assertThat(status.getBlockSize()).isEqualTo(4 << 20);
+  }
+
+  @Test
+  void deniedAccessIsNotAnOutage() throws Exception {
+    storage.writeFile(file, createContent(1));
+    cluster
+        .getFileSystem()
+        .setPermission(new org.apache.hadoop.fs.Path(directory), new FsPermission("700"));
+    try (HdfsStorage otherStorage = new HdfsStorage()) {
+      for (PrivilegedExceptionAction<?> action :
+          List.<PrivilegedExceptionAction<?>>of(
+              () -> otherStorage.getStatus(file),
+              () -> otherStorage.listDirectory(directory),
+              () -> otherStorage.readFile(file))) {
+        assertThatThrownBy(() -> UserGroupInformation.createRemoteUser("other").doAs(action))
+            .hasCauseInstanceOf(AccessDeniedException.class);
+      }
+    }
   }
 
   /** Runs last, since it removes a DataNode that is in every pipeline. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -89,6 +90,25 @@ class S3StorageTest extends StorageContract {
     assertThatThrownBy(() -> storage.getStatus(file))
         .isExactlyInstanceOf(IOException.class)
         .hasMessageContainingAll(file, "503");
+  }
+
+  @Test
+  void deniedAccessAndMissingBucketAreNotOutages() throws IOException {
+    assertThat(storage.getStatus("s3://absent-bucket/edges")).isEmpty();
+    storage.writeFile(file, createContent(1));
+    try {
+      System.setProperty("aws.accessKeyId", SeaweedServer.UNAUTHORIZED_ACCESS_KEY);
+      assertThatThrownBy(() -> storage.getStatus(file))
+          .hasCauseInstanceOf(AccessDeniedException.class);
+      assertThatThrownBy(() -> storage.readFile(file))
+          .hasCauseInstanceOf(AccessDeniedException.class);
+      System.setProperty("aws.accessKeyId", "revoked-access-key");
+      assertThatThrownBy(() -> storage.getStatus(file))
+          .cause()
+          .isNotInstanceOf(AccessDeniedException.class);
+    } finally {
+      System.setProperty("aws.accessKeyId", SeaweedServer.ACCESS_KEY);
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** A SeaweedFS process on loopback. */
 final class SeaweedServer implements AutoCloseable {
   static final String ACCESS_KEY = "test-access-key";
+  static final String UNAUTHORIZED_ACCESS_KEY = "other-access-key";
   static final String SECRET_KEY = "test-secret-key";
 
   private final Process process;
@@ -26,9 +27,11 @@ final class SeaweedServer implements AutoCloseable {
         configuration,
         """
         {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
+          "credentials": [{"accessKey": "%s", "secretKey": "%s"}]},
+          {"name": "other", "actions": ["Read:other-bucket"],
           "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
         """
-            .formatted(ACCESS_KEY, SECRET_KEY));
+            .formatted(ACCESS_KEY, SECRET_KEY, UNAUTHORIZED_ACCESS_KEY, SECRET_KEY));
     List<String> command =
         new ArrayList<>(
             List.of(
