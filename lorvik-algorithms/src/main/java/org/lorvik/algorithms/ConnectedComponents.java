@@ -16,23 +16,28 @@ import org.lorvik.api.VertexProgram;
 /**
  * Labels each weakly connected component with its smallest id.
  *
- * <p>Most graphs have a giant component, which contains the vertex with the most out-edges. A
- * breadth-first search from that vertex reads few of its edges, because every sender has the same
- * value. Only the other components then propagate their labels.
+ * <p>At first only the smallest id propagates. That is a breadth-first search, which reads few
+ * edges because every sender has the same value. Once a search has found a giant component, or
+ * after a few searches, the remaining vertices propagate their ids together.
  */
 public final class ConnectedComponents implements VertexProgram {
-  private static final int SEARCH_SUPERSTEP = 2;
-  private static final long REACHED = 0;
-  private static final long UNREACHED = Long.MAX_VALUE;
+  private static final int MAX_SEARCH_COUNT = 3;
+  private static final long NO_LABEL = Long.MAX_VALUE;
+
+  // The values of phase.
+  private static final long SELECT_ROOT = 0;
+  private static final long SEARCH = 1;
+  private static final long PROPAGATE = 2;
 
   private final LongProperty component;
   private final LongChannel candidates;
-  private final LongAggregator maxDegree;
-  private final LongAggregator minId;
-  private final LongAggregator hasReachedVertex;
-  private final LongGlobal minReachedId;
-  // The superstep after the search, or 0 until the search has ended.
-  private final LongGlobal labelSuperstep;
+  private final LongAggregator minUnlabelledId;
+  private final LongAggregator newSize;
+  private final LongGlobal phase;
+  private final LongGlobal rootId;
+  private final LongGlobal searchCount;
+  // Sizes are vertices plus their out-edges.
+  private final LongGlobal labelledSize;
 
   /** Reads no parameters. */
   public ConnectedComponents(Schema schema, Parameters parameters) {
@@ -42,60 +47,58 @@ public final class ConnectedComponents implements VertexProgram {
             "candidates",
             ChannelOptions.toNeighbors(Direction.BOTH).withCombiner(Combiner.MIN),
             component);
-    maxDegree = schema.addLongAggregator("max_degree", Combiner.MAX);
-    minId = schema.addLongAggregator("min_id", Combiner.MIN);
-    hasReachedVertex = schema.addLongAggregator("has_reached_vertex", Combiner.MAX);
-    minReachedId = schema.addLongGlobal("min_reached_id");
-    labelSuperstep = schema.addLongGlobal("label_superstep");
+    minUnlabelledId = schema.addLongAggregator("min_unlabelled_id", Combiner.MIN);
+    newSize = schema.addLongAggregator("new_size", Combiner.SUM);
+    phase = schema.addLongGlobal("phase");
+    rootId = schema.addLongGlobal("root_id");
+    searchCount = schema.addLongGlobal("search_count");
+    labelledSize = schema.addLongGlobal("labelled_size");
   }
 
   @Override
   public void computeVertex(Vertex vertex) {
-    if (vertex.getGlobal(labelSuperstep) != 0) {
-      propagateLabel(vertex);
-    } else if (vertex.getSuperstep() == 0) {
-      vertex.setValue(component, UNREACHED);
-      vertex.addToAggregate(maxDegree, vertex.getOutDegree());
-    } else if (vertex.getSuperstep() < SEARCH_SUPERSTEP) {
-      if (vertex.getOutDegree() == vertex.getAggregate(maxDegree)) {
-        vertex.addToAggregate(minId, vertex.getId());
+    if (vertex.getSuperstep() == 0) {
+      vertex.setValue(component, NO_LABEL);
+    }
+    if (vertex.getGlobal(phase) == SELECT_ROOT) {
+      if (vertex.getValue(component) == NO_LABEL) {
+        vertex.addToAggregate(minUnlabelledId, vertex.getId());
       }
-    } else if (vertex.getSuperstep() == SEARCH_SUPERSTEP
-        ? vertex.getId() == vertex.getAggregate(minId)
-        : vertex.hasMessage(candidates)) {
-      vertex.setValue(component, REACHED);
-      vertex.sendToNeighbors(candidates, REACHED);
-      vertex.addToAggregate(minId, vertex.getId());
-      vertex.addToAggregate(hasReachedVertex, 1);
+      return;
     }
-    if (vertex.getSuperstep() >= SEARCH_SUPERSTEP) {
-      vertex.voteToHalt();
+    long label = vertex.getCombinedMessage(candidates);
+    boolean isRoot = label == NO_LABEL && vertex.getId() == vertex.getGlobal(rootId);
+    if (isRoot || vertex.getGlobal(phase) == PROPAGATE) {
+      label = Math.min(label, vertex.getId());
     }
+    if (label < vertex.getValue(component)) {
+      vertex.setValue(component, label);
+      vertex.sendToNeighbors(candidates, label);
+      vertex.addToAggregate(newSize, 1L + vertex.getOutDegree());
+      if (isRoot) {
+        // A root without edges must not end the job before the master has seen the search end.
+        return;
+      }
+    }
+    vertex.voteToHalt();
   }
 
   @Override
   public void computeMaster(Master master) {
-    if (master.getSuperstep() < SEARCH_SUPERSTEP || master.getGlobal(labelSuperstep) != 0) {
-      return;
+    if (master.getGlobal(phase) == SELECT_ROOT) {
+      master.setGlobal(rootId, master.getAggregate(minUnlabelledId));
+      master.setGlobal(searchCount, master.getGlobal(searchCount) + 1);
+      master.setGlobal(phase, SEARCH);
+    } else if (master.getGlobal(phase) == SEARCH) {
+      long size = master.getGlobal(labelledSize) + master.getAggregate(newSize);
+      long graphSize = master.getGraphVertexCount() + master.getGraphEdgeCount();
+      master.setGlobal(labelledSize, size);
+      if (master.getAggregate(newSize) == 0 && size < graphSize) {
+        boolean searchesAgain =
+            size < graphSize / 2 && master.getGlobal(searchCount) < MAX_SEARCH_COUNT;
+        master.setGlobal(phase, searchesAgain ? SELECT_ROOT : PROPAGATE);
+        master.activateAllVertices();
+      }
     }
-    long previousId =
-        master.getSuperstep() == SEARCH_SUPERSTEP ? Long.MAX_VALUE : master.getGlobal(minReachedId);
-    master.setGlobal(minReachedId, Math.min(previousId, master.getAggregate(minId)));
-    if (master.getAggregate(hasReachedVertex) != 1) {
-      master.setGlobal(labelSuperstep, master.getSuperstep() + 1L);
-      master.activateAllVertices();
-    }
-  }
-
-  private void propagateLabel(Vertex vertex) {
-    boolean isFirst = vertex.getSuperstep() == vertex.getGlobal(labelSuperstep);
-    if (isFirst && vertex.getValue(component) == REACHED) {
-      vertex.setValue(component, vertex.getGlobal(minReachedId));
-    } else {
-      long label = isFirst ? vertex.getId() : vertex.getCombinedMessage(candidates);
-      vertex.setValue(component, label);
-      vertex.sendToNeighbors(candidates, label);
-    }
-    vertex.voteToHalt();
   }
 }

@@ -70,7 +70,7 @@ class MonotoneChannelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 3000, false", "400, 250, false", "400, 250, true", "5, 0, false"})
+  @CsvSource({"400, 3000, false", "400, 250, false", "400, 250, true", "5, 0, false", "5, 0, true"})
   void componentsMatchReference(int vertexCount, int edgeCount, boolean isUndirected) {
     LocalJob job = LocalJob.forProgram(ConnectedComponents.class).setUndirected(isUndirected);
     addRandomEdges(job, vertexCount, edgeCount, _ -> 1);

@@ -119,7 +119,7 @@ public final class CandidateTable implements AutoCloseable {
   }
 
   /** Returns -1 if {@code left < right}, and otherwise 0. */
-  private static long maskLess(long left, long right) {
+  public static long maskLess(long left, long right) {
     long difference = left - right;
     return (difference ^ ((left ^ right) & (difference ^ left))) >> 63;
   }

@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
+import org.lorvik.engine.compute.CandidateTable;
 import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.compute.MessageRun;
@@ -65,12 +66,23 @@ final class FrontierBitmap implements AutoCloseable {
     long bounds = channel.getBoundsAddress(partition);
     List<Adjacency> edgeLists = channel.getReverseEdges(topology);
     Adjacency firstEdges = edgeLists.getFirst();
-    Adjacency secondEdges = edgeLists.size() > 1 ? edgeLists.getLast() : null;
-    for (int vertex = 0; vertex < topology.getVertexCount(); vertex++) {
-      if (channel.toRank(getLong(bounds, vertex)) > bestRank) {
+    Adjacency lastEdges = edgeLists.getLast();
+    boolean hasTwoLists = edgeLists.size() > 1;
+    int vertexCount = topology.getVertexCount();
+    for (int start = 0; start < vertexCount; start += Long.SIZE) {
+      // Most vertices have their final value, or no edges. One mask skips them without branches.
+      long candidates = 0;
+      for (int vertex = start; vertex < Math.min(vertexCount, start + Long.SIZE); vertex++) {
+        int degree = firstEdges.getDegree(vertex) | lastEdges.getDegree(vertex);
+        long canImprove =
+            CandidateTable.maskLess(bestRank, channel.toRank(getLong(bounds, vertex)));
+        candidates |= (canImprove & (-degree >>> 31)) << vertex;
+      }
+      for (; candidates != 0; candidates &= candidates - 1) {
+        int vertex = start + Long.numberOfTrailingZeros(candidates);
         long rank = searchRow(firstEdges, vertex);
-        if (secondEdges != null && rank != bestRank) {
-          rank = Math.min(rank, searchRow(secondEdges, vertex));
+        if (hasTwoLists && rank != bestRank) {
+          rank = Math.min(rank, searchRow(lastEdges, vertex));
         }
         if (rank != Long.MAX_VALUE) {
           messages.addMessage(topology.getFirstVertexIndex() + vertex, channel.toBits(rank));
@@ -85,25 +97,23 @@ final class FrontierBitmap implements AutoCloseable {
   }
 
   private long searchRow(Adjacency edges, int vertex) {
-    long bitmap = words.getAddress();
-    long rank = Long.MAX_VALUE;
-    // Most rows are short, and a loop that the compiler cannot count has no set-up cost.
     int end = edges.getFirstEdge(vertex + 1);
-    for (int edge = edges.getFirstEdge(vertex); edge != end; edge++) {
-      long source = edges.getTarget(edge);
-      if ((getLong(bitmap + (source >>> 6) * Long.BYTES, 0) >>> source & 1) != 0) {
-        rank =
-            bestRank == worstRank
-                ? bestRank
-                : Math.min(
-                    rank,
-                    partitionRanks[
-                        ExchangeContext.findPartition(
-                            firstIndexes, 0, partitionRanks.length, source)]);
-        if (rank == bestRank) {
-          break;
-        }
-      }
+    int edge = edges.findMarkedEdge(edges.getFirstEdge(vertex), end, words.getAddress());
+    if (edge == end) {
+      return Long.MAX_VALUE;
+    }
+    return bestRank == worstRank ? bestRank : searchMixedRow(edges, edge, end);
+  }
+
+  private long searchMixedRow(Adjacency edges, int markedEdge, int end) {
+    long rank = Long.MAX_VALUE;
+    for (int edge = markedEdge;
+        edge != end && rank != bestRank;
+        edge = edges.findMarkedEdge(edge + 1, end, words.getAddress())) {
+      int partition =
+          ExchangeContext.findPartition(
+              firstIndexes, 0, partitionRanks.length, edges.getTarget(edge));
+      rank = Math.min(rank, partitionRanks[partition]);
     }
     return rank;
   }

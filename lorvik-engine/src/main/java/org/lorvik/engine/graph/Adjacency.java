@@ -49,6 +49,10 @@ public final class Adjacency implements AutoCloseable {
     return NativeMemory.getInt(offsetsAddress, vertex);
   }
 
+  public int getDegree(int vertex) {
+    return getFirstEdge(vertex + 1) - getFirstEdge(vertex);
+  }
+
   /** Returns the dense global index of the edge's other endpoint. */
   public long getTarget(int edge) {
     long bitOffset = (long) edge * targetBitCount;
@@ -69,6 +73,27 @@ public final class Adjacency implements AutoCloseable {
               + NativeMemory.getLong(weightsAddress, (start + last) >>> 1);
     }
     return sum;
+  }
+
+  /**
+   * Returns the first of the edges {@code [start, end)} whose target has its bit set, or {@code
+   * end}.
+   */
+  public int findMarkedEdge(int start, int end, long bitmap) {
+    long targets = targetsAddress;
+    long mask = targetMask;
+    int step = targetBitCount;
+    long endOffset = (long) end * step;
+    int edge = start;
+    // Most rows are short, and a loop that the compiler cannot count has no set-up cost.
+    for (long offset = (long) start * step; offset != endOffset; offset += step, edge++) {
+      long target = (NativeMemory.getLong(targets + (offset >>> 3), 0) >>> (offset & 7)) & mask;
+      int word = (int) (target >>> 6);
+      if ((NativeMemory.getLong(bitmap, word) >>> target & 1) != 0) {
+        break;
+      }
+    }
+    return edge;
   }
 
   /** Returns the edge's weight, or 1 if no weights were loaded. */

@@ -1,14 +1,30 @@
 package org.lorvik.engine.memory;
 
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reuses short-lived buffers, which avoids page faults in every superstep. Thread-safe. */
 public final class BufferPool {
   private static final long MIN_CAPACITY = 256;
+  // This share of the memory limit is left to scratch space, which cannot spill.
+  private static final int RESERVE_DIVISOR = 10;
 
   private final Map<Long, ArrayDeque<Long>> freeAddressesByCapacity = new HashMap<>();
+
+  private final @Nullable SpillFile spillFile;
+
+  /** Creates a pool whose requests fail once the memory limit is reached. */
+  public BufferPool() {
+    this.spillFile = null;
+  }
+
+  /** Creates a pool that uses a file of up to {@code maxSpillBytes} when memory is nearly full. */
+  public BufferPool(Path spillPath, long maxSpillBytes) {
+    this.spillFile = new SpillFile(spillPath, maxSpillBytes);
+  }
 
   /** Returns an uninitialized buffer. Closing it returns it to this pool. */
   public NativeBuffer acquireBuffer(long size) {
@@ -17,12 +33,8 @@ public final class BufferPool {
     synchronized (this) {
       address = getFreeAddresses(capacity).pollLast();
     }
-    if (address == null && !NativeAllocator.canAllocateBytes(capacity)) {
-      // Buffers of other sizes must not fail a job.
-      freeUnusedBuffers();
-    }
     return new NativeBuffer(
-        address != null ? address : NativeAllocator.allocateBytes(capacity), capacity, size, this);
+        address != null ? address : allocateBlock(capacity), capacity, size, this);
   }
 
   /** Takes a truncated buffer, and returns it or a copy in a smaller block. */
@@ -39,14 +51,38 @@ public final class BufferPool {
 
   /** Frees the buffers that are not in use. */
   public synchronized void freeUnusedBuffers() {
+    freeUnusedMemory();
+    if (spillFile != null) {
+      spillFile.deleteIfUnused();
+    }
+  }
+
+  synchronized void recycleBlock(long address, long capacity) {
+    if (spillFile == null || !spillFile.recycleBlock(address, capacity)) {
+      getFreeAddresses(capacity).addLast(address);
+    }
+  }
+
+  private long allocateBlock(long capacity) {
+    long requiredBytes =
+        capacity + (spillFile == null ? 0 : NativeAllocator.getLimitBytes() / RESERVE_DIVISOR);
+    if (!NativeAllocator.canAllocateBytes(requiredBytes)) {
+      synchronized (this) {
+        // Buffers of other sizes must not fail a job.
+        freeUnusedMemory();
+        if (spillFile != null && !NativeAllocator.canAllocateBytes(requiredBytes)) {
+          return spillFile.acquireBlock(capacity);
+        }
+      }
+    }
+    return NativeAllocator.allocateBytes(capacity);
+  }
+
+  private void freeUnusedMemory() {
     freeAddressesByCapacity.forEach(
         (capacity, addresses) ->
             addresses.forEach(address -> NativeAllocator.freeBytes(address, capacity)));
     freeAddressesByCapacity.clear();
-  }
-
-  synchronized void recycleBlock(long address, long capacity) {
-    getFreeAddresses(capacity).addLast(address);
   }
 
   private ArrayDeque<Long> getFreeAddresses(long capacity) {

@@ -48,7 +48,11 @@ public final class WorkerProcess implements AutoCloseable {
     int threadCount = options.threadCount();
     resources.lockDirectory(directory);
     NativeAllocator.setLimitBytes(options.memoryBytes());
-    BufferPool bufferPool = new BufferPool();
+    long logBudgetBytes =
+        options.logBudgetBytes() != 0
+            ? options.logBudgetBytes()
+            : Files.getFileStore(directory).getUsableSpace() / 2;
+    BufferPool bufferPool = new BufferPool(directory.resolve("spill"), logBudgetBytes);
     resources.addResource(bufferPool::freeUnusedBuffers);
     Storage storage = resources.addResource(new RoutingStorage());
     ParallelExecutor computeThreads = resources.addResource(ParallelExecutor.create(threadCount));
@@ -76,10 +80,6 @@ public final class WorkerProcess implements AutoCloseable {
             .setThreadCount(threadCount)
             .setMemoryBytes(options.memoryBytes())
             .build();
-    long logBudgetBytes =
-        options.logBudgetBytes() != 0
-            ? options.logBudgetBytes()
-            : Files.getFileStore(directory).getUsableSpace() / 2;
     Worker worker =
         new Worker(
             new WorkerConfig(info, logBudgetBytes),

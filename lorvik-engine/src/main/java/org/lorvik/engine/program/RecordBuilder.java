@@ -16,6 +16,8 @@ public final class RecordBuilder extends SuperstepValues implements Master {
 
   // A point-to-point message costs about as much as this many gathered edges.
   private static final int SPARSE_COST_FACTOR = 16;
+  // A pushed candidate costs about as much as this many edges searched in a frontier bitmap.
+  private static final int PUSH_COST_FACTOR = 8;
 
   private final ProgramClass.Instance instance;
   private final SuperstepRecord.Builder record = SuperstepRecord.newBuilder();
@@ -101,7 +103,13 @@ public final class RecordBuilder extends SuperstepValues implements Master {
       for (ShardReport report : reports) {
         frontierSize += report.getFrontierSizes(channel);
       }
-      long threshold = channels.get(channel).alwaysDense() ? 0 : graphSize / SPARSE_COST_FACTOR;
+      long threshold =
+          channels.get(channel).alwaysDense()
+              ? 0
+              : graphSize
+                  / (channels.get(channel).monotone() == null
+                      ? SPARSE_COST_FACTOR
+                      : PUSH_COST_FACTOR);
       if (frontierSize > threshold) {
         record.setDenseChannels(record.getDenseChannels() | 1L << channel);
       }
