@@ -75,8 +75,8 @@ class MostFrequentValueTest {
 
   @Test
   void rowsAndPartialsMayBeLongerThanOneRun() {
-    LocalJob job = ScriptedProgram.createJob().setPartitionCount(2);
-    for (int id = 1; id < 150_000; id++) {
+    LocalJob job = ScriptedProgram.createJob().setPartitionCount(3);
+    for (int id = 1; id < 210_000; id++) {
       job.addEdge(id, 0);
     }
     Sender sender =
@@ -117,14 +117,15 @@ class MostFrequentValueTest {
     }
   }
 
-  /** Has two hubs, parallel edges, self-loops, isolated vertices and two-vertex components. */
+  /** Has a hub, parallel edges, self-loops, isolated vertices and two-vertex components. */
   private static LocalJob createHubGraph(Random random) {
-    LocalJob job = ScriptedProgram.createJob().setPartitionCount(1 + random.nextInt(6));
+    LocalJob job = ScriptedProgram.createJob().setPartitionCount(1 + random.nextInt(8));
+    int hubId = random.nextInt(VERTEX_COUNT / 2);
     int linkedCount = VERTEX_COUNT - 8;
     for (int id = 0; id < VERTEX_COUNT; id++) {
       job.addVertex(id);
       for (int count = id < linkedCount ? random.nextInt(4) : 0; count > 0; count--) {
-        job.addEdge(id, random.nextBoolean() ? 30 * random.nextInt(2) : random.nextInt(id + 1));
+        job.addEdge(id, random.nextInt(3) > 0 ? hubId : random.nextInt(id + 1));
       }
     }
     return job.addEdge(linkedCount, linkedCount + 1).addEdge(linkedCount + 2, VERTEX_COUNT - 1);

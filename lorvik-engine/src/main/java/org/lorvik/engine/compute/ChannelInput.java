@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  * One partition's whole input on one channel.
  *
  * @param imports writes the partition's imported values to an address; null in a sparse superstep
- * @param repeatsImports whether the imports are known to equal those of two supersteps ago
+ * @param changedImports the indexes of the imports that differ from those of two supersteps ago, or
+ *     null if unknown
  * @param runs point-to-point messages keyed by dense global index, in delivery order
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record ChannelInput(
-    @Nullable LongConsumer imports, boolean repeatsImports, List<MessageRun> runs) {
+    @Nullable LongConsumer imports, int @Nullable [] changedImports, List<MessageRun> runs) {
   boolean isEmpty() {
     return imports == null && runs.isEmpty();
   }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** A list of (value, count) pairs that finds its most frequent value, and the smallest on a tie. */
 final class ModeCounter {
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private long[] values = new long[64];
   // Input for a weighted search. Then each pair's running total.
@@ -35,8 +35,7 @@ final class ModeCounter {
 
   /** Returns the mode of the first {@code length} pairs. Unless weighted, each count is 1. */
   long findMode(int length, boolean isWeighted) {
-    // Short lists get a sparser table, since a mispredicted probe costs more than an L1 line.
-    int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(length) + (length < 256 ? 3 : 1);
+    int slotBits = getSlotBits(length);
     if (table.length < 2 << slotBits) {
       table = new long[2 << slotBits];
     }
@@ -67,8 +66,15 @@ final class ModeCounter {
     return mode;
   }
 
+  /** Short lists get a sparser table, since a mispredicted probe costs more than an L1 line. */
+  static int getSlotBits(int length) {
+    return Integer.SIZE
+        - Integer.numberOfLeadingZeros(length)
+        + (length < 128 ? 4 : length < 2048 ? 2 : 1);
+  }
+
   /** Math.max for non-negative values, which the JIT compiler cannot turn into a branch. */
-  private static long getMax(long left, long right) {
+  static long getMax(long left, long right) {
     return left - ((left - right) & ((left - right) >> 63));
   }
 }

@@ -107,7 +107,7 @@ final class ChannelExchange implements AutoCloseable {
     DenseInbox inbox = channel.isDense(denseChannels) ? denseInbox : null;
     return new ChannelInput(
         inbox == null ? null : target -> inbox.copyImports(partitionIndex, target),
-        inbox != null && inbox.repeatsImports(partitionIndex),
+        inbox == null ? null : inbox.findChangedImports(partitionIndex),
         runs);
   }
 

@@ -84,13 +84,13 @@ final class DenseInbox implements AutoCloseable {
     stage = new ImportStage(importLists, entryCount, executor);
     closeImportLists();
     if (channel.spec().isMode() && channel.spec().alwaysDense()) {
-      history = new ImportHistory(stage, entryCount, importLists.length);
+      history = new ImportHistory(stage, entryCount);
     }
   }
 
-  /** Returns whether a partition's imports are known to equal those of two supersteps ago. */
-  boolean repeatsImports(int partitionIndex) {
-    return history != null && history.repeatsImports(partitionIndex);
+  /** Returns the imports that differ from those of two supersteps ago, or null if unknown. */
+  int @Nullable [] findChangedImports(int partitionIndex) {
+    return history == null ? null : history.findChangedImports(partitionIndex);
   }
 
   /** Writes a partition's imports of the current superstep to {@code target}. */

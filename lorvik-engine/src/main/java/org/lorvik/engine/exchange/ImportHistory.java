@@ -4,35 +4,41 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 
 /**
- * Finds the partitions whose imports equal those of two supersteps ago. That covers values that are
- * constant and values that alternate. See journal/label-propagation-mode.md.
+ * Finds the imports that differ from those of two supersteps ago, if they are few. See
+ * journal/label-propagation-mode.md.
  */
 final class ImportHistory implements AutoCloseable {
-  // With fewer than one change per this many values, a branch beats rewriting the stage.
+  // Handling changes one by one pays if there is at most one per this many values.
   private static final int SPARSE_CHANGE_FACTOR = 64;
 
   private final ImportStage stage;
   private final int entryCount;
   // Each inbox entry's difference from the superstep before the last one to the last one.
   private final NativeBuffer previousDifferences;
-  // Threads only ever set an element during a superstep, so they need no lock.
-  private final boolean[] isChanged;
+  // By block: the positions in the stage that have changed.
+  private final int[][] changedPositions;
+  // How many more positions this superstep may list. Negative once the lists are incomplete.
+  private final AtomicLong remainingCount = new AtomicLong();
   private int consecutiveCount;
 
-  ImportHistory(ImportStage stage, int entryCount, int partitionCount) {
+  ImportHistory(ImportStage stage, int entryCount) {
     this.stage = stage;
     this.entryCount = entryCount;
     this.previousDifferences = NativeBuffer.allocate((long) entryCount * Long.BYTES);
-    this.isChanged = new boolean[partitionCount];
+    this.changedPositions = new int[Math.ceilDiv(entryCount, ImportStage.BLOCK_LENGTH)][];
   }
 
   /** Starts a superstep, in which {@link #applyDifferences} gets every block, or none. */
   void beginSuperstep(boolean hasDifferences) {
     consecutiveCount = hasDifferences ? consecutiveCount + 1 : 0;
-    Arrays.fill(isChanged, false);
+    boolean hasHistory = entryCount == 0 || consecutiveCount >= 2;
+    remainingCount.set(hasHistory ? 1 + stage.getImportCount() / SPARSE_CHANGE_FACTOR : -1);
+    Arrays.fill(changedPositions, new int[0]);
   }
 
   /** Adds a block's differences from the previous superstep to the stage, and overwrites them. */
@@ -51,17 +57,21 @@ final class ImportHistory implements AutoCloseable {
       setLong(differences, index, difference + getLong(previous, index));
       setLong(previous, index, difference);
     }
-    if (consecutiveCount >= 2 && countNonZero(differences, count) > 0) {
-      for (int partition = 0; partition < isChanged.length; partition++) {
-        if (!isChanged[partition] && stage.readsNonZero(partition, block, differences)) {
-          isChanged[partition] = true;
-        }
+    long maxCount = remainingCount.get();
+    if (maxCount >= 0 && countNonZero(differences, count) > 0) {
+      int[] positions = stage.findNonZero(block, differences, (int) maxCount);
+      if (positions == null) {
+        remainingCount.set(-1);
+      } else {
+        changedPositions[block] = positions;
+        remainingCount.addAndGet(-positions.length);
       }
     }
   }
 
-  boolean repeatsImports(int partitionIndex) {
-    return entryCount == 0 || (consecutiveCount >= 2 && !isChanged[partitionIndex]);
+  /** Returns the indexes of a partition's changed imports, or null if they are unknown. */
+  int @Nullable [] findChangedImports(int partitionIndex) {
+    return remainingCount.get() < 0 ? null : stage.selectImports(partitionIndex, changedPositions);
   }
 
   @Override

@@ -4,7 +4,10 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -77,15 +80,43 @@ final class ImportStage implements AutoCloseable {
     }
   }
 
-  /** Returns whether a partition reads a value that is not 0 from the block at {@code source}. */
-  boolean readsNonZero(int partitionIndex, int block, long source) {
-    int end = runStarts[partitionIndex + 1][block];
-    for (int index = runStarts[partitionIndex][block]; index < end; index++) {
-      if (getLong(source, getUnsignedShort(blockOffsets, index)) != 0) {
-        return true;
+  /**
+   * Returns the ascending positions in the stage that read a value other than 0 from the block at
+   * {@code source}, or null if those are more than {@code maxCount}.
+   */
+  int @Nullable [] findNonZero(int block, long source, int maxCount) {
+    int start = runStarts[0][block];
+    int count = runStarts[runStarts.length - 1][block] - start;
+    long offsets = blockOffsets + (long) start * Character.BYTES;
+    IntStream.Builder positions = IntStream.builder();
+    int remainingCount = maxCount;
+    for (int index = 0; index < count; index++) {
+      if (getLong(source, getUnsignedShort(offsets, index)) != 0) {
+        if (remainingCount-- == 0) {
+          return null;
+        }
+        positions.add(start + index);
       }
     }
-    return false;
+    return positions.build().toArray();
+  }
+
+  /** Returns a partition's import indexes among each block's ascending {@code positions}. */
+  int[] selectImports(int partitionIndex, int[][] positions) {
+    IntStream.Builder imports = IntStream.builder();
+    int firstImport = 0;
+    for (int block = 0; block < positions.length; block++) {
+      int start = runStarts[partitionIndex][block];
+      int end = runStarts[partitionIndex + 1][block];
+      int found = Arrays.binarySearch(positions[block], start);
+      for (int index = found < 0 ? -found - 1 : found;
+          index < positions[block].length && positions[block][index] < end;
+          index++) {
+        imports.add(firstImport + positions[block][index] - start);
+      }
+      firstImport += end - start;
+    }
+    return imports.build().toArray();
   }
 
   /**
@@ -104,6 +135,11 @@ final class ImportStage implements AutoCloseable {
         offset = isWholeValue.nextSetBit(offset + 1)) {
       setLong(source, offset, getLong(source, offset) - getLong(scratch, offset));
     }
+  }
+
+  /** Returns the number of imports of all partitions. */
+  long getImportCount() {
+    return (blockOffsets - values) / Long.BYTES;
   }
 
   /** Writes a partition's imports, in slot order, to {@code target}. */

@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.memory.NativeMemory;
@@ -9,14 +10,9 @@ import org.lorvik.engine.proto.LayoutKey;
 /** Divides one partition's remote edges into direct edges and partials. */
 final class ExportBuilder implements AutoCloseable {
   static final int MIN_PARTIAL_EDGE_COUNT = 6;
-  private static final int MIN_COUNTED_SOURCE_COUNT = 4;
-
-  // A counted partial costs a sort in every superstep, so it must replace this many imports, or
-  // 1/32 of the vertices of a small partition.
-  private static final int HUB_SOURCE_COUNT = 64;
 
   private final LayoutKey key;
-  private final int minPartialSize;
+  private final @Nullable HubTargets hubs;
 
   /** Records (target, edge count), ascending. */
   private final RecordBuffer partials;
@@ -31,12 +27,10 @@ final class ExportBuilder implements AutoCloseable {
   private int nextPartial;
   private long maxPartialEntry;
 
-  ExportBuilder(LayoutKey key, int vertexCount) {
+  /** Takes {@code hubs} if and only if the layout is counted. */
+  ExportBuilder(LayoutKey key, @Nullable HubTargets hubs, int vertexCount) {
     this.key = key;
-    minPartialSize =
-        key.getCounted()
-            ? Math.clamp(vertexCount / 32, MIN_COUNTED_SOURCE_COUNT, HUB_SOURCE_COUNT)
-            : MIN_PARTIAL_EDGE_COUNT;
+    this.hubs = hubs;
     slots = new IntArray(vertexCount);
     partials = new RecordBuffer(false, Long.MAX_VALUE);
   }
@@ -97,7 +91,9 @@ final class ExportBuilder implements AutoCloseable {
 
   private void countEdge(long target, long vertex) {
     if (target != groupTarget) {
-      if ((key.getCounted() ? groupSourceCount : groupSize) >= minPartialSize) {
+      if (hubs == null
+          ? groupSize >= MIN_PARTIAL_EDGE_COUNT
+          : hubs.isCounted(groupTarget, groupSourceCount, slots.getLength())) {
         partials.addRecord(groupTarget, groupSize, RecordSink.UNIT_WEIGHT);
       }
       groupTarget = target;

@@ -38,6 +38,7 @@ final class ExportStage implements PreparationStage {
     StoredGraph graph = task.openGraph();
     LayoutKey key = task.getState().getLayoutKey();
     long[] firstSlots = getProvisionalFirstSlots(graph, key);
+    HubTargets hubs = key.getCounted() ? new HubTargets(graph, key.getDirection()) : null;
     try (RecordSorter sortedEdges = new RecordSorter(task, 4);
         RecordSorter references = new RecordSorter(task, 8);
         SectionBuilder section = new SectionBuilder();
@@ -46,7 +47,7 @@ final class ExportStage implements PreparationStage {
           partition -> {
             try (PartitionEdges edges =
                     new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted());
-                ExportBuilder builder = new ExportBuilder(key, edges.getVertexCount())) {
+                ExportBuilder builder = new ExportBuilder(key, hubs, edges.getVertexCount())) {
               RecordSource remoteEdges = sink -> edges.scanEdges(sink, false, true);
               if (key.getCombined() || key.getCounted()) {
                 remoteEdges.scanRecords(sortedEdges);

@@ -56,10 +56,14 @@ final class LayoutPlanner {
       checkWeights(context, graph.getProperties());
       resolveVertices();
     }
+    // A counted layout finds its hubs by the partitions' in-edge counts.
     boolean needsInEdges =
         Stream.concat(
                 requirements.getLayoutsList().stream(), requirements.getEdgeListsList().stream())
-            .anyMatch(key -> graph.normalizeKey(key).getDirection() != EdgeDirection.OUT);
+            .anyMatch(
+                key ->
+                    graph.normalizeKey(key).getDirection() != EdgeDirection.OUT
+                        || (key.getCounted() && !graph.isUndirected()));
     if (needsInEdges && !findManifest(StoredGraph.IN_EDGES_NAME)) {
       return planStage(
           PreparationPhase.TRANSPOSE_EDGES,
