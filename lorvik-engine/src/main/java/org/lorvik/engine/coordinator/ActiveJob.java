@@ -65,6 +65,15 @@ final class ActiveJob {
     return getPartitionCosts().getSizes();
   }
 
+  long getMemoryBytes(List<ShardAssignment> shards) {
+    return getPartitionSizes()
+        .getMemoryBytes(
+            shards.stream()
+                .map(
+                    shard -> new Placement(shard.getFirstPartition(), shard.getPartitionCount(), 0))
+                .toList());
+  }
+
   /** Returns the estimated size of the partitions that {@code worker} may own. */
   long getMemoryLimit(WorkerInfo worker) {
     return memoryLimits.getOrDefault(
@@ -73,14 +82,7 @@ final class ActiveJob {
 
   /** Records that the worker's partitions did not fit, although their estimate did. */
   void lowerMemoryLimit(WorkerInfo worker) {
-    long ownedBytes =
-        getPartitionSizes()
-            .getMemoryBytes(
-                replicated.getShardsOf(worker.getIncarnation()).stream()
-                    .map(
-                        shard ->
-                            new Placement(shard.getFirstPartition(), shard.getPartitionCount(), 0))
-                    .toList());
+    long ownedBytes = getMemoryBytes(replicated.getShardsOf(worker.getIncarnation()));
     memoryLimits.put(new WorkerSize(worker), ownedBytes * 3 / 4);
   }
 

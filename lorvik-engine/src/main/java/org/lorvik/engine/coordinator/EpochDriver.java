@@ -85,9 +85,8 @@ final class EpochDriver {
     }
     List<ShardAssignment> movedShards = current.getReadyMove();
     if (!movedShards.isEmpty()) {
-      if (collectOwners(movedShards).equals(collectOwners(job.data.getShardsList()))) {
-        job.speeds.countOptionalMove();
-      }
+      job.speeds.countMove(
+          collectOwners(movedShards).equals(collectOwners(job.data.getShardsList())));
       proposeEpoch(StartEpoch.newBuilder().addAllShards(movedShards));
     } else if (!current.getPauseReason().isEmpty()) {
       job.showState(JobState.PAUSED, current.getPauseReason());

@@ -12,6 +12,8 @@ import org.lorvik.engine.proto.ShardAssignment;
 final class MoveScheduler {
   // A worker should have its share within two checkpoint intervals of joining.
   private static final int AWAITING_CHECKPOINT_COUNT = 2;
+  // A job with shares this small may end before a second checkpoint, and their load is short.
+  private static final long SMALL_SHARE_BYTES = 16 << 20;
   private static final long PRELOAD_TIMEOUT_MILLIS = 10_000;
 
   private final ActiveJob job;
@@ -23,7 +25,7 @@ final class MoveScheduler {
   private List<ShardAssignment> plannedShards = List.of();
   private Set<Long> idleTargets = Set.of();
   private boolean isUrgent;
-  private int checkpointCount;
+  private int checkpointsUntilWait;
   private long waitEndMillis;
 
   MoveScheduler(ActiveJob job, EpochOwners owners) {
@@ -50,7 +52,10 @@ final class MoveScheduler {
                 Collectors.groupingBy(
                     ShardAssignment::getIncarnation, TreeMap::new, Collectors.toList()));
     idleTargets = shardsByIdleWorker.keySet();
-    checkpointCount = 0;
+    boolean areSharesSmall =
+        shardsByIdleWorker.values().stream()
+            .allMatch(shards -> job.getMemoryBytes(shards) < SMALL_SHARE_BYTES);
+    checkpointsUntilWait = areSharesSmall ? 1 : AWAITING_CHECKPOINT_COUNT;
     shardsByIdleWorker.forEach(this::sendPreload);
   }
 
@@ -59,13 +64,13 @@ final class MoveScheduler {
   }
 
   void countCheckpoint() {
-    checkpointCount++;
+    checkpointsUntilWait--;
     waitEndMillis = job.context.getNowMillis() + PRELOAD_TIMEOUT_MILLIS;
   }
 
   /** Returns whether the barrier of the last checkpoint should wait for a running preload. */
   boolean isPreloadAwaited() {
-    return checkpointCount == AWAITING_CHECKPOINT_COUNT
+    return checkpointsUntilWait == 0
         && !plannedShards.isEmpty()
         && getPreparedMove().isEmpty()
         && job.context.getNowMillis() < waitEndMillis;

@@ -30,6 +30,8 @@ final class ShardPlanner {
   private static final int HORIZON_SUPERSTEP_COUNT = 100;
   private static final double TRANSFER_MILLIS = 0.02;
   private static final double MOVE_OVERHEAD_MILLIS = 200;
+  private static final double EPOCH_MILLIS = 80;
+  private static final double REPLAY_BYTES_PER_MILLI = 600_000;
 
   // What a worker that has not run the job yet loses to opening the graph and to the JIT compiler.
   private static final double COLD_START_MILLIS = 2000;
@@ -89,7 +91,8 @@ final class ShardPlanner {
     if (placed.isEmpty()) {
       return new Plan(List.of(), 0, describeObstacle(unplaced, kept));
     }
-    double predictedMillis = planner.predictStallMillis(model, placed.get());
+    double predictedMillis =
+        planner.predictStallMillis(model, placed.get()) + predictFixedMillis(model);
     if (restoresAll) {
       predictedMillis =
           Math.max(predictedMillis, model.redoSuperstepCount() * job.speeds.getSuperstepMillis());
@@ -100,12 +103,26 @@ final class ShardPlanner {
 
   /** Returns better balanced shards, if there are any. Every owner must be alive. */
   Optional<List<ShardAssignment>> planMoves() {
-    // A move must repay its cost twice.
-    double moveMillis = MOVE_OVERHEAD_MILLIS + job.speeds.getMoveMillis();
+    // A move must repay its cost twice, from the busy part of the supersteps alone.
+    double moveMillis =
+        (MOVE_OVERHEAD_MILLIS + job.speeds.getMoveMillis()) / job.speeds.getBusyFraction(workers);
     return new MovePlanner(
             sizes, capacities, job.data.getShardsList().stream().map(this::convertShard).toList())
         .planMoves(2 * moveMillis / HORIZON_SUPERSTEP_COUNT)
         .map(runs -> assignShards(runs, true));
+  }
+
+  /**
+   * Returns the part of a recovery that no placement changes: the epoch, the interrupted superstep
+   * and the replay.
+   */
+  private double predictFixedMillis(RecoveryModel model) {
+    int superstep = job.replicated.getCommittedSuperstep();
+    double logBytes =
+        superstep < 0 ? 0 : (double) job.data.getRecords(superstep).getMetrics().getLogBytes();
+    return EPOCH_MILLIS
+        + job.speeds.getSuperstepMillis() / 2
+        + model.redoSuperstepCount() * logBytes / workers.size() / REPLAY_BYTES_PER_MILLI;
   }
 
   /** Returns the capacities with each idle worker's speed reduced by its cold start. */

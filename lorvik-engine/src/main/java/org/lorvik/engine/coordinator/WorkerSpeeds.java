@@ -1,10 +1,10 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /** How fast each worker processes a job's partitions, measured in normal supersteps. */
@@ -13,8 +13,9 @@ final class WorkerSpeeds {
   private static final double NOMINAL_THREAD_SPEED = 250_000;
   private static final double NOMINAL_LOAD_FACTOR = 3;
   private static final double DECAY = 0.9;
-  // A worker's own speed counts only if it is far from the mean, over enough long supersteps.
-  private static final double MIN_DEVIATION = 1.15;
+  // A worker's own speed counts only as far as it deviates in nearly all of enough long supersteps.
+  private static final double MIN_DEVIATION = 1.1;
+  private static final double PERSISTENCE = 0.85;
   private static final int WINDOW_LENGTH = 20;
   private static final double MIN_BUSY_MILLIS = 100;
   // Long supersteps average their noise out, so fewer of them make a full window.
@@ -39,6 +40,8 @@ final class WorkerSpeeds {
   private final Average superstepTimes = new Average();
   private double loadMillis;
   private double checkpointMillis;
+  private double lastMoveMillis;
+  private boolean isMoveUnmeasured;
   private int optionalMoveCount;
 
   /** Records the time that a worker spent on a superstep of all its partitions, without waits. */
@@ -60,18 +63,43 @@ final class WorkerSpeeds {
     checkpointMillis = millis;
   }
 
-  /** Records a move that neither emptied a worker nor employed an idle one. */
-  void countOptionalMove() {
-    optionalMoveCount++;
+  /** Records a move. An optional one neither emptied a worker nor employed an idle one. */
+  void countMove(boolean isOptional) {
+    optionalMoveCount += isOptional ? 1 : 0;
+    isMoveUnmeasured = true;
+  }
+
+  /** Takes the duration of every superstep, and keeps that of the first one after a move. */
+  void measureMove(double superstepMillis) {
+    if (isMoveUnmeasured) {
+      isMoveUnmeasured = false;
+      lastMoveMillis = superstepMillis - getSuperstepMillis();
+    }
   }
 
   /**
-   * Returns what a move must repay: a checkpoint, and new inboxes. It doubles with each optional
-   * move, since repeated ones show that the speeds do not predict the gain.
+   * Returns what a move must repay: as much as the last one cost, and at least a checkpoint and new
+   * inboxes. It doubles with each optional move, since repeated ones show that the speeds do not
+   * predict the gain.
    */
   double getMoveMillis() {
-    return Math.scalb(
-        checkpointMillis + Math.min(loadMillis, 2 * getSuperstepMillis()), optionalMoveCount);
+    double estimate = checkpointMillis + Math.min(loadMillis, 3 * getSuperstepMillis());
+    return Math.scalb(Math.max(estimate, lastMoveMillis), optionalMoveCount);
+  }
+
+  /**
+   * Returns the share of a superstep in which the slowest worker is busy, and which a move can
+   * shorten.
+   */
+  double getBusyFraction(List<WorkerInfo> workers) {
+    double slowestMillis =
+        workers.stream()
+            .map(worker -> busyTimes.get(worker.getIncarnation()))
+            .filter(Objects::nonNull)
+            .mapToDouble(busy -> busy.millis / busy.weight)
+            .max()
+            .orElse(0);
+    return slowestMillis == 0 ? 1 : slowestMillis / Math.max(slowestMillis, getSuperstepMillis());
   }
 
   /** Records a whole superstep, which includes the waits for the network. */
@@ -99,22 +127,20 @@ final class WorkerSpeeds {
   double[] estimateSpeeds(List<WorkerInfo> workers) {
     double cost = 0;
     double threadMillis = 0;
-    double slowestMillis = 0;
+
     for (WorkerInfo worker : workers) {
       Average busy = busyTimes.get(worker.getIncarnation());
       if (busy != null) {
         cost += busy.cost;
         threadMillis += busy.millis * worker.getThreadCount();
-        slowestMillis = Math.max(slowestMillis, busy.millis / busy.weight);
       }
     }
     boolean isMeasured = cost > 0 && threadMillis > 0;
     double threadSpeed = isMeasured ? cost / threadMillis : NOMINAL_THREAD_SPEED;
-    double busyFraction =
-        isMeasured ? slowestMillis / Math.max(slowestMillis, getSuperstepMillis()) : 1;
+    double busyFraction = getBusyFraction(workers);
     double typicalSpeed =
         workers.stream()
-            .mapToDouble(this::getBestThreadSpeed)
+            .mapToDouble(worker -> getThreadSpeed(worker, 0.5))
             .filter(speed -> speed > 0)
             .average()
             .orElse(0);
@@ -129,20 +155,25 @@ final class WorkerSpeeds {
   }
 
   private double getDeviation(WorkerInfo worker, double typicalSpeed) {
-    double speed = getBestThreadSpeed(worker);
-    boolean isTypical =
-        speed == 0 || Math.max(speed / typicalSpeed, typicalSpeed / speed) < MIN_DEVIATION;
-    return isTypical ? 1 : speed / typicalSpeed;
+    double upperSpeed = getThreadSpeed(worker, PERSISTENCE);
+    if (upperSpeed == 0) {
+      return 1;
+    }
+    double deviation =
+        Math.clamp(typicalSpeed, getThreadSpeed(worker, 1 - PERSISTENCE), upperSpeed)
+            / typicalSpeed;
+    return Math.max(deviation, 1 / deviation) < MIN_DEVIATION ? 1 : deviation;
   }
 
-  /** Returns the best speed in a full window, or 0. Noise only ever slows a superstep down. */
-  private double getBestThreadSpeed(WorkerInfo worker) {
+  /** Returns a quantile of the speeds in a full window, or 0. */
+  private double getThreadSpeed(WorkerInfo worker, double quantile) {
     ArrayDeque<Double> speeds = recentSpeeds.get(worker.getIncarnation());
     int requiredCount =
         Math.clamp(
             (long) (FULL_WINDOW_MILLIS / getSuperstepMillis()), MIN_WINDOW_LENGTH, WINDOW_LENGTH);
     return speeds == null || speeds.size() < requiredCount
         ? 0
-        : Collections.max(speeds) / worker.getThreadCount();
+        : speeds.stream().sorted().toList().get((int) (quantile * speeds.size()))
+            / worker.getThreadCount();
   }
 }

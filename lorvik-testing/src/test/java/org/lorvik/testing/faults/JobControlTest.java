@@ -63,10 +63,8 @@ final class JobControlTest extends FaultTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"pagerank", "sssp"})
   void addsAndDrainsWorkerWithoutRecomputing(String algorithm) throws Exception {
-    // A new worker has its share after the second checkpoint at the latest.
-    int movedSuperstep = 2 * CHECKPOINT_SUPERSTEP + 1;
     runUntil(algorithm, 2);
-    gate.holdSuperstep(movedSuperstep);
+    gate.holdSuperstep(FAULT_SUPERSTEP);
     List<String> oldWorkers = cluster.listProcessIds("w");
     cluster.getProcesses().addWorkers(1);
     List<String> newWorkers = new ArrayList<>(cluster.listProcessIds("w"));
@@ -74,9 +72,9 @@ final class JobControlTest extends FaultTestBase {
     String newWorker = newWorkers.getFirst();
     try {
       gate.releaseSuperstep(2);
-      assertThat(awaitBlockedWorkers(movedSuperstep, oldWorkers.size() + 1)).contains(newWorker);
+      assertThat(awaitBlockedWorkers(FAULT_SUPERSTEP, oldWorkers.size() + 1)).contains(newWorker);
       client.drainWorker(newWorker);
-      gate.releaseSuperstep(movedSuperstep);
+      gate.releaseSuperstep(FAULT_SUPERSTEP);
       checkCompletion();
     } finally {
       cluster.getProcesses().destroyProcess(newWorker);

@@ -1,0 +1,51 @@
+package org.lorvik.engine.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.proto.WorkerInfo;
+
+class WorkerSpeedsTest {
+  private final WorkerSpeeds speeds = new WorkerSpeeds();
+
+  @Test
+  void countsPersistentSlowness() {
+    assertThat(measureRelativeSpeed(_ -> 400)).isCloseTo(0.5, within(0.1));
+  }
+
+  @Test
+  void ignoresIntermittentSlowness() {
+    assertThat(measureRelativeSpeed(superstep -> superstep % 4 == 0 ? 200 : 400)).isEqualTo(1);
+  }
+
+  @Test
+  void chargesMeasuredStallOfLastMove() {
+    speeds.addSuperstepTime(100);
+    speeds.countMove(true);
+    speeds.measureMove(5100);
+    speeds.measureMove(100);
+
+    assertThat(speeds.getMoveMillis()).isEqualTo(10_000);
+  }
+
+  /** Returns the speed of one worker with the given busy times, relative to 19 that take 200 ms. */
+  private double measureRelativeSpeed(IntToDoubleFunction busyMillis) {
+    List<WorkerInfo> workers =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index -> WorkerInfo.newBuilder().setIncarnation(index).setThreadCount(1).build())
+            .toList();
+    for (int superstep = 0; superstep < 20; superstep++) {
+      speeds.addSuperstepTime(400);
+      for (int worker = 0; worker < workers.size(); worker++) {
+        speeds.addBusyTime(worker, 1000, worker == 0 ? busyMillis.applyAsDouble(superstep) : 200);
+      }
+    }
+    double[] estimates = speeds.estimateSpeeds(workers);
+    return estimates[0] / estimates[1];
+  }
+}
