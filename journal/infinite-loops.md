@@ -29,3 +29,7 @@ alternately, six times each, with equal output hashes.
 |---|---|---|
 | PageRank, 60 iterations | 3.6 to 4.1 | 4.0 to 4.3 |
 | Label propagation, 10 iterations | 2.3 to 2.7 | 2.7 to 3.2 |
+
+The difference is about 0.3 s per job in both. It is probably the compilation of each job's new classes, which a built-in program needs once per worker; no profile confirmed that.
+On a loaded machine, only as a guide: a vectorized loop took 0.032 to 0.034 ns of CPU time per element with and without the checks, and PageRank's median superstep
+after the tenth, on one thread, was 53, 51 and 45 ms built in, and 77, 47 and 44 ms from the jar.

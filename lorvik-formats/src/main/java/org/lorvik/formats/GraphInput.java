@@ -140,6 +140,10 @@ public final class GraphInput {
     } else {
       TextReader.readRange(file, split.offset(), endOffset, output);
     }
-    return new SplitSummary(output.hasWeights, output.invalidWeightMessage);
+    return new SplitSummary(
+        output.hasWeights,
+        output.invalidWeightMessage,
+        output.declaredEdgeCount,
+        output.edgeLineCount);
   }
 }

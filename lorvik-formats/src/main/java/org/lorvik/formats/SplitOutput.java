@@ -9,6 +9,8 @@ final class SplitOutput {
   private final @Nullable StringEdgeSink stringSink;
   boolean hasWeights;
   String invalidWeightMessage = "";
+  long declaredEdgeCount = -1;
+  long edgeLineCount;
 
   SplitOutput(@Nullable EdgeSink sink, @Nullable StringEdgeSink stringSink) {
     this.sink = sink;

@@ -13,7 +13,6 @@ final class TextReader {
   private final boolean hasStringIds;
   private final StringId sourceId = new StringId();
   private final StringId targetId = new StringId();
-  private long edgeCount;
 
   private TextReader(InputFile file, TextLayout layout, LineBuffer lines, SplitOutput output) {
     this.file = file;
@@ -30,6 +29,7 @@ final class TextReader {
       throws IOException {
     TextLayout layout = Preamble.detectLayout(file);
     output.invalidWeightMessage = layout.columns.weightProblem();
+    output.declaredEdgeCount = layout.declaredEdgeCount;
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextReader reader = new TextReader(file, layout, lines, output);
       reader.readLines();
@@ -279,7 +279,7 @@ final class TextReader {
 
   private void addEdge(long source, long target, double weight) throws IOException {
     if (layout.declaredEdgeCount >= 0) {
-      edgeCount++;
+      output.edgeLineCount++;
       checkDeclaredRange(source, layout.declaredSourceCount);
       checkDeclaredRange(target, layout.declaredTargetCount);
     }
@@ -302,9 +302,8 @@ final class TextReader {
   }
 
   private void applyDeclaredCounts(boolean isWholeFile) {
-    if (isWholeFile && edgeCount != layout.declaredEdgeCount) {
-      throw file.createError(
-          "the file declares %d edges, but has %d".formatted(layout.declaredEdgeCount, edgeCount));
+    if (isWholeFile) {
+      SplitSummary.checkEdgeCount(file.location, layout.declaredEdgeCount, output.edgeLineCount);
     }
     for (long id = 1; id <= layout.declaredSourceCount; id++) {
       output.getSink().addVertex(id);

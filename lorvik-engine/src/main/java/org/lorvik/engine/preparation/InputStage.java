@@ -1,9 +1,12 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.DeclaredSplit;
 import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.InputSpec;
@@ -70,7 +73,23 @@ final class InputStage implements PreparationStage {
     if (results.getHasLargeId()) {
       return new NextStep.RunStage(planner.getState().toBuilder().clearSmallIdLimit());
     }
+    checkDeclaredCounts(results);
     return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
+  }
+
+  /** Detects a truncated file that several tasks read. */
+  private static void checkDeclaredCounts(PreparationResult results) {
+    Map<String, Long> lineCounts =
+        results.getDeclaredSplitsList().stream()
+            .collect(
+                Collectors.toMap(
+                    DeclaredSplit::getLocation, DeclaredSplit::getEdgeLineCount, Long::sum));
+    for (DeclaredSplit split : results.getDeclaredSplitsList()) {
+      SplitSummary.checkEdgeCount(
+          split.getLocation(),
+          split.getDeclaredEdgeCount(),
+          lineCounts.getOrDefault(split.getLocation(), 0L));
+    }
   }
 
   /** Chooses the partition bounds from the samples in {@code results}, and plans {@code phase}. */
@@ -137,7 +156,15 @@ final class InputStage implements PreparationStage {
       InputSplit inputSplit =
           new InputSplit(
               split.getLocation(), split.getOffset(), split.getLength(), split.getFormat());
-      String message = reader.readSplit(inputSplit).invalidWeightMessage();
+      SplitSummary summary = reader.readSplit(inputSplit);
+      if (summary.declaredEdgeCount() >= 0) {
+        result
+            .addDeclaredSplitsBuilder()
+            .setLocation(split.getLocation())
+            .setDeclaredEdgeCount(summary.declaredEdgeCount())
+            .setEdgeLineCount(summary.edgeLineCount());
+      }
+      String message = summary.invalidWeightMessage();
       if (!message.isEmpty() && result.getInvalidWeightMessagesCount() == 0) {
         result.addInvalidWeightMessages(message);
       }
