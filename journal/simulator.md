@@ -91,7 +91,7 @@ and one leadership's commands apply in order and never after a successor's. The 
 ## Known limits that the checks allow
 
 - The engine cannot tell five external kills without progress from a partition that kills its workers, so it fails such a job visibly.
-- `sendAlongEdge` and `getEdgeWeight` may read edge lists during a superstep. A storage outage then evicts the worker instead of pausing the job.
+- `sendAlongEdge` and `getEdgeWeight` may read edge lists during a superstep. A real worker blocks during a storage outage, and the job pauses (`PauseTest`). Simulated work cannot block, so there the worker is evicted.
 - With checkpoint interval 0 there is no log, so any new epoch, also a leader change, restarts from the input.
 - A job fails for lack of memory if it does not fit on the workers present when it starts, even if more are about to join. `--min-workers` avoids that.
 - Inputs are text files. Stored graphs as input, and import and generate jobs, are not simulated.

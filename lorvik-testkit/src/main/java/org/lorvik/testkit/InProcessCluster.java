@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.BufferPool;
@@ -119,7 +120,8 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   private ShardSet createWorker() {
-    return new ShardSet(job.storage(), pool, executor, MEMORY_LOG, () -> 0, () -> false);
+    return new ShardSet(
+        job.storage(), pool, executor, MEMORY_LOG, () -> 0, ReadRetryPolicy.NONE, () -> false);
   }
 
   private void loadShard(int worker) throws IOException {

@@ -26,9 +26,20 @@ public final class PartitionTopology implements AutoCloseable {
   // Indexed by direction and by whether the weights are loaded.
   private final @Nullable Adjacency[] edgeLists = new Adjacency[4];
 
-  /** Loads the vertices, and the layouts and edge lists that {@code channels} are known to need. */
+  // The constructor's caller retries its reads.
+  private ReadRetryPolicy retryPolicy = ReadRetryPolicy.NONE;
+
+  /**
+   * Loads the vertices, and the layouts and edge lists that {@code channels} are known to need.
+   *
+   * @param laterRetryPolicy applies to the edge lists that are read during a superstep
+   */
   public PartitionTopology(
-      StoredGraph graph, int partition, long firstVertexIndex, List<BoundChannel> channels)
+      StoredGraph graph,
+      int partition,
+      long firstVertexIndex,
+      List<BoundChannel> channels,
+      ReadRetryPolicy laterRetryPolicy)
       throws IOException {
     this.graph = graph;
     this.partition = partition;
@@ -51,6 +62,7 @@ public final class PartitionTopology implements AutoCloseable {
       close();
       throw exception;
     }
+    retryPolicy = laterRetryPolicy;
   }
 
   public int getPartition() {
@@ -100,11 +112,13 @@ public final class PartitionTopology implements AutoCloseable {
     boolean withWeights = needsWeights && graph.isWeighted();
     int index = withWeights || edgeLists[weightedIndex] != null ? weightedIndex : weightedIndex - 1;
     Adjacency edges = edgeLists[index];
-    if (edges == null) {
+    for (int attemptCount = 1; edges == null; attemptCount++) {
       try {
         edges = graph.loadAdjacency(partition, direction, withWeights);
       } catch (IOException exception) {
-        throw new EdgeLoadException(exception);
+        if (!retryPolicy.awaitRetry(exception, attemptCount)) {
+          throw new EdgeLoadException(exception);
+        }
       }
       edgeLists[index] = edges;
     }

@@ -37,6 +37,8 @@ final class EpochBarrier {
   private final Set<Long> awaitedOwners;
   private final Map<Integer, SuperstepRecord> handedRecords = new HashMap<>();
   private final Map<Long, String> storageErrors = new LinkedHashMap<>();
+  // The owners whose superstep waits for storage.
+  private final Set<Long> blockedOwners = new HashSet<>();
   private final OutputManifest.Builder output = OutputManifest.newBuilder();
   private boolean isSynced;
   private boolean isRecovering;
@@ -79,7 +81,8 @@ final class EpochBarrier {
 
   /** Returns why no superstep can run, or "". */
   String getPauseReason() {
-    if (storageErrors.isEmpty() || (isSynced && !isWritingOutput && !isHeld)) {
+    if (storageErrors.isEmpty()
+        || (isSynced && !isWritingOutput && !isHeld && blockedOwners.isEmpty())) {
       return isHeld && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
           : "";
@@ -92,8 +95,15 @@ final class EpochBarrier {
     long incarnation = worker.getIncarnation();
     if (message.hasFailure()) {
       storageErrors.putIfAbsent(incarnation, message.getFailure().getMessage());
-      checkpoints.markFailing();
+      if (message.getFailure().getBlocksSuperstep()) {
+        blockedOwners.add(incarnation);
+      } else {
+        checkpoints.markFailing();
+      }
     } else if (message.hasSuperstepDone()) {
+      if (blockedOwners.remove(incarnation)) {
+        storageErrors.remove(incarnation);
+      }
       addProgress(message.getSuperstepDone());
       if (isNormalSuperstep(message.getSuperstepDone().getReports(0).getSuperstep())) {
         owners.addMeasurements(worker, message.getSuperstepDone());
@@ -104,6 +114,7 @@ final class EpochBarrier {
       storageErrors.remove(incarnation);
       checkpoints.addBlocks(message.getCheckpointWritten().getBlocksList());
     } else if (awaitedOwners.remove(incarnation)) {
+      blockedOwners.remove(incarnation);
       storageErrors.remove(incarnation);
       addProgress(message.getSynced());
       TopValues.mergeOutput(output, message.getOutputWritten(), job.getRun().getTopCount());

@@ -84,6 +84,17 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   @Override
+  public boolean sleepInWork(long millis) {
+    try {
+      Thread.sleep(millis);
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  @Override
   public <T> void submitWork(
       Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
     requireNonNull(executorsByLane.get(lane))

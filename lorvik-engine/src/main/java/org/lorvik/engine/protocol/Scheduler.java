@@ -26,7 +26,11 @@ public interface Scheduler {
   /** Returns a value that no other process or call is expected to return. */
   long nextRandomLong();
 
+  /** Also callable from background work. */
   void scheduleCallback(long delayMillis, Runnable callback);
+
+  /** Blocks the calling background work. Returns false if it was interrupted or cannot block. */
+  boolean sleepInWork(long millis);
 
   /** Runs {@code work}, which returns a non-null value, and then exactly one of the callbacks. */
   <T> void submitWork(

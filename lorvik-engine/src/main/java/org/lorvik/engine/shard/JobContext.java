@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.PartitionRunner;
+import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferPool;
@@ -24,6 +25,7 @@ final class JobContext implements AutoCloseable {
   final BufferPool pool;
   final ParallelExecutor executor;
   final LongSupplier clock;
+  final ReadRetryPolicy retryPolicy;
   final boolean keepsLog;
   final String inputLocation;
   final RunSpec run;
@@ -40,6 +42,7 @@ final class JobContext implements AutoCloseable {
       BufferPool pool,
       ParallelExecutor executor,
       LongSupplier clock,
+      ReadRetryPolicy retryPolicy,
       BooleanSupplier hasJobEnded,
       BooleanSupplier isShardObsolete)
       throws IOException {
@@ -47,6 +50,7 @@ final class JobContext implements AutoCloseable {
     this.pool = pool;
     this.executor = executor;
     this.clock = clock;
+    this.retryPolicy = retryPolicy;
     this.isCancelled = () -> hasJobEnded.getAsBoolean() || isShardObsolete.getAsBoolean();
     this.inputLocation = configuration.getRun().getInput().getLocation();
     this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;

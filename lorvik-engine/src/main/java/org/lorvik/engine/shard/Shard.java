@@ -207,7 +207,8 @@ final class Shard implements AutoCloseable {
       if (entry == null) {
         long firstVertexIndex = context.exchange.getFirstKeys(KeySpace.INDEX)[id];
         topologies[index] =
-            new PartitionTopology(context.graph, id, firstVertexIndex, context.channels);
+            new PartitionTopology(
+                context.graph, id, firstVertexIndex, context.channels, context.retryPolicy);
       } else {
         partitions[index] = entry.partition();
         topologies[index] = entry.partition().getTopology();

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.job.Failures;
@@ -44,6 +45,7 @@ public final class ShardSet implements AutoCloseable {
   private final ParallelExecutor executor;
   private final LogSink logSink;
   private final LongSupplier clock;
+  private final ReadRetryPolicy retryPolicy;
   private final BooleanSupplier isCancelled;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
   private volatile IntPredicate isAnnounced = _ -> true;
@@ -64,12 +66,14 @@ public final class ShardSet implements AutoCloseable {
       ParallelExecutor executor,
       LogSink logSink,
       LongSupplier clock,
+      ReadRetryPolicy retryPolicy,
       BooleanSupplier isCancelled) {
     this.storage = storage;
     this.pool = pool;
     this.executor = executor;
     this.logSink = logSink;
     this.clock = clock;
+    this.retryPolicy = retryPolicy;
     this.isCancelled = isCancelled;
   }
 
@@ -91,7 +95,14 @@ public final class ShardSet implements AutoCloseable {
     if (context == null) {
       context =
           new JobContext(
-              configuration, storage, pool, executor, clock, isCancelled, this::isShardObsolete);
+              configuration,
+              storage,
+              pool,
+              executor,
+              clock,
+              retryPolicy,
+              isCancelled,
+              this::isShardObsolete);
     }
     CheckpointManifest checkpoint =
         configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;

@@ -114,6 +114,12 @@ final class WorkerEpoch {
                 Failure.newBuilder().setKind(Failure.Kind.MEMORY_LIMIT).setMessage(message)));
   }
 
+  void reportBlockedSuperstep(Failure failure) {
+    LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, number, failure.getMessage());
+    sendMessage(
+        WorkerMessage.newBuilder().setFailure(failure.toBuilder().setBlocksSuperstep(true)));
+  }
+
   void reportUnreachablePeer(long peerIncarnation) {
     if (peers.isOwner(peerIncarnation)) {
       sendMessage(WorkerMessage.newBuilder().setPeerUnreachable(peerIncarnation));

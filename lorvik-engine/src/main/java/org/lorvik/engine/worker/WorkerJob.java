@@ -1,5 +1,6 @@
 package org.lorvik.engine.worker;
 
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -7,9 +8,11 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
@@ -45,6 +48,7 @@ final class WorkerJob {
             resources.executor(),
             logWriter,
             channel.scheduler::getMonotonicNanos,
+            this::awaitReadRetry,
             channel::isClosed);
   }
 
@@ -158,6 +162,24 @@ final class WorkerJob {
         () -> shards.configureShards(message.getPreload(), placeholders),
         _ -> channel.sendMessage(answer),
         _ -> channel.sendMessage(answer));
+  }
+
+  /** Runs on a compute thread, whose superstep waits for storage. */
+  private boolean awaitReadRetry(IOException exception, int attemptCount) {
+    Failure failure = Failures.classifyFailure(exception);
+    if (channel.isClosed() || !Failures.shouldRetry(failure, attemptCount)) {
+      return false;
+    }
+    if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
+      channel.scheduler.scheduleCallback(
+          0,
+          () -> {
+            if (epoch != null) {
+              epoch.reportBlockedSuperstep(failure);
+            }
+          });
+    }
+    return channel.scheduler.sleepInWork(Failures.getRetryDelayMillis(attemptCount));
   }
 
   private void closeEpoch() {

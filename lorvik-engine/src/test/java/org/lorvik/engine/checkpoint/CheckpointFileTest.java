@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
@@ -136,7 +137,8 @@ class CheckpointFileTest {
     Partition[] partitions = new Partition[graph.getPartitionCount()];
     for (int index = 0; index < partitions.length; index++) {
       PartitionTopology topology =
-          new PartitionTopology(graph, index, graph.getFirstVertexIndexes()[index], List.of());
+          new PartitionTopology(
+              graph, index, graph.getFirstVertexIndexes()[index], List.of(), ReadRetryPolicy.NONE);
       partitions[index] = new Partition(topology, schema, List.of(), pool);
     }
     return partitions;

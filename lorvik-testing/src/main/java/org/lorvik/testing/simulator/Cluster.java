@@ -114,7 +114,8 @@ final class Cluster {
       explanations = List.of(Fault.FAIL_ALLOCATION);
       countEvent("eviction for memory");
     } else if (cause.contains("simulated outage")) {
-      // Edge lists that a program did not declare are read during a superstep, which cannot wait.
+      // Edge lists that a program did not declare are read during a superstep. A real worker blocks
+      // until storage returns, but simulated work cannot.
       explanations = List.of(Fault.STORAGE_OUTAGE, Fault.HOLD_STORAGE_OUTAGE);
       countEvent("eviction for storage");
     } else {

@@ -120,6 +120,12 @@ final class SimulatedProcess implements Scheduler {
     }
   }
 
+  /** Simulated work runs in one instant. */
+  @Override
+  public boolean sleepInWork(long millis) {
+    return false;
+  }
+
   @Override
   public <T> void submitWork(
       Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {

@@ -12,10 +12,12 @@ import org.lorvik.api.VertexProgram;
 public final class GatedProgram implements VertexProgram {
   private final VertexProgram delegate;
   private final Gate gate;
+  private final long weightSuperstep;
   private int lastSuperstep = -1;
 
   public GatedProgram(Schema schema, Parameters parameters) throws ReflectiveOperationException {
     this.gate = new Gate(Path.of(parameters.getString("gate")));
+    this.weightSuperstep = parameters.getLong("weight_superstep", -1);
     this.delegate =
         Algorithms.findProgramClass(parameters.getString("algorithm"))
             .orElseThrow()
@@ -31,6 +33,10 @@ public final class GatedProgram implements VertexProgram {
     }
     if (gate.skipsVertices()) {
       return;
+    }
+    if (vertex.getSuperstep() == weightSuperstep && vertex.getOutDegree() > 0) {
+      // The worker reads the weights from storage now, unless the algorithm declared them.
+      vertex.getEdgeWeight(0);
     }
     delegate.computeVertex(vertex);
   }

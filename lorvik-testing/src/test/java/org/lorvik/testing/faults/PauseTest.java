@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.client.JobRequest;
@@ -51,6 +52,20 @@ final class PauseTest extends FaultTestBase {
     cluster.disconnectStorage(job);
     gate.releaseSuperstep(2);
     checkPause(cluster.getStorageDirectory().toString());
+    assertThat(getEvents("worker_lost")).isEmpty();
+  }
+
+  @Test
+  void pausesWhenStorageIsDownWhileASuperstepReadsEdges() throws Exception {
+    JobRequest request =
+        workload
+            .useTextInput(createRequest("bfs"), "bfs")
+            .setField("run.program.parameters.weight_superstep", "2");
+    runUntil("bfs", request, 2);
+    cluster.disconnectStorage(job);
+    gate.releaseSuperstep(2);
+    assertThat(awaitState(JobState.PAUSED).superstep()).isEqualTo(1);
+    checkPause("storage is unavailable");
     assertThat(getEvents("worker_lost")).isEmpty();
   }
 
