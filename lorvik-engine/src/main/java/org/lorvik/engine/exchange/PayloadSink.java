@@ -7,4 +7,9 @@ import org.lorvik.engine.proto.ShardAssignment;
 @FunctionalInterface
 public interface PayloadSink {
   void sendPayload(int sourceShard, ShardAssignment target, int partIndex, NativeBuffer payload);
+
+  /** Returns whether the sink discards all further parts, so that they need not be built. */
+  default boolean isAbandoned() {
+    return false;
+  }
 }

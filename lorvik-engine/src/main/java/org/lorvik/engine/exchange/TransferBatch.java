@@ -39,6 +39,9 @@ final class TransferBatch {
     context.executor.runLoop(
         parts.size(),
         (_, index) -> {
+          if (sink.isAbandoned()) {
+            return;
+          }
           PlannedPart part = parts.get(index);
           NativeBuffer payload = part.builder().buildPayload();
           if (part.target().getIncarnation() != source.getIncarnation()) {

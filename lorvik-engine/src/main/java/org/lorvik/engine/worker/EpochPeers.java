@@ -16,7 +16,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Frame;
 
-/** The placement of one epoch, and the routing of frames in it. Immutable. */
+/** The placement of one epoch, and the routing of frames in it. Thread-safe. */
 final class EpochPeers {
   // Below this size, a frame's fixed cost exceeds that of a second hop (journal/routing.md).
   private static final int MIN_DIRECT_PART_BYTES = 16 << 10;
@@ -35,6 +35,7 @@ final class EpochPeers {
   private final Map<Long, Integer> ownerIndexes = new HashMap<>();
   private final int ownIndex;
   private final @Nullable RoutingGrid grid;
+  private volatile boolean hasEpochEnded;
 
   EpochPeers(JobChannel channel, long epoch, Configure configuration) {
     this.channel = channel;
@@ -126,6 +127,14 @@ final class EpochPeers {
         && shardIds.get(frame.sourceShard())
         && owners.get(getOwnerIndex(frame.sourceShard())).getIncarnation()
             == frame.senderIncarnation();
+  }
+
+  void endEpoch() {
+    hasEpochEnded = true;
+  }
+
+  boolean hasEpochEnded() {
+    return hasEpochEnded;
   }
 
   boolean usesGrid() {

@@ -94,6 +94,7 @@ final class EpochReceiver implements AutoCloseable {
 
   @Override
   public void close() {
+    peers.endEpoch();
     ownInputs.closeInputs();
     relayInputs.closeInputs();
   }

@@ -41,9 +41,15 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean isAbandoned() {
+    return peers.hasEpochEnded();
+  }
+
   /** Sends the bundles, once {@code sourceShards} have passed all their parts to this sink. */
   void sendBundles(List<ShardAssignment> sourceShards) {
-    if (!sourceShards.isEmpty()) {
+    // Parts may have been skipped, and a bundle would tell a receiver that none is missing.
+    if (!sourceShards.isEmpty() && !isAbandoned()) {
       sendBundles(
           peers.usesGrid() ? Frame.Kind.RELAY_BUNDLE : Frame.Kind.BUNDLE,
           round.firstHops(),
