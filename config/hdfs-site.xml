@@ -29,4 +29,10 @@
   <!-- The same timeouts as the client, so that it learns which DataNode of a pipeline is silent. -->
   <property name="dfs.client.socket-timeout" value="3000"/>
   <property name="dfs.datanode.socket.write.timeout" value="10000"/>
+
+  <!-- The size of the packets that a DataNode sends to a reader. -->
+  <property name="io.file.buffer.size" value="262144"/>
+
+  <!-- Hundreds of workers commit files at once. -->
+  <property name="dfs.namenode.handler.count" value="64"/>
 </configuration>

@@ -12,7 +12,7 @@ import java.util.Optional;
 
 /** Selects the backend by the location's scheme. S3 and HDFS are loaded on first use. */
 public final class RoutingStorage implements Storage, AutoCloseable {
-  private static final int REMOTE_REQUEST_CONCURRENCY = 8;
+
   private final FileStorage fileStorage = new FileStorage();
   private final Map<String, Storage> remoteBackends = new HashMap<>();
   private boolean isClosed;
@@ -21,7 +21,8 @@ public final class RoutingStorage implements Storage, AutoCloseable {
 
   @Override
   public int getRequestConcurrency(String location) {
-    return location.startsWith("file:") ? 1 : REMOTE_REQUEST_CONCURRENCY;
+    // Each open S3 output buffers 8 MiB on the heap.
+    return location.startsWith("file:") ? 1 : location.startsWith("hdfs:") ? 16 : 8;
   }
 
   @Override

@@ -58,7 +58,7 @@ public final class CheckpointReader {
       throw new CorruptFileException(location, "wrong index entry of partition " + id);
     }
     try (NativeBuffer state = NativeBuffer.allocate(size)) {
-      storage.readFully(location, block.getOffset() + offset, state.getSegment());
+      storage.readImmutableRange(location, block.getOffset() + offset, state.getSegment());
       int checksum = NativeMemory.computeChecksum(state.getSegment());
       if (checksum != prefix.getInt(entry + 2 * Long.BYTES)) {
         throw new CorruptFileException(location, "wrong checksum of partition " + id);
@@ -74,7 +74,7 @@ public final class CheckpointReader {
       ByteBuffer expected =
           CheckpointFormat.createPrefix(manifest.getDirectory(), manifest.getSuperstep(), block);
       prefix = ByteBuffer.allocate(expected.capacity()).order(expected.order());
-      storage.readFully(location, block.getOffset(), MemorySegment.ofBuffer(prefix));
+      storage.readImmutableRange(location, block.getOffset(), MemorySegment.ofBuffer(prefix));
       if (!expected.flip().equals(prefix.slice(0, CheckpointFormat.HEADER_BYTES))) {
         throw new CorruptFileException(location, "wrong magic number, version or identity");
       }

@@ -23,9 +23,9 @@ final class HdfsOutput extends AtomicOutput {
     this.fileSystem = fileSystem;
     this.path = path;
     temporaryPath = new Path(path.getParent(), TemporaryNames.createName());
-    // An erasure-coded file ignores hsync, so the file is replicated in any directory.
+    // An erasure-coded file is never synced, so the file is replicated in any directory.
     var builder = fileSystem.createFile(temporaryPath).recursive().replicate();
-    // hsync covers only the last block; syncBlock covers the others.
+    // Each DataNode syncs a block before it acknowledges the block's end, so close needs no hsync.
     stream = builder.syncBlock().build();
   }
 
@@ -42,7 +42,7 @@ final class HdfsOutput extends AtomicOutput {
   protected void publishContent() throws IOException {
     // Temporary files are synced too. The NameNode records their blocks durably, and would stay in
     // safe mode after a power loss if the DataNodes had lost them.
-    stream.hsync();
+
     stream.close();
     fileSystem.rename(temporaryPath, path, Options.Rename.OVERWRITE);
   }
