@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.function.DoubleBinaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
@@ -12,6 +13,8 @@ import org.lorvik.engine.proto.LayoutKey;
 final class ChannelWriter {
   private final BoundChannel channel;
   private final Outbox outbox;
+  // The JIT compiler does not inline the accessor while its return type is unloaded.
+  private final @Nullable DoubleBinaryOperator sourceFunction;
   private final long values;
   private final long absentBits;
   private final boolean usesOnlyOutEdges;
@@ -24,6 +27,7 @@ final class ChannelWriter {
     LayoutKey key = channel.layoutKey();
     this.channel = channel;
     this.outbox = outbox;
+    this.sourceFunction = channel.sourceFunction();
     this.values = outbox.getValuesAddress();
     this.absentBits = channel.spec().getAbsentBits();
     this.usesOnlyOutEdges =
@@ -39,7 +43,7 @@ final class ChannelWriter {
       return;
     }
     long bits = value;
-    DoubleBinaryOperator function = channel.sourceFunction();
+    DoubleBinaryOperator function = sourceFunction;
     if (function != null) {
       bits = channel.applyFunction(function, value, 1);
       if (bits == absentBits) {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** A list of (value, count) pairs that finds its most frequent value, and the smallest on a tie. */
 final class ModeCounter {
-  static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private long[] values = new long[64];
   // Input for a weighted search. Then each pair's running total.
@@ -67,14 +67,14 @@ final class ModeCounter {
   }
 
   /** Short lists get a sparser table, since a mispredicted probe costs more than an L1 line. */
-  static int getSlotBits(int length) {
+  private static int getSlotBits(int length) {
     return Integer.SIZE
         - Integer.numberOfLeadingZeros(length)
         + (length < 128 ? 4 : length < 2048 ? 2 : 1);
   }
 
   /** Math.max for non-negative values, which the JIT compiler cannot turn into a branch. */
-  static long getMax(long left, long right) {
+  private static long getMax(long left, long right) {
     return left - ((left - right) & ((left - right) >> 63));
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
@@ -13,9 +14,8 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * a time, so the table stays in the CPU cache however many distinct values there are.
  */
 final class ModeMerger implements AutoCloseable {
+  private static final int RANGES_PER_LIST = 4;
   private static final int SAMPLES_PER_RANGE = 64;
-  // Every range visits every run, so many runs need larger ranges.
-  private static final int MIN_PAIRS_PER_RUN = 4;
 
   private final ModeCounter counter;
   private final int maxListLength;
@@ -61,23 +61,27 @@ final class ModeMerger implements AutoCloseable {
 
   /** Returns the smallest most frequent value, or the absent bits, and empties the merger. */
   long takeMode() {
-    List<CountedRun> runs = new ArrayList<>(runCount + 1);
     long pairCount = listLength;
     for (int index = 0; index < runCount; index++) {
-      pairCount += openRun(index, runs);
+      pairCount += new CountedRun(runAddresses[index]).getRemainingCount();
     }
     long[] maxValues = {Long.MAX_VALUE};
     if (pairCount > maxListLength) {
-      if (listLength > 0) {
-        encodeList();
-        openRun(runCount - 1, runs);
-      }
+      encodeList();
       maxValues = chooseRanges();
+    }
+    @Nullable CountedRun[] runs = new CountedRun[runCount];
+    // Every range tests every run, so it reads this array instead of the cursors.
+    long[] nextValues = new long[runCount];
+    for (int index = 0; index < runCount; index++) {
+      CountedRun run = new CountedRun(runAddresses[index]);
+      runs[index] = run.moveToNext() ? run : null;
+      nextValues[index] = run.getValue();
     }
     long mode = ModeGather.ABSENT_BITS;
     long modeCount = 0;
     for (long maxValue : maxValues) {
-      long candidate = counter.findMode(takePairs(runs, maxValue), true);
+      long candidate = counter.findMode(takePairs(runs, nextValues, maxValue), true);
       if (counter.getModeCount() > modeCount) {
         modeCount = counter.getModeCount();
         mode = candidate;
@@ -99,16 +103,6 @@ final class ModeMerger implements AutoCloseable {
     runCount = 0;
   }
 
-  /** Adds a cursor at the run's first value to {@code runs}, and returns its pair count. */
-  private int openRun(int index, List<CountedRun> runs) {
-    CountedRun run = new CountedRun(runAddresses[index]);
-    int pairCount = run.getRemainingCount();
-    if (run.moveToNext()) {
-      runs.add(run);
-    }
-    return pairCount;
-  }
-
   private void encodeList() {
     long words = scratch.reserveLongs(CountedRun.getMaxWordCount(listLength));
     int wordCount = CountedRun.encodeValues(counter.reserveValues(listLength), listLength, words);
@@ -121,8 +115,7 @@ final class ModeMerger implements AutoCloseable {
 
   /** Returns each range's largest value, in ascending order. */
   private long[] chooseRanges() {
-    int rangeLength = Math.max(maxListLength / 4, MIN_PAIRS_PER_RUN * runCount);
-    int stride = Math.ceilDiv(rangeLength, SAMPLES_PER_RANGE);
+    int stride = Math.ceilDiv(maxListLength, RANGES_PER_LIST * SAMPLES_PER_RANGE);
     LongStream.Builder samples = LongStream.builder();
     int skippedCount = 0;
     for (int index = 0; index < runCount; index++) {
@@ -143,21 +136,22 @@ final class ModeMerger implements AutoCloseable {
   }
 
   /** Moves the pairs up to {@code maxValue} to the counter, and drops the runs that end. */
-  private int takePairs(List<CountedRun> runs, long maxValue) {
+  private int takePairs(@Nullable CountedRun[] runs, long[] nextValues, long maxValue) {
     int length = listLength;
     listLength = 0;
-    int keptCount = 0;
-    for (int index = 0; index < runs.size(); index++) {
-      CountedRun run = runs.get(index);
-      boolean hasValue = true;
-      for (; hasValue && run.getValue() <= maxValue; hasValue = run.moveToNext()) {
-        counter.setPair(length++, run.getValue(), run.getCount());
-      }
-      if (hasValue) {
-        runs.set(keptCount++, run);
+    for (int index = 0; index < runs.length; index++) {
+      CountedRun run = nextValues[index] <= maxValue ? runs[index] : null;
+      if (run != null) {
+        boolean hasValue = true;
+        for (; hasValue && run.getValue() <= maxValue; hasValue = run.moveToNext()) {
+          counter.setPair(length++, run.getValue(), run.getCount());
+        }
+        nextValues[index] = hasValue ? run.getValue() : Long.MAX_VALUE;
+        if (!hasValue) {
+          runs[index] = null;
+        }
       }
     }
-    runs.subList(keptCount, runs.size()).clear();
     return length;
   }
 }

@@ -13,7 +13,6 @@ import org.lorvik.engine.memory.CompilationBarrier;
 final class RowModes {
   private final ModeCounter counter;
   private final ModeMerger merger;
-  private final NarrowModeCounter narrowCounter = new NarrowModeCounter();
   private int[] pendingRows = new int[0];
   private int pendingCount;
   private long modes;
@@ -50,11 +49,7 @@ final class RowModes {
       return;
     }
     CompilationBarrier.runSeparately(() -> findMajorities(gather));
-    if (pendingCount > 0) {
-      boolean isNarrow =
-          NarrowModeCounter.canCount(gather.values() + Long.BYTES, vertexCount + importCount);
-      CompilationBarrier.runSeparately(() -> countRows(gather, isNarrow));
-    }
+    CompilationBarrier.runSeparately(() -> countRows(gather));
   }
 
   private void findLongestRuns(DistinctValues distinct) {
@@ -78,7 +73,7 @@ final class RowModes {
     pendingCount = keptCount;
   }
 
-  private void countRows(ModeGather gather, boolean isNarrow) {
+  private void countRows(ModeGather gather) {
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
       int start = gather.getRowStart(row);
@@ -86,8 +81,6 @@ final class RowModes {
       if (end - start > CountedRun.MAX_LENGTH) {
         merger.addRow(gather, row);
         setLong(modes, row, merger.takeMode());
-      } else if (isNarrow) {
-        setLong(modes, row, narrowCounter.findMode(gather, start, end));
       } else {
         int length = gather.copyValues(start, end, counter.reserveValues(end - start));
         setLong(modes, row, length == 0 ? ABSENT_BITS : counter.findMode(length, false));
