@@ -39,14 +39,15 @@ final class ExportStage implements PreparationStage {
     LayoutKey key = task.getState().getLayoutKey();
     long[] firstSlots = getProvisionalFirstSlots(graph, key);
     HubTargets hubs = key.getCounted() ? new HubTargets(graph, key.getDirection()) : null;
-    try (RecordSorter sortedEdges = new RecordSorter(task, 4);
+    try (EdgePrefetcher prefetcher =
+            new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
+        RecordSorter sortedEdges = new RecordSorter(task, 4);
         RecordSorter references = new RecordSorter(task, 8);
         SectionBuilder section = new SectionBuilder();
         SectionWriter writer = new SectionWriter(task, "exports")) {
       task.forEachPartition(
           partition -> {
-            try (PartitionEdges edges =
-                    new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted());
+            try (PartitionEdges edges = prefetcher.takeEdges();
                 ExportBuilder builder = new ExportBuilder(key, hubs, edges.getVertexCount())) {
               RecordSource remoteEdges = sink -> edges.scanEdges(sink, false, true);
               if (key.getCombined() || key.getCounted()) {

@@ -132,7 +132,8 @@ final class LayoutPlanner {
     return true;
   }
 
-  private NextStep planStage(PreparationPhase phase, String name, LayoutKey key) {
+  private NextStep planStage(PreparationPhase phase, String name, LayoutKey key)
+      throws IOException {
     ManifestReference destination =
         isStoredInput() && isSharedDirectoryWritable()
             ? Manifests.createSharedReference(name, getSharedDirectory()).toBuilder()
@@ -147,11 +148,18 @@ final class LayoutPlanner {
             .setManifest(GraphManifest.newBuilder().setName(name))
             .setDestination(destination)
             .setLayoutKey(key);
+    // The descriptor may have gained the in-edges of an earlier job.
+    StoredGraph currentGraph =
+        StoredGraph.open(context.storage(), descriptor.build().toByteString());
+    long[] firstIndexes = graph.getFirstVertexIndexes();
     return TaskBounds.assignTasks(
         context,
         state,
         graph.getPartitionCount(),
-        partition -> PreparedGraphs.countEdgesAndVertices(graph, partition));
+        partition ->
+            PartitionEdges.countEdges(currentGraph, partition, key.getDirection())
+                + firstIndexes[partition + 1]
+                - firstIndexes[partition]);
   }
 
   private boolean isSharedDirectoryWritable() {

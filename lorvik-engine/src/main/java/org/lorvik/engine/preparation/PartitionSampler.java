@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.SortedRun;
 
 /**
  * Chooses partition bounds from samples of the edges and of the vertices. Hashes select both
@@ -22,6 +23,7 @@ final class PartitionSampler implements AutoCloseable {
   private static final int MIN_EDGE_SAMPLE_COUNT = 4096;
   private static final int MAX_EDGE_SAMPLE_FLOOR = 1 << 22;
   private static final int VERTEX_SAMPLE_COUNT = 1 << 14;
+  private static final int EXPECTED_TASKS_PER_VERTEX = 32;
   private static final int LIMIT_UPDATE_INTERVAL = 4096;
   private static final double EDGE_HASH_RANGE = 0x1p62;
   private static final long EDGE_TAG = 0;
@@ -96,10 +98,7 @@ final class PartitionSampler implements AutoCloseable {
               task, results.getEdgeSampleRunsList(), new long[] {0, hashLimit}, 0, 1)) {
         reader.readPartition(0, (_, source, weight) -> samples.addRecord(source, EDGE_TAG, weight));
       }
-      try (ShuffleReader reader = new ShuffleReader(task, results.getVertexSampleRunsList())) {
-        reader.readPartition(0, (_, id, _) -> addVertex(id));
-      }
-      compactVertexSample();
+      readVertexSamples(results.getVertexSampleRunsList());
       vertexSample.scanRecords((_, id, weight) -> samples.addRecord(id, VERTEX_TAG, weight));
       double edgeCost = EDGE_HASH_RANGE / (double) hashLimit;
       double vertexCost = 0x1p64 / ((double) maxVertexHash + 0x1p63);
@@ -123,6 +122,22 @@ final class PartitionSampler implements AutoCloseable {
   public void close() {
     edgeSample.close();
     vertexSample.close();
+  }
+
+  /** Reads the tasks' smallest hashes first, and the others only if those are too few. */
+  private void readVertexSamples(List<SortedRun> runs) throws IOException {
+    double meanRange =
+        runs.stream().mapToDouble(run -> (double) run.getMaxKey() + 0x1p63).average().orElseThrow();
+    double fraction = Math.min(1, (double) EXPECTED_TASKS_PER_VERTEX / runs.size());
+    long[] firstHashes = {Long.MIN_VALUE, (long) (meanRange * fraction - 0x1p63)};
+    for (int range = 0;
+        range < firstHashes.length && vertexSample.getCount() < VERTEX_SAMPLE_COUNT;
+        range++) {
+      try (ShuffleReader reader = new ShuffleReader(task, runs, firstHashes, range, range + 1)) {
+        reader.readPartition(range, (_, id, _) -> addVertex(id));
+      }
+      compactVertexSample();
+    }
   }
 
   private static double getDefaultCount(long edgeCount) {

@@ -33,6 +33,7 @@ final class RowStage implements PreparationStage {
     private final SectionWriter writer;
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
+    private final EdgePrefetcher prefetcher;
     private final RecordSorter rowsBySlot;
 
     private final SectionBuilder section;
@@ -47,6 +48,7 @@ final class RowStage implements PreparationStage {
       key = task.getState().getLayoutKey();
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
       firstSlots = task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
+      prefetcher = new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
       rowsBySlot = new RecordSorter(task, 10);
 
       section = new SectionBuilder();
@@ -62,8 +64,7 @@ final class RowStage implements PreparationStage {
           (target, slot, weight) -> rowsBySlot.addRecord(slot, target - firstIndex, weight));
       // Entries ascend in both scans, so one counts each row's entries and the other places them.
       try (IntArray lengths = new IntArray(vertexCount);
-          PartitionEdges edges =
-              new PartitionEdges(graph, partition, key.getDirection(), key.getWeighted())) {
+          PartitionEdges edges = prefetcher.takeEdges()) {
         SectionWriter.checkElementCount(rowsBySlot.getRecordCount() + vertexCount);
         long localCount =
             edges.scanEdges(
@@ -104,6 +105,7 @@ final class RowStage implements PreparationStage {
 
     @Override
     public void close() {
+      prefetcher.close();
       rowsBySlot.close();
       section.close();
     }

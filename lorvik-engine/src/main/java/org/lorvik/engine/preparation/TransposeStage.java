@@ -11,11 +11,11 @@ final class TransposeStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     StoredGraph graph = task.openGraph();
-    try (RecordSorter sorter = RecordSorter.createForShuffle(task, 12)) {
+    try (EdgePrefetcher prefetcher = new EdgePrefetcher(task, graph, EdgeDirection.OUT, true);
+        RecordSorter sorter = RecordSorter.createForShuffle(task, 12)) {
       task.forEachPartition(
-          partition -> {
-            try (PartitionEdges edges =
-                new PartitionEdges(graph, partition, EdgeDirection.OUT, true)) {
+          _ -> {
+            try (PartitionEdges edges = prefetcher.takeEdges()) {
               edges.scanRecords(
                   (target, vertex, weight) ->
                       sorter.addRecord(target, edges.getFirstIndex() + vertex, weight));

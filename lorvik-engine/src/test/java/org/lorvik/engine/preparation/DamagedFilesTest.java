@@ -94,6 +94,26 @@ class DamagedFilesTest {
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
   }
 
+  @Property(tries = 10, seed = "3")
+  void damagedPrefetchedEdgesAreNamedAndMemoryIsFreed(@ForAll long seed) throws IOException {
+    TestCluster cluster = new TestCluster();
+    String text =
+        IntStream.range(0, 300)
+            .mapToObj(id -> id + " " + id / 2 + "\n")
+            .collect(Collectors.joining());
+    InputSpec input =
+        cluster.importGraph(cluster.writeInput(text).toBuilder().setPartitionCount(9).build());
+    String location = cluster.listFiles("mem:/graph/graph-edges").getFirst();
+    damageFile(cluster.files, location, false, new Random(seed));
+    cluster.useRemoteStorage();
+    long allocatedBytes = NativeAllocator.getAllocatedBytes();
+
+    assertThatThrownBy(() -> cluster.prepareGraph(input, TestCluster.requireLayouts(KEYS)))
+        .isInstanceOf(CorruptFileException.class)
+        .hasMessageContaining(location);
+    assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
   @Test
   void damagedStateFileIsNamed() throws IOException {
     TestCluster cluster = new TestCluster();

@@ -218,6 +218,21 @@ class GraphPreparationTest {
   }
 
   @Test
+  void boundsIgnoreHowManyTasksSampleTheVertices() throws IOException {
+    GenerateSpec.Builder spec =
+        GenerateSpec.newBuilder().setModel("web").setVertexCount(100_000).setEdgeCount(100_000);
+    cluster.generateGraph(spec.build(), "mem:/text");
+    InputSpec input = TestCluster.createInput("mem:/text").setPartitionCount(50).build();
+    GraphRequirements none = GraphRequirements.getDefaultInstance();
+    long[] expected = cluster.openGraph(cluster.prepareGraph(input, none)).getFirstVertexIds();
+    cluster.threadCount = 32;
+    cluster.taskMemoryBytes = 32 << 10;
+
+    assertThat(cluster.openGraph(cluster.prepareGraph(input, none)).getFirstVertexIds())
+        .isEqualTo(expected);
+  }
+
+  @Test
   void manyTasksShuffleInTwoLevels() throws IOException {
     Random random = new Random(1);
     String text =

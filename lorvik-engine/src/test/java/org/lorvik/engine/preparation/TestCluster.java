@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -59,6 +60,9 @@ final class TestCluster implements StageRunner {
     TestCluster cluster = new TestCluster();
     cluster.threadCount = 1 + random.nextInt(6);
     cluster.taskMemoryBytes = 1L << random.nextInt(10, 22);
+    if (random.nextBoolean()) {
+      cluster.useRemoteStorage();
+    }
     return cluster;
   }
 
@@ -77,10 +81,15 @@ final class TestCluster implements StageRunner {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Storage.class},
-                (_, method, arguments) ->
-                    method.getName().equals("getRequestConcurrency")
-                        ? 2
-                        : method.invoke(files, arguments));
+                (_, method, arguments) -> {
+                  try {
+                    return method.getName().equals("getRequestConcurrency")
+                        ? 3
+                        : method.invoke(files, arguments);
+                  } catch (InvocationTargetException exception) {
+                    throw exception.getCause();
+                  }
+                });
   }
 
   InputSpec writeInput(String text) throws IOException {
