@@ -15,11 +15,14 @@ import org.lorvik.engine.proto.WorkerInfo;
 
 /** The workers that own shards in one epoch, and the connections on which they were configured. */
 final class EpochOwners {
+  private static final int MAX_THREADS_PER_CORE = 2;
+
   private final ActiveJob job;
   private final long epoch;
   private final Map<Long, Long> connectionIds = new LinkedHashMap<>();
   private final Map<Long, Double> costs = new HashMap<>();
   private final Map<Integer, Integer> firstPartitionsByShard = new HashMap<>();
+  private final Map<String, Integer> threadCountsByHost = new HashMap<>();
   private long checkedVersion = -1;
 
   EpochOwners(ActiveJob job) {
@@ -35,6 +38,9 @@ final class EpochOwners {
           (double) job.getPartitionSizes().getCost(first, first + shard.getPartitionCount()),
           Double::sum);
     }
+    for (WorkerInfo worker : job.membership.getLiveWorkers()) {
+      threadCountsByHost.merge(worker.getHost(), worker.getThreadCount(), Integer::sum);
+    }
   }
 
   long getEpoch() {
@@ -47,6 +53,12 @@ final class EpochOwners {
         owner.getIncarnation(),
         costs.getOrDefault(owner.getIncarnation(), 0.0),
         progress.getBusyMs());
+    // On an oversubscribed host, a time mostly measures the wait for a core.
+    if (threadCountsByHost.getOrDefault(owner.getHost(), 0)
+        > MAX_THREADS_PER_CORE * owner.getCoreCount()) {
+      job.speeds.ignoreDeviation(owner.getIncarnation());
+      return;
+    }
     Map<Integer, List<Integer>> microsByFirstPartition = new HashMap<>();
     for (ShardReport report : progress.getReportsList()) {
       microsByFirstPartition.put(
@@ -82,8 +94,12 @@ final class EpochOwners {
   void broadcastConfiguration() {
     Configure.Builder configuration = job.createConfiguration(job.data.getShardsList());
     for (long incarnation : connectionIds.keySet()) {
-      configuration.addOwners(
-          Objects.requireNonNull(job.context.state.getWorkers().get(incarnation)));
+      WorkerInfo owner = Objects.requireNonNull(job.context.state.getWorkers().get(incarnation));
+      configuration
+          .addOwnersBuilder()
+          .setIncarnation(incarnation)
+          .setHost(owner.getHost())
+          .setPort(owner.getPort());
     }
     if (job.data.hasCheckpoint()) {
       configuration.setCheckpoint(job.data.getCheckpoint());

@@ -58,6 +58,11 @@ final class WorkerSpeeds {
     }
   }
 
+  /** Makes a worker count as typical until it has a full window of new samples. */
+  void ignoreDeviation(long incarnation) {
+    recentSpeeds.remove(incarnation);
+  }
+
   /** Records how long the last checkpoint took to commit. */
   void setCheckpointMillis(double millis) {
     checkpointMillis = millis;

@@ -78,6 +78,7 @@ public final class WorkerProcess implements AutoCloseable {
             .setPid(ProcessHandle.current().pid())
             .setDataDirectory(directory.toString())
             .setThreadCount(threadCount)
+            .setCoreCount(Runtime.getRuntime().availableProcessors())
             .setMemoryBytes(options.memoryBytes())
             .build();
     Worker worker =
