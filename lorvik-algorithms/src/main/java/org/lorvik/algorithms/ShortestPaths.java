@@ -21,15 +21,15 @@ import org.lorvik.api.VertexSet;
  *
  * <p>As in delta-stepping, a vertex delays sending until its distance is below a limit, so most
  * vertices send once. The limit is the last senders' mean distance plus a window. The master sizes
- * that window so that one sent edge causes about one more without a delay. Any limits give the same
- * distances. See journal/shortest-paths-window.md.
+ * that window so that one sent edge causes just under one more without a delay. Any limits give the
+ * same distances. See journal/shortest-paths-window.md.
  */
 public final class ShortestPaths implements VertexProgram {
   // In a smaller graph, delays would cost more in supersteps than they save in edges.
   private static final long MIN_DELAYING_EDGE_COUNT = 1 << 16;
   // The same holds for the small supersteps of a graph with a large diameter.
   private static final int MAX_SMALL_DIAMETER = 64;
-  private static final long MAX_SMALL_SUPERSTEP_EDGE_COUNT = 1 << 19;
+  private static final long MAX_SMALL_SUPERSTEP_EDGE_COUNT = 1 << 15;
   // Added to both edge counts, so that a few edges do not change the window.
   private static final double SMOOTHING_EDGE_COUNT = 256;
 
@@ -127,7 +127,7 @@ public final class ShortestPaths implements VertexProgram {
     double ratio =
         (master.getGlobal(previousEdgeCount) + SMOOTHING_EDGE_COUNT)
             / (undelayedCount + SMOOTHING_EDGE_COUNT);
-    double factor = StrictMath.pow(savesSupersteps ? 1.5 * ratio : ratio, 0.7);
+    double factor = StrictMath.pow(ratio * (savesSupersteps ? 1.5 : 0.9), 0.7);
     // A window that delayed no vertex is already large enough.
     return master.getGlobal(window)
         * Math.clamp(factor, 0.25, undelayedCount < edgeCount ? 2.5 : 1);

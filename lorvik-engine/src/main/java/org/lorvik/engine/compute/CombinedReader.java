@@ -16,6 +16,10 @@ final class CombinedReader extends ChannelReader {
   private final double zero;
   private final ScratchBuffer resultScratch = new ScratchBuffer();
   private long results;
+  // The first clearedLength results are absent, but for those of the listed vertices.
+  private final int[] writtenVertices = new int[256];
+  private int writtenCount;
+  private int clearedLength;
 
   CombinedReader(BoundChannel channel) {
     super(channel);
@@ -34,10 +38,11 @@ final class CombinedReader extends ChannelReader {
   @Override
   void readInput(Partition partition, ChannelInput input, long values) {
     PartitionTopology topology = partition.getTopology();
-    results = resultScratch.reserveLongs(topology.getVertexCount());
     if (values == 0) {
-      NativeMemory.fillLongs(results, topology.getVertexCount(), absentBits);
+      clearResults(topology.getVertexCount());
     } else {
+      results = resultScratch.reserveLongs(topology.getVertexCount());
+      clearedLength = 0;
       GatherKernel.gatherRows(
           topology.getLayout(channel.getLayoutKey()).getSlicedRows(),
           reducer,
@@ -61,7 +66,27 @@ final class CombinedReader extends ChannelReader {
     resultScratch.close();
   }
 
+  /** Undoes a few messages one by one, so a small frontier does not pay for whole partitions. */
+  private void clearResults(int vertexCount) {
+    if (vertexCount > clearedLength) {
+      results = resultScratch.reserveLongs(vertexCount);
+      NativeMemory.fillLongs(results, vertexCount, absentBits);
+      clearedLength = vertexCount;
+    } else if (clearedLength > 0) {
+      for (int index = 0; index < writtenCount; index++) {
+        setLong(results, writtenVertices[index], absentBits);
+      }
+    }
+    writtenCount = 0;
+  }
+
   private void combineRun(MessageRun run, long firstVertexIndex) {
+    if (run.count() > writtenVertices.length - writtenCount) {
+      clearedLength = 0;
+    }
+    for (int index = 0; clearedLength > 0 && index < run.count(); index++) {
+      writtenVertices[writtenCount++] = (int) (getLong(run.keys(), index) - firstVertexIndex);
+    }
     for (int index = 0; index < run.count(); index++) {
       int vertex = (int) (getLong(run.keys(), index) - firstVertexIndex);
       long message = getLong(run.values(), index);

@@ -2,9 +2,9 @@ package org.lorvik.engine.compute;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -43,16 +43,22 @@ public final class ParallelExecutor implements AutoCloseable {
   public void runLoop(int count, LoopBody body) {
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicReference<Throwable> failure = new AtomicReference<>();
-    CompletableFuture<?>[] futures =
-        new CompletableFuture<?>[Math.clamp(count, 1, threadCount) - 1];
-    for (int index = 0; index < futures.length; index++) {
-      int threadIndex = index + 1;
-      futures[index] =
-          CompletableFuture.runAsync(
-              () -> runIterations(threadIndex, count, body, nextIndex, failure), threads);
+    int extraThreadCount = Math.clamp(count, 1, threadCount) - 1;
+    AtomicInteger startedCount = new AtomicInteger();
+    Semaphore finishedThreads = new Semaphore(0);
+    for (int thread = 0; thread < extraThreadCount; thread++) {
+      threads.execute(
+          () -> {
+            int threadIndex = startedCount.incrementAndGet();
+            if (threadIndex <= extraThreadCount) {
+              runIterations(threadIndex, count, body, nextIndex, failure);
+              finishedThreads.release();
+            }
+          });
     }
     runIterations(0, count, body, nextIndex, failure);
-    CompletableFuture.allOf(futures).join();
+    // A short loop ends before its threads have woken, and does not wait for them.
+    finishedThreads.acquireUninterruptibly(startedCount.getAndSet(extraThreadCount));
     switch (failure.get()) {
       case null -> {}
       case IOException exception -> throw new UncheckedIOException(exception);

@@ -56,7 +56,7 @@ public final class Adjacency implements AutoCloseable {
   /** Returns the dense global index of the edge's other endpoint. */
   public long getTarget(int edge) {
     long bitOffset = (long) edge * targetBitCount;
-    long word = NativeMemory.getLong(targetsAddress + (bitOffset >>> 3), 0);
+    long word = NativeMemory.getLongAtOffset(targetsAddress, bitOffset >>> 3);
     return (word >>> (bitOffset & 7)) & targetMask;
   }
 
@@ -87,7 +87,7 @@ public final class Adjacency implements AutoCloseable {
     int edge = start;
     // Most rows are short, and a loop that the compiler cannot count has no set-up cost.
     for (long offset = (long) start * step; offset != endOffset; offset += step, edge++) {
-      long target = (NativeMemory.getLong(targets + (offset >>> 3), 0) >>> (offset & 7)) & mask;
+      long target = (NativeMemory.getLongAtOffset(targets, offset >>> 3) >>> (offset & 7)) & mask;
       int word = (int) (target >>> 6);
       if ((NativeMemory.getLong(bitmap, word) >>> target & 1) != 0) {
         break;
