@@ -1,16 +1,14 @@
 package org.lorvik.engine.exchange;
 
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.MessageRun;
-import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.log.LogSegment;
-import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** The export vectors of one channel in one shard, outgoing and incoming. */
@@ -31,12 +29,6 @@ final class ChannelExchange implements AutoCloseable {
     return denseInbox;
   }
 
-  void beginEncoding(int superstep, boolean isCheckpointed, long denseChannels) {
-    if (channel.isDense(denseChannels)) {
-      getExportVector().beginEncoding(superstep, isCheckpointed);
-    }
-  }
-
   /** Forgets the previous superstep's values, which differences refer to. */
   void clearHistory() {
     if (denseInbox != null) {
@@ -45,51 +37,31 @@ final class ChannelExchange implements AutoCloseable {
     }
   }
 
-  void endReplay() {
-    if (exportVector != null) {
-      exportVector.endReplay();
-    }
-  }
-
-  void encodePartition(
-      int threadIndex, int partitionIndex, Partition partition, long denseChannels) {
-    if (channel.isDense(denseChannels)) {
-      Outbox outbox = partition.getOutbox(channel.index());
-      CompilationBarrier.runSeparately(
-          () -> getExportVector().encodePartition(threadIndex, partitionIndex, outbox));
-    }
-  }
-
-  void logPartition(int partitionIndex, long denseChannels, LogSegment segment) {
-    if (channel.isDense(denseChannels)) {
-      getExportVector().logPartition(partitionIndex, segment);
-    }
-  }
-
-  void beginReplay(long denseChannels, List<Part> subscriptions) {
-    if (channel.isDense(denseChannels)) {
-      getExportVector().beginReplay(subscriptions);
-    }
-  }
-
-  void replayPartition(int threadIndex, int partitionIndex, long denseChannels, LogSegment segment)
-      throws IOException {
-    if (channel.isDense(denseChannels)) {
-      getExportVector().replayPartition(partitionIndex, segment);
-    }
-  }
-
-  /** Adds this channel's parts of the transfer that {@code subscription} asks for. */
-  void planParts(
+  /**
+   * Sends the outboxes of {@code partitions} if they are dense, and logs them if given a segment.
+   */
+  void sendOutboxes(
+      Partition[] partitions,
+      int superstep,
+      boolean isCheckpointed,
+      @Nullable LogSegment segment,
       Delivery delivery,
-      ShardAssignment target,
-      List<Part> subscription,
-      List<Part.Builder> parts) {
-    for (Part slots : subscription) {
-      if (channel.isDense(delivery.denseChannels()) && slots.channel() == channel.index()) {
-        boolean isOnSameHost = delivery.isOnSameHost().test(target);
-        parts.add(() -> getExportVector().buildPayload(slots, isOnSameHost));
-      }
+      TransferBatch batch) {
+    if (channel.isDense(delivery.denseChannels())) {
+      getExportVector()
+          .sendOutboxes(
+              partitions,
+              superstep,
+              isCheckpointed,
+              segment,
+              findSubscribers(delivery, batch),
+              batch);
+    }
+  }
+
+  void replaySegment(LogSegment segment, Delivery delivery, TransferBatch batch) {
+    if (channel.isDense(delivery.denseChannels())) {
+      getExportVector().replaySegment(segment, findSubscribers(delivery, batch), batch);
     }
   }
 
@@ -119,6 +91,17 @@ final class ChannelExchange implements AutoCloseable {
     if (denseInbox != null) {
       denseInbox.close();
     }
+  }
+
+  private List<Subscriber> findSubscribers(Delivery delivery, TransferBatch batch) {
+    List<Subscriber> subscribers = new ArrayList<>();
+    for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
+      List<Part> parts = delivery.getSubscription(target, channel.index());
+      if (!parts.isEmpty()) {
+        subscribers.add(new Subscriber(target, parts, delivery.isOnSameHost().test(target)));
+      }
+    }
+    return subscribers;
   }
 
   private ExportVector getExportVector() {

@@ -1,6 +1,7 @@
 package org.lorvik.engine.exchange;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -21,12 +22,19 @@ public record Delivery(
     Predicate<ShardAssignment> isOnSameHost,
     PayloadSink sink) {
 
-  List<Part> getSubscription(ShardAssignment target) {
+  private static final Comparator<Part> SLOT_ORDER = Comparator.comparingInt(Part::offset);
+
+  /** Returns the parts of a subscription on one channel, in slot order. */
+  List<Part> getSubscription(ShardAssignment target, int channel) {
     List<NativeBuffer> payloads = subscriptions.getOrDefault(target.getId(), List.of());
     List<Part> parts = new ArrayList<>(payloads.size());
     for (NativeBuffer payload : payloads) {
-      parts.add(Part.parsePayload(payload));
+      Part part = Part.parsePayload(payload);
+      if (part.channel() == channel) {
+        parts.add(part);
+      }
     }
+    parts.sort(SLOT_ORDER);
     return parts;
   }
 }

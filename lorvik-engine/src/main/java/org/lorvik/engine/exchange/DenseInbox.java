@@ -132,6 +132,12 @@ final class DenseInbox implements AutoCloseable {
       throw new IllegalStateException(
           "channel '" + channel.spec().name() + "' received differences before any values");
     }
+    long valueCount = parts.stream().mapToLong(Part::count).sum();
+    if (!parts.isEmpty() && valueCount != firstWindowEntries[getWindowCount()]) {
+      throw new IllegalStateException(
+          "channel '%s' received %d values, expected %d"
+              .formatted(channel.spec().name(), valueCount, firstWindowEntries[getWindowCount()]));
+    }
     boolean hadValues = hasValues;
     hasValues = !parts.isEmpty();
     if (history != null) {

@@ -1,22 +1,21 @@
 package org.lorvik.engine.exchange;
 
-import static org.lorvik.engine.memory.NativeMemory.getInt;
-
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
+import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
- * One shard's export slots on one channel, packed from its outboxes or read from its log.
+ * One shard's export slots on one channel. Each partition's slots are packed from its outbox or
+ * read from the log, and then copied to every subscriber's payload while they are in the CPU cache.
  *
  * <p>An always-dense channel holds differences from the previous superstep, which every target
  * either has consumed or, having just been restored, does not need: the first superstep of a shard
@@ -24,21 +23,25 @@ import org.lorvik.engine.proto.ShardAssignment;
  */
 final class ExportVector implements AutoCloseable {
   private static final int NO_SUPERSTEP = Integer.MIN_VALUE;
+  private static final SlotWriter[] NO_WRITERS = {};
+
+  // More ranges balance the threads better, but each ends one frame per subscriber early.
+  private static final int MAX_RANGES_PER_THREAD = 4;
+  private static final int MIN_MEAN_PART_LENGTH = Part.MAX_VALUE_COUNT / 2;
+
+  /** Passes one partition that has slots to {@link #appendPartition}. */
+  @FunctionalInterface
+  private interface PartitionSource {
+    void sendPartition(int threadIndex, int partitionIndex, SlotWriter[] writers)
+        throws IOException;
+  }
 
   private final ExchangeContext context;
   private final BoundChannel channel;
   private final int firstSlot;
   private final int[] partitionOffsets;
   private final NativeBuffer latestValues;
-
-  // By partition, and null for one without slots or, in a replay, without subscribed slots.
-  private final @Nullable PackedSlots[] encoded;
-  private final @Nullable PackedSlots[] replayed;
-  private Part.Type encodedType = Part.Type.VALUES;
-  private volatile Part.Type replayedType = Part.Type.VALUES;
   private int encodedSuperstep = NO_SUPERSTEP;
-  private boolean isEncodingCurrent;
-  private @Nullable List<Part> replayedParts;
 
   ExportVector(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
     this.context = context;
@@ -51,44 +54,155 @@ final class ExportVector implements AutoCloseable {
       partitionOffsets[index] =
           Math.toIntExact(firstSlots[firstPartition + index] - firstSlots[firstPartition]);
     }
-    this.encoded = new PackedSlots[shard.getPartitionCount()];
-    this.replayed = new PackedSlots[encoded.length];
-    long keptCount = channel.spec().alwaysDense() ? partitionOffsets[encoded.length] : 0;
+    long keptCount = channel.spec().alwaysDense() ? partitionOffsets[shard.getPartitionCount()] : 0;
     this.latestValues = NativeBuffer.allocate(keptCount * Long.BYTES);
   }
 
-  /** Chooses what {@link #encodePartition} writes. An epoch change can repeat a superstep. */
-  void beginEncoding(int superstep, boolean isCheckpointed) {
-    isEncodingCurrent = superstep == encodedSuperstep && !isCheckpointed;
-    if (!isEncodingCurrent) {
-      boolean hasPrevious = channel.spec().alwaysDense() && superstep - 1 == encodedSuperstep;
-      encodedType = hasPrevious && !isCheckpointed ? Part.Type.DIFFERENCES : Part.Type.VALUES;
-      encodedSuperstep = superstep;
-    }
-  }
-
-  /** Makes the next encoding hold whole values. */
+  /** Makes the next superstep hold whole values. */
   void clearHistory() {
     encodedSuperstep = NO_SUPERSTEP;
   }
 
-  void encodePartition(int threadIndex, int partitionIndex, Outbox outbox) {
+  /** Sends the outboxes of {@code partitions}, and logs them if given a segment. */
+  void sendOutboxes(
+      Partition[] partitions,
+      int superstep,
+      boolean isCheckpointed,
+      @Nullable LogSegment segment,
+      List<Subscriber> subscribers,
+      TransferBatch batch) {
+    boolean hasPrevious = channel.spec().alwaysDense() && superstep - 1 == encodedSuperstep;
+    Part.Type type = hasPrevious && !isCheckpointed ? Part.Type.DIFFERENCES : Part.Type.VALUES;
+    encodedSuperstep = superstep;
+    // Whole values are always packed, so that the code of a replay is compiled before a crash. A
+    // mode channel's differences are mostly 0, and its receivers skip those.
+    boolean allowsPlainValues = type == Part.Type.DIFFERENCES && !channel.spec().isMode();
+    sendPartitions(
+        subscribers,
+        subscriber ->
+            allowsPlainValues && subscriber.isOnSameHost() ? Part.Type.PLAIN_VALUES : type,
+        batch,
+        (threadIndex, index, writers) ->
+            encodePartition(
+                threadIndex,
+                index,
+                partitions[index].getOutbox(channel.index()),
+                type,
+                segment,
+                writers));
+  }
+
+  /** Sends the values in {@code segment}. It reads only the chunks with a subscribed slot. */
+  void replaySegment(LogSegment segment, List<Subscriber> subscribers, TransferBatch batch) {
+    int firstChunk = 0;
+    while (firstChunk < partitionOffsets.length - 2 && getSlotCount(firstChunk) == 0) {
+      firstChunk++;
+    }
+    Part.Type type =
+        segment.hasChunk(Part.Type.VALUES.getChunkKey(firstChunk, channel.index()))
+            ? Part.Type.VALUES
+            : Part.Type.DIFFERENCES;
+    sendPartitions(
+        subscribers,
+        _ -> type,
+        batch,
+        (threadIndex, index, writers) -> {
+          if (needsColumn(index, writers)) {
+            long key = type.getChunkKey(index, channel.index());
+            appendPartition(
+                threadIndex,
+                index,
+                segment.readChunk(key, context.scratches[threadIndex]),
+                writers);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    latestValues.close();
+  }
+
+  /** Runs {@code source} on contiguous ranges of partitions, each with its own writers. */
+  private void sendPartitions(
+      List<Subscriber> subscribers,
+      Function<Subscriber, Part.Type> getType,
+      TransferBatch batch,
+      PartitionSource source) {
+    long partitionCount = partitionOffsets.length - 1L;
+    int rangeCount = (int) Math.min(partitionCount, chooseRangeCount(subscribers));
+    context.executor.runLoop(
+        rangeCount,
+        (threadIndex, range) -> {
+          int start = (int) (partitionCount * range / rangeCount);
+          int end = (int) (partitionCount * (range + 1) / rangeCount);
+          SlotWriter[] writers = new SlotWriter[subscribers.size()];
+          for (int index = 0; index < writers.length; index++) {
+            Subscriber subscriber = subscribers.get(index);
+            writers[index] =
+                new SlotWriter(
+                    subscriber,
+                    getType.apply(subscriber),
+                    batch,
+                    getFirstSlot(start),
+                    getFirstSlot(end));
+          }
+          try {
+            for (int index = start; index < end; index++) {
+              if (getSlotCount(index) > 0) {
+                // An abandoned delivery must still be logged.
+                source.sendPartition(
+                    threadIndex, index, batch.isAbandoned() ? NO_WRITERS : writers);
+              }
+            }
+          } finally {
+            for (SlotWriter writer : writers) {
+              writer.close();
+            }
+          }
+        });
+  }
+
+  private int chooseRangeCount(List<Subscriber> subscribers) {
+    int threadCount = context.executor.getThreadCount();
+    if (threadCount == 1) {
+      return 1;
+    }
+    long valueCount = 0;
+    for (Subscriber subscriber : subscribers) {
+      for (Part part : subscriber.parts()) {
+        valueCount += part.count();
+      }
+    }
+    long partCount = valueCount / Math.max(1, subscribers.size()) / MIN_MEAN_PART_LENGTH;
+    return threadCount * Math.clamp(partCount / threadCount, 1, MAX_RANGES_PER_THREAD);
+  }
+
+  private void encodePartition(
+      int threadIndex,
+      int partitionIndex,
+      Outbox outbox,
+      Part.Type type,
+      @Nullable LogSegment segment,
+      SlotWriter[] writers) {
     int count = getSlotCount(partitionIndex);
-    if (count == 0 || isEncodingCurrent) {
+    boolean keepsValues = channel.spec().alwaysDense();
+    boolean isPacked = segment != null || !keepsValues || needsColumn(partitionIndex, writers);
+    long values =
+        isPacked
+            ? context.secondScratches[threadIndex].reserveLongs(count)
+            : getLatestValues(partitionIndex);
+    CompilationBarrier.runSeparately(
+        () -> outbox.writeExportVector(values, context.scratches[threadIndex]));
+    if (!isPacked) {
+      appendPartition(threadIndex, partitionIndex, 0, writers);
       return;
     }
-    long values = context.secondScratches[threadIndex].reserveLongs(count);
-    outbox.writeExportVector(values, context.scratches[threadIndex]);
-    boolean keepsValues = channel.spec().alwaysDense();
     if (!keepsValues) {
       DifferenceCodec.swapWithZero(values, count, channel.spec().getAbsentBits());
     }
-    long previous =
-        keepsValues
-            ? latestValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES
-            : values;
-    long previousMask = encodedType == Part.Type.DIFFERENCES ? -1 : 0;
-    releaseSlots(encoded, partitionIndex);
+    long previous = keepsValues ? getLatestValues(partitionIndex) : values;
+    long previousMask = type == Part.Type.DIFFERENCES ? -1 : 0;
     try (NativeBuffer column =
         context.pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count))) {
       CompilationBarrier.runSeparately(
@@ -96,176 +210,52 @@ final class ExportVector implements AutoCloseable {
               column.truncateSize(
                   DifferenceCodec.encodeValues(
                       values, count, previous, previousMask, column.getAddress())));
-      encoded[partitionIndex] = PackedSlots.indexColumn(column, count, context.pool);
+      if (segment != null) {
+        segment.addChunk(
+            type.getChunkKey(partitionIndex, channel.index()),
+            column.createSlice(0, column.getSize()));
+      }
+      appendPartition(threadIndex, partitionIndex, column.getAddress(), writers);
     }
   }
 
-  /** Adds an encoded partition to {@code segment}. */
-  void logPartition(int partitionIndex, LogSegment segment) {
-    PackedSlots slots = encoded[partitionIndex];
-    if (slots != null) {
-      segment.addChunk(
-          encodedType.getChunkKey(partitionIndex, channel.index()), slots.column().shareBuffer());
+  /** Appends a partition to every writer. {@code column} is read only if {@link #needsColumn}. */
+  private void appendPartition(
+      int threadIndex, int partitionIndex, long column, SlotWriter[] writers) {
+    int count = getSlotCount(partitionIndex);
+    long columnIndex =
+        context.secondScratches[threadIndex].reserveBytes(DifferenceCodec.getIndexSize(count));
+    if (needsColumn(partitionIndex, writers)) {
+      CompilationBarrier.runSeparately(
+          () -> DifferenceCodec.buildIndex(column, count, columnIndex));
+    }
+    int startSlot = getFirstSlot(partitionIndex);
+    for (SlotWriter writer : writers) {
+      if (writer.needsSlotBelow(startSlot + count)) {
+        long source = writer.isPlain() ? getLatestValues(partitionIndex) : column;
+        writer.appendValues(startSlot, startSlot + count, source, columnIndex, context.pool);
+      }
     }
   }
 
-  /**
-   * Makes {@link #buildPayload} use what {@link #replayPartition} loads, until {@link #endReplay}.
-   */
-  void beginReplay(List<Part> subscriptions) {
-    replayedParts =
-        subscriptions.stream().filter(part -> part.channel() == channel.index()).toList();
-  }
-
-  /** Loads a partition's chunk, unless no subscription names any of its slots. */
-  void replayPartition(int partitionIndex, LogSegment segment) throws IOException {
-    if (!isSubscribed(partitionIndex)) {
-      return;
-    }
-    Part.Type type =
-        segment.hasChunk(Part.Type.VALUES.getChunkKey(partitionIndex, channel.index()))
-            ? Part.Type.VALUES
-            : Part.Type.DIFFERENCES;
-    replayedType = type;
-    try (NativeBuffer column =
-        segment.loadChunk(type.getChunkKey(partitionIndex, channel.index()), context.pool)) {
-      replayed[partitionIndex] =
-          PackedSlots.indexColumn(column, getSlotCount(partitionIndex), context.pool);
-    }
-  }
-
-  void endReplay() {
-    if (replayedParts != null) {
-      replayedParts = null;
-      releaseAllSlots(replayed);
-    }
-  }
-
-  /** Returns the values that one part of a subscription names. */
-  NativeBuffer buildPayload(Part subscription, boolean isOnSameHost) {
-    boolean isReplay = replayedParts != null;
-    // Whole values are always packed, so that the code of a replay is compiled before a crash. A
-    // mode channel's differences are mostly 0, and its receivers skip those.
-    if (isOnSameHost
-        && !isReplay
-        && encodedType == Part.Type.DIFFERENCES
-        && !channel.spec().isMode()) {
-      return buildPlainPayload(subscription);
-    }
-    int count = subscription.count();
-    NativeBuffer payload =
-        Part.createPayload(
-            context.pool,
-            isReplay ? replayedType : encodedType,
-            channel.index(),
-            subscription.offset(),
-            count,
-            DifferenceCodec.getMaxEncodedSize(count));
-    @Nullable PackedSlots[] sources = isReplay ? replayed : encoded;
-    CompilationBarrier.runSeparately(() -> selectValues(subscription, sources, payload));
-    return payload;
-  }
-
-  @Override
-  public void close() {
-    releaseAllSlots(encoded);
-    releaseAllSlots(replayed);
-    latestValues.close();
-  }
-
-  private NativeBuffer buildPlainPayload(Part subscription) {
-    int count = subscription.count();
-    NativeBuffer payload =
-        Part.createPayload(
-            context.pool,
-            Part.Type.PLAIN_VALUES,
-            channel.index(),
-            subscription.offset(),
-            count,
-            (long) count * Long.BYTES);
-    long slots = subscription.data();
-    long source = latestValues.getAddress();
-    long target = payload.getAddress() + Part.HEADER_BYTES;
-    int first = firstSlot;
-    CompilationBarrier.runSeparately(
-        () -> {
-          for (int index = 0; index < count; index++) {
-            NativeMemory.setLong(
-                target, index, NativeMemory.getLong(source, getInt(slots, index) - first));
-          }
-        });
-    return payload;
-  }
-
-  private void selectValues(
-      Part subscription, @Nullable PackedSlots[] sources, NativeBuffer payload) {
-    long slots = subscription.data();
-    int count = subscription.count();
-    long target = payload.getAddress() + Part.HEADER_BYTES;
-    int size = DifferenceCodec.getDataOffset(count);
-    for (int start = 0; start < count; ) {
-      int partitionIndex = findPartition(getInt(slots, start) - firstSlot);
-      PackedSlots source = Objects.requireNonNull(sources[partitionIndex]);
-      int end =
-          DenseInbox.findSlot(
-              slots, start, count, firstSlot + partitionOffsets[partitionIndex + 1]);
-      size =
-          DifferenceCodec.copyValues(
-              source.column().getAddress(),
-              source.index().getAddress(),
-              slots,
-              firstSlot + partitionOffsets[partitionIndex],
-              start,
-              end,
-              target,
-              size);
-      start = end;
-    }
-    DifferenceCodec.finishColumn(target, count);
-    payload.truncateSize((long) Part.HEADER_BYTES + size);
-  }
-
-  private boolean isSubscribed(int partitionIndex) {
-    int startSlot = firstSlot + partitionOffsets[partitionIndex];
-    for (Part part : Objects.requireNonNull(replayedParts)) {
-      int index = DenseInbox.findSlot(part.data(), 0, part.count(), startSlot);
-      if (index < part.count()
-          && getInt(part.data(), index) - startSlot < getSlotCount(partitionIndex)) {
+  private boolean needsColumn(int partitionIndex, SlotWriter[] writers) {
+    for (SlotWriter writer : writers) {
+      if (!writer.isPlain() && writer.needsSlotBelow(getFirstSlot(partitionIndex + 1))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Returns the last partition that starts at or before {@code offset}, which holds that slot. */
-  private int findPartition(int offset) {
-    int low = 0;
-    for (int high = encoded.length; high - low > 1; ) {
-      int middle = (low + high) >>> 1;
-      if (partitionOffsets[middle] <= offset) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  private long getLatestValues(int partitionIndex) {
+    return latestValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES;
+  }
+
+  private int getFirstSlot(int partitionIndex) {
+    return firstSlot + partitionOffsets[partitionIndex];
   }
 
   private int getSlotCount(int partitionIndex) {
     return partitionOffsets[partitionIndex + 1] - partitionOffsets[partitionIndex];
-  }
-
-  private static void releaseAllSlots(@Nullable PackedSlots[] partitions) {
-    for (int index = 0; index < partitions.length; index++) {
-      releaseSlots(partitions, index);
-    }
-  }
-
-  private static void releaseSlots(@Nullable PackedSlots[] partitions, int partitionIndex) {
-    PackedSlots slots = partitions[partitionIndex];
-    if (slots != null) {
-      partitions[partitionIndex] = null;
-      slots.close();
-    }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
@@ -67,74 +68,50 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */
   public void sendSubscriptions(List<ShardAssignment> sources, PayloadSink sink) {
-    TransferBatch batch = new TransferBatch(context, shard);
-    for (ShardAssignment source : sources) {
+    TransferBatch batch = new TransferBatch(context, shard, sink);
+    for (ShardAssignment source : batch.rotateTargets(sources)) {
       batch.addTransfer(
           source,
           denseInboxes.stream().flatMap(inbox -> inbox.planSubscription(source).stream()).toList());
     }
-    batch.sendParts(sink);
+    batch.sendParts();
   }
 
   /**
-   * Encodes the current outboxes for {@link #sendEncoded}, and logs them if given a segment.
+   * Sends the current outboxes, and returns the number of bytes for other workers.
    *
    * @param isCheckpointed whether a shard may be restored at {@code superstep}, and so needs whole
    *     values
+   * @param segment an empty segment in which to log the outboxes
    */
-  public void encodeOutboxes(
+  public long sendOutboxes(
       Partition[] partitions,
       int superstep,
       boolean isCheckpointed,
-      long denseChannels,
+      Delivery delivery,
       @Nullable LogSegment segment) {
-    channels.forEach(channel -> channel.beginEncoding(superstep, isCheckpointed, denseChannels));
-    sparseExchanges.forEach(sparse -> sparse.encodeOutboxes(partitions, denseChannels, segment));
-    context.executor.runLoop(
-        hasExports(denseChannels) ? partitions.length : 0,
-        (threadIndex, index) -> {
-          for (ChannelExchange channel : channels) {
-            channel.encodePartition(threadIndex, index, partitions[index], denseChannels);
-            if (segment != null) {
-              channel.logPartition(index, denseChannels, segment);
-            }
-          }
-        });
+    sparseExchanges.forEach(
+        sparse -> sparse.encodeOutboxes(partitions, delivery.denseChannels(), segment));
+    return sendTransfers(
+        delivery,
+        (channel, batch) ->
+            channel.sendOutboxes(partitions, superstep, isCheckpointed, segment, delivery, batch));
   }
 
-  /** Reads from the log what {@code delivery} needs, for {@link #sendEncoded}. */
+  /**
+   * Repeats {@link #sendOutboxes} after an epoch change. {@code segment} has the logged outboxes.
+   */
+  public long resendOutboxes(Partition[] partitions, Delivery delivery, LogSegment segment) {
+    sparseExchanges.forEach(
+        sparse -> sparse.encodeOutboxes(partitions, delivery.denseChannels(), null));
+    return sendTransfers(
+        delivery, (channel, batch) -> channel.replaySegment(segment, delivery, batch));
+  }
+
+  /** Sends an earlier superstep's outboxes from the log. */
   public void replayOutboxes(Delivery delivery, LogSegment segment) {
-    List<Part> subscriptions =
-        delivery.targets().stream()
-            .flatMap(target -> delivery.getSubscription(target).stream())
-            .toList();
-    channels.forEach(channel -> channel.beginReplay(delivery.denseChannels(), subscriptions));
     sparseExchanges.forEach(sparse -> sparse.replayOutboxes(segment));
-    context.executor.runLoop(
-        hasExports(delivery.denseChannels()) ? shard.getPartitionCount() : 0,
-        (threadIndex, index) -> {
-          for (ChannelExchange channel : channels) {
-            channel.replayPartition(threadIndex, index, delivery.denseChannels(), segment);
-          }
-        });
-  }
-
-  /** Sends one transfer to each target, and returns the number of bytes for other workers. */
-  public long sendEncoded(Delivery delivery) {
-    TransferBatch batch = new TransferBatch(context, shard);
-    for (ShardAssignment target : delivery.targets()) {
-      List<Part> subscription = delivery.getSubscription(target);
-      List<Part.Builder> parts = new ArrayList<>();
-      for (ChannelExchange channel : channels) {
-        channel.planParts(delivery, target, subscription, parts);
-      }
-      sparseExchanges.forEach(sparse -> sparse.planParts(target, parts));
-      batch.addTransfer(target, parts);
-    }
-    long remoteBytes = batch.sendParts(delivery.sink());
-    sparseExchanges.forEach(SparseExchange::clearOutgoingMessages);
-    channels.forEach(ChannelExchange::endReplay);
-    return remoteBytes;
+    sendTransfers(delivery, (channel, batch) -> channel.replaySegment(segment, delivery, batch));
   }
 
   /** Copies a superstep's whole input, given in source partition order, into the inboxes. */
@@ -174,7 +151,23 @@ public final class ShardExchange implements AutoCloseable {
     sparseExchanges.forEach(SparseExchange::close);
   }
 
-  private boolean hasExports(long denseChannels) {
-    return context.channels.stream().anyMatch(channel -> channel.isDense(denseChannels));
+  /** Sends the export slots, and then the encoded point-to-point messages. */
+  private long sendTransfers(
+      Delivery delivery, BiConsumer<ChannelExchange, TransferBatch> sendSlots) {
+    TransferBatch batch = new TransferBatch(context, shard, delivery.sink());
+    for (ChannelExchange channel : channels) {
+      sendSlots.accept(channel, batch);
+    }
+    List<Part.Builder> parts = new ArrayList<>();
+    for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
+      for (SparseExchange sparse : sparseExchanges) {
+        sparse.planParts(target, parts);
+      }
+      batch.addTransfer(target, parts);
+      parts.clear();
+    }
+    long remoteBytes = batch.sendParts();
+    sparseExchanges.forEach(SparseExchange::clearOutgoingMessages);
+    return remoteBytes;
   }
 }

@@ -1,54 +1,82 @@
 package org.lorvik.engine.exchange;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** One shard's outgoing transfers, whose parts are built and sent in parallel. */
+/** One shard's outgoing transfers. Unordered parts are sent at once, and the others in parallel. */
 final class TransferBatch {
-  private record PlannedPart(ShardAssignment target, int index, int count, Part.Builder builder) {}
+  private record PlannedPart(ShardAssignment target, Part.Builder builder) {}
 
   private final ExchangeContext context;
   private final ShardAssignment source;
+  private final PayloadSink sink;
   private final List<PlannedPart> parts = new ArrayList<>();
+  private final AtomicInteger nextPartIndex = new AtomicInteger();
+  private final LongAdder remoteBytes = new LongAdder();
 
-  TransferBatch(ExchangeContext context, ShardAssignment source) {
+  TransferBatch(ExchangeContext context, ShardAssignment source, PayloadSink sink) {
     this.context = context;
     this.source = source;
+    this.sink = sink;
   }
 
-  void addTransfer(ShardAssignment target, List<Part.Builder> builders) {
+  /**
+   * Returns {@code targets}, starting after the source, so that senders begin with different ones.
+   */
+  List<ShardAssignment> rotateTargets(List<ShardAssignment> targets) {
+    int earlierCount = 0;
+    while (earlierCount < targets.size()
+        && targets.get(earlierCount).getFirstPartition() <= source.getFirstPartition()) {
+      earlierCount++;
+    }
+    List<ShardAssignment> rotated = new ArrayList<>(targets);
+    Collections.rotate(rotated, -earlierCount);
+    return rotated;
+  }
 
-    for (int index = 0; index < builders.size(); index++) {
-      parts.add(new PlannedPart(target, index, builders.size(), builders.get(index)));
+  boolean isAbandoned() {
+    return sink.isAbandoned();
+  }
+
+  /** Sends a part that the receiver may read in any order. Thread-safe. */
+  void sendUnorderedPart(ShardAssignment target, NativeBuffer payload) {
+    sendPart(target, nextPartIndex.getAndIncrement(), payload);
+  }
+
+  /** Adds parts that the receiver reads in this order. */
+  void addTransfer(ShardAssignment target, List<Part.Builder> builders) {
+    for (Part.Builder builder : builders) {
+      parts.add(new PlannedPart(target, builder));
     }
   }
 
-  /** Sends every part, and returns the number of bytes for other workers. */
-  long sendParts(PayloadSink sink) {
-    // Parts at the same fraction of their transfers read the same region of the export vector.
-    // Ties start after the source, so that the senders do not all begin with the same target.
-    parts.sort(
-        Comparator.<PlannedPart>comparingDouble(part -> (double) part.index() / part.count())
-            .thenComparing(
-                part -> part.target().getFirstPartition() <= source.getFirstPartition()));
-    LongAdder remoteBytes = new LongAdder();
+  /** Sends the added parts, and returns the whole batch's number of bytes for other workers. */
+  long sendParts() {
+    int firstIndex = nextPartIndex.get();
     context.executor.runLoop(
         parts.size(),
         (_, index) -> {
           if (sink.isAbandoned()) {
             return;
           }
-          PlannedPart part = parts.get(index);
-          NativeBuffer payload = part.builder().buildPayload();
-          if (part.target().getIncarnation() != source.getIncarnation()) {
-            remoteBytes.add(payload.getSize());
+          if (isAbandoned()) {
+            return;
           }
-          sink.sendPayload(source.getId(), part.target(), part.index(), payload);
+          PlannedPart part = parts.get(index);
+          sendPart(part.target(), firstIndex + index, part.builder().buildPayload());
         });
     return remoteBytes.sum();
+  }
+
+  private void sendPart(ShardAssignment target, int partIndex, NativeBuffer payload) {
+    if (target.getIncarnation() != source.getIncarnation()) {
+      remoteBytes.add(payload.getSize());
+    }
+    sink.sendPayload(source.getId(), target, partIndex, payload);
   }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
@@ -47,29 +46,20 @@ public final class LogSegment {
   /** Reads an existing chunk into {@code scratch}, and returns its address. */
   public long readChunk(long key, ScratchBuffer scratch) throws IOException {
     Chunk chunk = Objects.requireNonNull(chunks.get(key));
-    MemorySegment destination =
-        NativeMemory.getSegment(scratch.reserveBytes(chunk.size), chunk.size);
-    try (NativeBuffer content = chunk.shareContent()) {
-      if (content == null) {
-        readFromDisk(chunk, destination);
-      } else {
-        destination.copyFrom(content.getSegment());
+    long address = scratch.reserveBytes(chunk.size);
+    MemorySegment destination = NativeMemory.getSegment(address, chunk.size);
+    synchronized (chunk) {
+      if (chunk.content != null) {
+        destination.copyFrom(chunk.content.getSegment());
+        return address;
       }
     }
-    return destination.address();
-  }
-
-  /** Returns an existing chunk, which the caller must close and must not change. */
-  public NativeBuffer loadChunk(long key, BufferPool pool) throws IOException {
-    Chunk chunk = Objects.requireNonNull(chunks.get(key));
-    NativeBuffer content = chunk.shareContent();
-    if (content != null) {
-      return content;
+    LogDisk.LogFile source = Objects.requireNonNull(file);
+    source.readBytes(chunk.offset, destination);
+    if (NativeMemory.computeChecksum(destination) != chunk.checksum) {
+      throw new CorruptFileException(source.getName(), "wrong checksum at offset " + chunk.offset);
     }
-    try (NativeBuffer buffer = pool.acquireBuffer(chunk.size)) {
-      readFromDisk(chunk, buffer.getSegment());
-      return buffer.shareBuffer();
-    }
+    return address;
   }
 
   /** Returns the number of bytes in the chunks. */
@@ -107,14 +97,6 @@ public final class LogSegment {
     }
   }
 
-  private void readFromDisk(Chunk chunk, MemorySegment destination) throws IOException {
-    LogDisk.LogFile source = Objects.requireNonNull(file);
-    source.readBytes(chunk.offset, destination);
-    if (NativeMemory.computeChecksum(destination) != chunk.checksum) {
-      throw new CorruptFileException(source.getName(), "wrong checksum at offset " + chunk.offset);
-    }
-  }
-
   private static final class Chunk {
     final long size;
     @Nullable NativeBuffer content;
@@ -124,10 +106,6 @@ public final class LogSegment {
     Chunk(NativeBuffer content) {
       this.size = content.getSize();
       this.content = content;
-    }
-
-    synchronized @Nullable NativeBuffer shareContent() {
-      return content == null ? null : content.shareBuffer();
     }
 
     synchronized void freeContent() {

@@ -61,11 +61,6 @@ public final class NativeBuffer implements AutoCloseable {
     return slice;
   }
 
-  /** Returns a slice of all bytes. */
-  public NativeBuffer shareBuffer() {
-    return createSlice(0, size);
-  }
-
   public MemorySegment getSegment() {
     return NativeMemory.getSegment(address, size);
   }

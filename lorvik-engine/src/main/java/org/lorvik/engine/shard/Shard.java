@@ -109,19 +109,21 @@ final class Shard implements AutoCloseable {
   void deliverOutboxes(int superstep, Delivery delivery) {
     if (superstep < completedSuperstep) {
       exchange.replayOutboxes(delivery, log.getSegment(superstep));
-      exchange.sendEncoded(delivery);
       return;
     }
     checkSuperstep(superstep);
-    LogSegment segment =
-        !context.keepsLog || log.hasSegment(superstep) ? null : log.addSegment(superstep);
-    exchange.encodeOutboxes(
-        partitions, superstep, superstep == snapshotSuperstep, delivery.denseChannels(), segment);
+    if (log.hasSegment(superstep)) {
+      networkBytes = exchange.resendOutboxes(partitions, delivery, log.getSegment(superstep));
+      return;
+    }
+    LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
+    networkBytes =
+        exchange.sendOutboxes(
+            partitions, superstep, superstep == snapshotSuperstep, delivery, segment);
     if (segment != null) {
       logBytes = segment.getSize();
       logSink.appendSegment(segment);
     }
-    networkBytes = exchange.sendEncoded(delivery);
   }
 
   /**

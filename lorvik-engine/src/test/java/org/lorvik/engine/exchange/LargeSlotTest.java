@@ -6,13 +6,13 @@ import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ParallelExecutor;
-import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.MessageLog;
@@ -21,16 +21,8 @@ import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ChannelSpec;
-import org.lorvik.engine.proto.GraphDescriptor;
-import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.LayoutKey;
-import org.lorvik.engine.proto.ManifestReference;
-import org.lorvik.engine.proto.SectionColumn;
-import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
-import org.lorvik.storage.Durability;
-import org.lorvik.storage.InMemoryStorage;
-import org.lorvik.storage.Storage;
 
 /** Frames carry 32 bits of a slot. Only manifests exist here, so the slot space costs no memory. */
 class LargeSlotTest {
@@ -54,7 +46,7 @@ class LargeSlotTest {
     BoundChannel channel =
         new BoundChannel(
             0, new ChannelSpec("values", null, key, null, true, null), key, null, null, null);
-    StoredGraph graph = createGraph(key);
+    StoredGraph graph = SlotSpaces.createGraph(key, SLOT_COUNTS);
     long[] firstSlots = graph.getFirstSlots(key);
     int[] sources = {1, 3, 5};
     Random random = new Random(1);
@@ -112,38 +104,15 @@ class LargeSlotTest {
         inbox.planSubscription(shard).stream().map(Part.Builder::buildPayload).toList();
     List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
     try (ExportVector vector = new ExportVector(context, channel, shard)) {
-      vector.beginReplay(parts);
-      vector.replayPartition(0, segment);
-      return parts.stream().map(part -> vector.buildPayload(part, false)).toList();
+      List<NativeBuffer> payloads = Collections.synchronizedList(new ArrayList<>());
+      vector.replaySegment(
+          segment,
+          List.of(new Subscriber(shard, parts, false)),
+          new TransferBatch(context, shard, (_, _, _, payload) -> payloads.add(payload)));
+      return payloads;
     } finally {
       subscription.forEach(NativeBuffer::close);
       segment.releaseSegment();
     }
-  }
-
-  private static StoredGraph createGraph(LayoutKey key) throws IOException {
-    Storage storage = new InMemoryStorage();
-    GraphDescriptor descriptor =
-        GraphDescriptor.newBuilder()
-            .addManifests(
-                writeManifest(
-                    storage, StoredGraph.GRAPH_NAME, SectionKind.VERTEX_IDS, SectionKind.TARGETS))
-            .addManifests(
-                writeManifest(storage, StoredGraph.getLayoutName(key), SectionKind.EXPORTS))
-            .build();
-    return StoredGraph.open(storage, descriptor.toByteString());
-  }
-
-  private static ManifestReference writeManifest(Storage storage, String name, SectionKind... kinds)
-      throws IOException {
-    GraphManifest.Builder manifest = GraphManifest.newBuilder().setName(name);
-    for (SectionKind kind : kinds) {
-      manifest.addColumns(
-          SectionColumn.newBuilder().setKind(kind).addAllElementCounts(SLOT_COUNTS));
-    }
-    String location = "mem:/" + name;
-    Sections.writeMessageFile(
-        storage, location, Durability.DURABLE, SectionKind.MANIFEST, manifest.build());
-    return ManifestReference.newBuilder().setName(name).setLocation(location).build();
   }
 }

@@ -1,0 +1,138 @@
+package org.lorvik.engine.exchange;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.DifferenceCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+
+/**
+ * Builds one subscriber's payloads for a range of slots, one partition at a time, and sends each
+ * once it is full. Slots are truncated to 32 bits, so they are compared by their difference.
+ */
+final class SlotWriter implements AutoCloseable {
+  private static final int FIRST_SEARCH_LENGTH = 16;
+
+  private final Subscriber subscriber;
+  private final Part.Type type;
+  private final TransferBatch batch;
+  private final int endSlot;
+  private int nextPartIndex;
+  private @Nullable NativeBuffer payload;
+
+  // The current payload's slots, and how many values and bytes it has so far.
+  private long slots;
+  private int count;
+  private int writtenCount;
+  private int size;
+  private int channel;
+  private int offset;
+
+  /** Creates a writer of the subscribed slots in {@code [startSlot, endSlot)}. */
+  SlotWriter(
+      Subscriber subscriber, Part.Type type, TransferBatch batch, int startSlot, int endSlot) {
+    this.subscriber = subscriber;
+    this.type = type;
+    this.batch = batch;
+    this.endSlot = endSlot;
+    selectNextPart(startSlot);
+  }
+
+  boolean isPlain() {
+    return type == Part.Type.PLAIN_VALUES;
+  }
+
+  boolean needsSlotBelow(int slot) {
+    return writtenCount < count && getInt(slots, writtenCount) - slot < 0;
+  }
+
+  /**
+   * Appends the subscribed values of the partition with the slots {@code [firstSlot, nextSlot)}.
+   *
+   * @param source the partition's plain values or its {@link DifferenceCodec} column
+   * @param columnIndex the index of that column
+   */
+  void appendValues(int firstSlot, int nextSlot, long source, long columnIndex, BufferPool pool) {
+    while (needsSlotBelow(nextSlot)) {
+      NativeBuffer current = payload;
+      if (current == null) {
+        long capacity =
+            isPlain() ? (long) count * Long.BYTES : DifferenceCodec.getMaxEncodedSize(count);
+        current = Part.createPayload(pool, type, channel, offset, count, capacity);
+        payload = current;
+      }
+      long target = current.getAddress() + Part.HEADER_BYTES;
+      int end = findEnd(nextSlot);
+      if (isPlain()) {
+        CompilationBarrier.runSeparately(
+            () -> copyPlainValues(source, slots, firstSlot, writtenCount, end, target));
+      } else {
+        CompilationBarrier.runSeparately(
+            () ->
+                size =
+                    DifferenceCodec.copyValues(
+                        source, columnIndex, slots, firstSlot, writtenCount, end, target, size));
+      }
+      writtenCount = end;
+      if (end == count) {
+        sendPayload(current);
+        selectNextPart(firstSlot);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (payload != null) {
+      payload.close();
+    }
+  }
+
+  private static void copyPlainValues(
+      long source, long slots, int firstSlot, int start, int end, long target) {
+    for (int index = start; index < end; index++) {
+      setLong(target, index, getLong(source, getInt(slots, index) - firstSlot));
+    }
+  }
+
+  /** Searches forwards with doubling steps, which reads only slots that are about to be used. */
+  private int findEnd(int nextSlot) {
+    int start = writtenCount;
+    int length = FIRST_SEARCH_LENGTH;
+    for (; start + length < count && getInt(slots, start + length) - nextSlot < 0; length *= 2) {
+      start += length;
+    }
+    return DenseInbox.findSlot(slots, start, Math.min(count, start + length), nextSlot);
+  }
+
+  private void sendPayload(NativeBuffer current) {
+    if (!isPlain()) {
+      DifferenceCodec.finishColumn(current.getAddress() + Part.HEADER_BYTES, count);
+      current.truncateSize((long) Part.HEADER_BYTES + size);
+    }
+    payload = null;
+    batch.sendUnorderedPart(subscriber.shard(), current);
+  }
+
+  /** Moves to the next part of the subscription that has a slot at or above {@code startSlot}. */
+  private void selectNextPart(int startSlot) {
+    count = 0;
+    writtenCount = 0;
+    while (nextPartIndex < subscriber.parts().size()) {
+      Part part = subscriber.parts().get(nextPartIndex++);
+      if (getInt(part.data(), part.count() - 1) - startSlot >= 0) {
+        int start = DenseInbox.findSlot(part.data(), 0, part.count(), startSlot);
+        count = DenseInbox.findSlot(part.data(), start, part.count(), endSlot) - start;
+        slots = part.data() + (long) start * Integer.BYTES;
+        size = DifferenceCodec.getDataOffset(count);
+        channel = part.channel();
+        offset = part.offset() + start;
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package org.lorvik.engine.exchange;
+
+import java.util.List;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * A target of one channel's export slots in one delivery.
+ *
+ * @param parts its subscription, in slot order
+ */
+record Subscriber(ShardAssignment shard, List<Part> parts, boolean isOnSameHost) {}

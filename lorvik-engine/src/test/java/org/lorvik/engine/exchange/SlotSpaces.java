@@ -1,0 +1,51 @@
+package org.lorvik.engine.exchange;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.graph.Sections;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.ManifestReference;
+import org.lorvik.engine.proto.SectionColumn;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** Graphs that have only manifests, so their slots cost no memory. */
+final class SlotSpaces {
+  private SlotSpaces() {}
+
+  static StoredGraph createGraph(LayoutKey key, List<Integer> slotCounts) throws IOException {
+    Storage storage = new InMemoryStorage();
+    GraphDescriptor descriptor =
+        GraphDescriptor.newBuilder()
+            .addManifests(
+                writeManifest(
+                    storage,
+                    StoredGraph.GRAPH_NAME,
+                    slotCounts,
+                    SectionKind.VERTEX_IDS,
+                    SectionKind.TARGETS))
+            .addManifests(
+                writeManifest(
+                    storage, StoredGraph.getLayoutName(key), slotCounts, SectionKind.EXPORTS))
+            .build();
+    return StoredGraph.open(storage, descriptor.toByteString());
+  }
+
+  private static ManifestReference writeManifest(
+      Storage storage, String name, List<Integer> slotCounts, SectionKind... kinds)
+      throws IOException {
+    GraphManifest.Builder manifest = GraphManifest.newBuilder().setName(name);
+    for (SectionKind kind : kinds) {
+      manifest.addColumns(SectionColumn.newBuilder().setKind(kind).addAllElementCounts(slotCounts));
+    }
+    String location = "mem:/" + name;
+    Sections.writeMessageFile(
+        storage, location, Durability.DURABLE, SectionKind.MANIFEST, manifest.build());
+    return ManifestReference.newBuilder().setName(name).setLocation(location).build();
+  }
+}
