@@ -96,6 +96,14 @@ public final class JavaCommands {
             "-XX:CompilerDirectivesFile=" + directivesFile,
             "-Xmn4m",
             "-XX:TrimNativeHeapInterval=10000"));
+    // Profiling code is several times slower, and code that runs once per superstep stays in it, or
+    // in the interpreter, for hundreds of supersteps at the default thresholds.
+    command.addAll(
+        List.of(
+            "-XX:Tier3MinInvocationThreshold=4",
+            "-XX:Tier4MinInvocationThreshold=20",
+            "-XX:Tier4InvocationThreshold=500",
+            "-XX:Tier3InvokeNotifyFreqLog=9"));
     // A batch thread does not preempt on wake-up, so it finds several frames when its turn comes.
     command.addAll(0, List.of("nice", "chrt", "--batch", "0"));
   }

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 /** What one worker may use. In a request, 0 selects the default. */
 public record WorkerResources(int threadCount, long memoryBytes, long logBudgetBytes) {
   // What a busy worker's JVM and its kernel state take besides the off-heap memory.
-  private static final long JVM_BYTES = 72 << 20;
+  private static final long JVM_BYTES = 56 << 20;
   private static final long MIN_MEMORY_BYTES = 16 << 20;
 
   public static final WorkerResources DEFAULTS = new WorkerResources(0, 0, 0);

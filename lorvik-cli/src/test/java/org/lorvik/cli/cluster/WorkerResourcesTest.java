@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerResourcesTest {
   @ParameterizedTest
-  @CsvSource({"128, 4, 26214", "128, 1000, 45", "4, 100, 16"})
+  @CsvSource({"128, 4, 26214", "128, 1000, 61", "4, 100, 16"})
   void leavesMemoryForTheJvms(long machineGib, int workerCount, long expectedMib) {
     assertThat(WorkerResources.computeMemoryShare(machineGib << 30, workerCount) >> 20)
         .isEqualTo(expectedMib);

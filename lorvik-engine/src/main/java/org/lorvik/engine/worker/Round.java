@@ -11,5 +11,8 @@ import java.util.BitSet;
  * @param firstHops the indexes of the workers that get this worker's own bundles
  * @param secondHops the indexes of the workers to which it forwards its row's bundles
  */
-record Round(
-    int number, int senderCount, int rowSenderCount, BitSet firstHops, BitSet secondHops) {}
+record Round(int number, int senderCount, int rowSenderCount, BitSet firstHops, BitSet secondHops) {
+  Round withNumber(int newNumber) {
+    return new Round(newNumber, senderCount, rowSenderCount, firstHops, secondHops);
+  }
+}

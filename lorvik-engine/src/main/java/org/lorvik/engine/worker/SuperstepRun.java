@@ -2,6 +2,7 @@ package org.lorvik.engine.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,29 +22,53 @@ import org.lorvik.engine.proto.SuperstepRecord;
  * delivers its previous outboxes to the targets, and each own target computes on its whole input.
  */
 final class SuperstepRun {
+  /** What follows from a command's bit sets, and takes time in proportion to the shard count. */
+  private record Participants(
+      ByteString targetBits,
+      ByteString silentBits,
+      List<ShardAssignment> targets,
+      List<ShardAssignment> ownTargets,
+      List<ShardAssignment> ownSenders,
+      Round round) {}
+
   private final WorkerJob job;
   private final EpochPeers peers;
   private final int superstep;
   private final @Nullable SuperstepRecord previous;
-  private final List<ShardAssignment> targets;
-  private final List<ShardAssignment> ownTargets;
-  private final List<ShardAssignment> ownSenders;
+  private final Participants participants;
   private final Round round;
   private final List<ShardAssignment> undeliveredShards;
   private boolean isStarted;
 
-  SuperstepRun(WorkerJob job, EpochPeers peers, RunSuperstep command) {
+  /** Reuses the participants of {@code lastRun}, the epoch's previous one, if they are the same. */
+  SuperstepRun(
+      WorkerJob job, EpochPeers peers, RunSuperstep command, @Nullable SuperstepRun lastRun) {
     this.job = job;
     this.peers = peers;
     this.superstep = command.getSuperstep();
     this.previous = command.hasPrevious() ? command.getPrevious() : null;
-    this.targets = peers.selectShards(command.getTargetShards(), true);
-    this.ownTargets = peers.selectOwnShards(targets);
-    List<ShardAssignment> senders =
-        previous == null ? List.of() : peers.selectShards(command.getSilentShards(), false);
-    this.ownSenders = peers.selectOwnShards(senders);
-    this.round = peers.planRound(superstep, senders, targets);
+    this.participants =
+        lastRun != null
+                && lastRun.previous != null
+                && lastRun.participants.targetBits().equals(command.getTargetShards())
+                && lastRun.participants.silentBits().equals(command.getSilentShards())
+            ? lastRun.participants
+            : selectParticipants(peers, command);
+    this.round = participants.round().withNumber(superstep);
     this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
+  }
+
+  private static Participants selectParticipants(EpochPeers peers, RunSuperstep command) {
+    List<ShardAssignment> targets = peers.selectShards(command.getTargetShards(), true);
+    List<ShardAssignment> senders =
+        command.hasPrevious() ? peers.selectShards(command.getSilentShards(), false) : List.of();
+    return new Participants(
+        command.getTargetShards(),
+        command.getSilentShards(),
+        targets,
+        peers.selectOwnShards(targets),
+        peers.selectOwnShards(senders),
+        peers.planRound(command.getSuperstep(), senders, targets));
   }
 
   /** Returns whether this is the first call. */
@@ -62,7 +87,7 @@ final class SuperstepRun {
   }
 
   List<ShardAssignment> getOwnTargets() {
-    return ownTargets;
+    return participants.ownTargets();
   }
 
   Round getRound() {
@@ -79,7 +104,7 @@ final class SuperstepRun {
           shard.getId(),
           new Delivery(
               previous == null ? 0 : previous.getDenseChannels(),
-              ownSenders.contains(shard) ? targets : List.of(),
+              participants.ownSenders().contains(shard) ? participants.targets() : List.of(),
               job.subscriptions.getSubscriptions(shard.getId()),
               peers::isOnSameHost,
               output));
@@ -88,7 +113,7 @@ final class SuperstepRun {
       try (output) {
         deliveries.forEach(
             (id, delivery) -> job.shards.deliverOutboxes(id, superstep - 1, delivery));
-        output.sendBundles(shards.stream().filter(ownSenders::contains).toList());
+        output.sendBundles(shards.stream().filter(participants.ownSenders()::contains).toList());
       }
       return true;
     };
@@ -101,7 +126,7 @@ final class SuperstepRun {
   /** Takes the input, and returns the work that computes each own target. */
   Callable<List<ShardReport>> prepareCompute(EpochReceiver receiver) {
     Map<Integer, List<NativeBuffer>> inputs = new LinkedHashMap<>();
-    for (ShardAssignment target : ownTargets) {
+    for (ShardAssignment target : getOwnTargets()) {
       inputs.put(target.getId(), new ArrayList<>());
     }
     for (BundleEntry part : receiver.takeInput(round)) {

@@ -44,6 +44,7 @@ final class WorkerEpoch {
   private final Round subscriptionRound;
   // The result of the load, until it is reported.
   private @Nullable List<ShardReport> loadedReports;
+  private @Nullable SuperstepRun lastRun;
   private long runStartMillis;
   private long busyNanos;
   private boolean isBusy;
@@ -148,7 +149,8 @@ final class WorkerEpoch {
     while (!commands.isEmpty() && commands.element().hasRunSuperstep()) {
       // No superstep starts before every owner has synced, and so has stored its subscriptions.
       job.subscriptions.markAcknowledged(peers.getOwnShards(), peers.getShardIds());
-      SuperstepRun run = new SuperstepRun(job, peers, commands.remove().getRunSuperstep());
+      SuperstepRun run = new SuperstepRun(job, peers, commands.remove().getRunSuperstep(), lastRun);
+      lastRun = run;
       runs.add(run);
       receiver.relayRound(run.getRound());
     }
