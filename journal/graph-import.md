@@ -8,6 +8,8 @@ The goals were 200M edges in about 10 s on 16 threads (800 ns of CPU per edge) a
 Timings are only a guide: 5 threads on a shared 32-core machine with a load average of 10 to 16, 3M vertices and 60M edges, text to the
 `out-combined` layout, with the input in the page cache. The same build varied by up to 70%. The timed runs' edge and vertex totals were looked at, but not their layouts.
 
+`preparation-at-scale.md` has the later changes: one shuffle for small ids, none for generated graphs, and two levels between many tasks.
+
 ## Design
 
 | Choice | Alternative (reasoned, not built) | Why |
