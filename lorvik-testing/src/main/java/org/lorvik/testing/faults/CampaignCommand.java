@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikException;
@@ -29,9 +30,8 @@ import picocli.CommandLine.Option;
 final class CampaignCommand implements Callable<Integer> {
   private static final int COORDINATOR_COUNT = 3;
   private static final int WORKER_COUNT = 5;
-  private static final int VERTEX_COUNT = 30_000;
   private static final int PARTITION_COUNT = 40;
-  private static final int MIN_SUPERSTEP_MILLIS = 60;
+  private static final int MIN_JOB_MILLIS = 1800;
 
   @Option(names = "--directory", required = true, description = "For clusters and histories; new.")
   private Path directory = Path.of("");
@@ -44,6 +44,17 @@ final class CampaignCommand implements Callable<Integer> {
 
   @Option(names = "--seed", description = "The first job's seed. Each further job adds 1.")
   private long firstSeed = 1;
+
+  @Option(
+      names = "--model",
+      description = "Run every algorithm on a generated graph: web, rmat, hub or grid.")
+  private @Nullable String model;
+
+  @Option(names = "--vertices", description = "The vertex count of the graphs.")
+  private int vertexCount = 30_000;
+
+  @Option(names = "--threads", description = "Compute threads per worker.")
+  private int threadCount = 1;
 
   private final Report report = new Report();
   private final AtomicInteger startedCount = new AtomicInteger();
@@ -68,11 +79,14 @@ final class CampaignCommand implements Callable<Integer> {
   private boolean runClusters() throws IOException, InterruptedException {
     while (finishedCount.get() < runCount) {
       Path clusterDirectory = Files.createTempDirectory(directory, "cluster-");
-      try (var cluster = new FaultyCluster(clusterDirectory, COORDINATOR_COUNT, WORKER_COUNT);
+      try (var cluster =
+              new FaultyCluster(
+                  clusterDirectory, COORDINATOR_COUNT, WORKER_COUNT, "--threads", threadCount);
           var storage = new RoutingStorage()) {
         String location = Locations.normalizeLocation(clusterDirectory + "/workload");
         var workload =
-            new Workload(cluster.getClient(), storage, location, VERTEX_COUNT, PARTITION_COUNT);
+            new Workload(
+                cluster.getClient(), storage, location, vertexCount, PARTITION_COUNT, model);
         boolean isValid = true;
         while (isValid && finishedCount.get() < runCount) {
           isValid = runJob(cluster, workload, firstSeed + startedCount.getAndIncrement());
@@ -87,13 +101,14 @@ final class CampaignCommand implements Callable<Integer> {
     RandomGenerator random = new SplittableRandom(seed);
     List<String> algorithms = Algorithms.getNames();
     String algorithm = algorithms.get(Math.floorMod(seed, algorithms.size()));
-    JobRequest request = workload.createRandomRequest(algorithm, random, MIN_SUPERSTEP_MILLIS);
+    int lastSuperstep = workload.getExpectation(cluster.getClient(), algorithm).getLastSuperstep();
+    JobRequest request =
+        workload.createRandomRequest(
+            algorithm, random, MIN_JOB_MILLIS / Math.max(1, lastSuperstep));
     Path file = directory.resolve("histories").resolve("seed-" + seed + ".jsonl");
     try (JobRecorder job = workload.startJob(cluster.getClient(), algorithm, request)) {
       try {
-        new RandomFaults(cluster, job, random)
-            .applyFaults(
-                workload.getExpectation(cluster.getClient(), algorithm).getLastSuperstep());
+        new RandomFaults(cluster, job, random).applyFaults(lastSuperstep);
         job.finishRecording();
       } finally {
         job.getHistory().writeFile(file);

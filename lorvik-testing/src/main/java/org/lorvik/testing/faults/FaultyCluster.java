@@ -30,7 +30,7 @@ public final class FaultyCluster implements AutoCloseable {
   private final Path storageLink;
   private final LorvikClient client;
 
-  /** Starts workers with one thread each, and with further options of {@code cluster start}. */
+  /** Takes further options of {@code cluster start}. A worker has one thread by default. */
   public FaultyCluster(Path directory, int coordinatorCount, int workerCount, Object... options)
       throws IOException, InterruptedException {
     Files.createDirectories(directory.resolve(STORAGE_TARGET));
@@ -41,7 +41,8 @@ public final class FaultyCluster implements AutoCloseable {
         TestCluster.startCluster(
             clusterDirectory.root(),
             workerCount,
-            List.of("--coordinators", coordinatorCount, "--threads", 1),
+            List.of("--coordinators", coordinatorCount),
+            List.of(options).contains("--threads") ? List.of() : List.of("--threads", 1),
             List.of("--storage", getStorageDirectory()),
             List.of(options));
     this.client = processes.createClient();
@@ -94,6 +95,12 @@ public final class FaultyCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     job.recordFault("DESTROY", processId);
     processes.destroyProcess(processId);
+  }
+
+  /** Asks for a drain, which must not cause an eviction, and so has no target in the history. */
+  void drainWorker(JobRecorder job, String workerId) throws InterruptedException {
+    job.recordFault("DRAIN", "");
+    client.drainWorker(workerId);
   }
 
   public void killAllProcesses(JobRecorder job) throws IOException, InterruptedException {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.testing.cluster.Polling;
@@ -46,6 +48,7 @@ final class RandomFaults {
   private final FaultyCluster cluster;
   private final JobRecorder job;
   private final RandomGenerator random;
+  private @Nullable String drainedWorker;
 
   RandomFaults(FaultyCluster cluster, JobRecorder job, RandomGenerator random) {
     this.cluster = cluster;
@@ -67,9 +70,28 @@ final class RandomFaults {
       int superstep = supersteps[burst];
       waitForStatus(status -> status.superstep() >= superstep);
       Thread.sleep(random.nextInt(superstep < 0 ? 400 : 20));
+      if (random.nextInt(3) == 0) {
+        drainWorker();
+      }
       int burstSize = random.nextInt(1, remainingCount + 1);
       remainingCount -= burstSize;
       applyBurst(burstSize);
+    }
+    // A drained worker stays idle, so a new process joins instead.
+    if (drainedWorker != null) {
+      cluster.destroyProcess(job, drainedWorker);
+      cluster.repairCluster();
+    }
+  }
+
+  /** Drains a worker, and lets the next burst fall into the move or soon after it. */
+  private void drainWorker() throws IOException, InterruptedException {
+    List<String> ids =
+        cluster.getProcesses().listLiveWorkers().stream().map(ClusterStatus.Worker::id).toList();
+    if (drainedWorker == null && ids.size() > 1) {
+      drainedWorker = ids.get(random.nextInt(ids.size()));
+      cluster.drainWorker(job, drainedWorker);
+      Thread.sleep(random.nextInt(300));
     }
   }
 

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobState;
@@ -25,7 +27,7 @@ import org.lorvik.testing.history.JobRecorder;
  * layered graph, whose long diameter keeps the frontier small, and send point-to-point messages.
  */
 public final class Workload {
-  /** Every job has at least this many supersteps. */
+  /** Without a model, every job has at least this many supersteps. */
   public static final int SUPERSTEP_COUNT = 30;
 
   private static final int EDGES_PER_VERTEX = 8;
@@ -36,12 +38,26 @@ public final class Workload {
   private final Storage storage;
   private final String location;
   private final int partitionCount;
+  private final @Nullable String model;
   private final Map<String, Expectation> expectations = new ConcurrentHashMap<>();
 
   /** Writes and imports the graphs under {@code location}, which must be new. */
   public Workload(
       LorvikClient client, Storage storage, String location, int vertexCount, int partitionCount)
       throws IOException, InterruptedException {
+    this(client, storage, location, vertexCount, partitionCount, null);
+  }
+
+  /** With a generator's {@code model}, all five algorithms run on one weighted graph of it. */
+  Workload(
+      LorvikClient client,
+      Storage storage,
+      String location,
+      int vertexCount,
+      int partitionCount,
+      @Nullable String model)
+      throws IOException, InterruptedException {
+    this.model = model;
     this.storage = storage;
     this.location = location;
     this.partitionCount = partitionCount;
@@ -49,8 +65,12 @@ public final class Workload {
     runJob(
         client,
         JobRequest.createGenerate(
-            "rmat", vertexCount, (long) vertexCount * EDGES_PER_VERTEX, location + "/rmat-text"));
-    for (String graph : List.of(location + "/rmat", location + "/layered")) {
+                Objects.requireNonNullElse(model, "rmat"),
+                vertexCount,
+                (long) vertexCount * EDGES_PER_VERTEX,
+                location + "/generated-text")
+            .setField("generate.weighted", model != null));
+    for (String graph : List.of(location + "/generated", location + "/layered")) {
       runJob(
           client,
           JobRequest.createImport(graph + "-text", graph)
@@ -59,14 +79,15 @@ public final class Workload {
   }
 
   public String getGraphLocation(String algorithm) {
-    return location + (isIterative(algorithm) ? "/rmat" : "/layered");
+    return location + (model != null || isIterative(algorithm) ? "/generated" : "/layered");
   }
 
   public Map<String, String> getParameters(String algorithm) {
     if (isIterative(algorithm)) {
       return Map.of("iterations", Integer.toString(SUPERSTEP_COUNT));
     }
-    return algorithm.equals("wcc") ? Map.of() : Map.of("source", Long.toString(SOURCE_ID));
+    String source = Long.toString(model == null ? SOURCE_ID : 0);
+    return algorithm.equals("wcc") ? Map.of() : Map.of("source", source);
   }
 
   /** Returns a job on the imported graph, with a new output location. */
@@ -85,12 +106,13 @@ public final class Workload {
         .setField("run.input.partition_count", partitionCount);
   }
 
-  /** Returns a job with a random input form and checkpoint interval. */
+  /** Returns a job with a random input form, checkpoint interval and routing. */
   JobRequest createRandomRequest(String algorithm, RandomGenerator random, int minSuperstepMillis) {
     JobRequest request =
         createRequest(algorithm)
             .setField("run.checkpoint_interval", random.nextInt(1, 16))
-            .setField("run.min_superstep_ms", minSuperstepMillis);
+            .setField("run.min_superstep_ms", minSuperstepMillis)
+            .setField("run.routing", random.nextBoolean() ? "GRID" : "DIRECT");
     return random.nextInt(4) == 0 ? useTextInput(request, algorithm) : request;
   }
 

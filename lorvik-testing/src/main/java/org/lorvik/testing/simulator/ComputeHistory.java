@@ -27,6 +27,7 @@ final class ComputeHistory {
   private final Cluster cluster;
   private final Scenario.JobPlan plan;
   private final @Nullable JobResult expected;
+  private final JobResult.@Nullable Call failingCall;
   private final Map<JobResult.Call, Long> values = new HashMap<>();
   private final Map<Execution, Long> incarnations = new HashMap<>();
   private final TreeSet<Long> rollbackEpochs = new TreeSet<>(List.of(0L));
@@ -45,6 +46,7 @@ final class ComputeHistory {
     this.cluster = cluster;
     this.plan = plan;
     this.expected = expected;
+    this.failingCall = plan.defect() == Scenario.Defect.THROWS ? findLastCall(expected) : null;
   }
 
   Map<JobResult.Call, Long> getValues() {
@@ -141,13 +143,13 @@ final class ComputeHistory {
       hasRedoneCommittedCall |=
           !hasOutcome && superstep <= committedSuperstep && rollbackEpoch == rollbackEpochs.last();
     }
-    if (plan.defect() == Scenario.Defect.THROWS && call.equals(findFailingCall())) {
+    if (call.equals(failingCall)) {
       throw new IllegalStateException(INJECTED_FAILURE);
     }
     return plan.defect() == Scenario.Defect.NONDETERMINISTIC ? ++callCount : 0;
   }
 
-  private JobResult.Call findFailingCall() {
+  private static JobResult.Call findLastCall(@Nullable JobResult expected) {
     return Collections.max(
         Objects.requireNonNull(expected).values().keySet(),
         Comparator.comparingInt(JobResult.Call::superstep)

@@ -124,11 +124,18 @@ record Scenario(
         jobs);
   }
 
+  private static Workload drawWorkload(EventQueue queue) {
+    Workload.Program program = queue.drawElement(List.of(Workload.Program.values()));
+    // ApiProgram would take seconds on the large graph.
+    if (program.compareTo(Workload.Program.API) < 0 && queue.drawBoolean(0.005)) {
+      return new Workload(program, Workload.LARGE_GRAPH);
+    }
+    return new Workload(program, queue.random.nextInt(Workload.MEDIUM_GRAPH + 1));
+  }
+
   private static JobPlan drawJob(EventQueue queue, int workerCount) {
     return new JobPlan(
-        new Workload(
-            queue.drawElement(List.of(Workload.Program.values())),
-            queue.random.nextInt(Workload.GRAPH_COUNT)),
+        drawWorkload(queue),
         queue.drawBoolean(0.9)
             ? Defect.NONE
             : queue.drawElement(List.of(Defect.THROWS, Defect.NONDETERMINISTIC)),

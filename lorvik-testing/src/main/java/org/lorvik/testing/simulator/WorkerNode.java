@@ -187,6 +187,8 @@ final class WorkerNode implements WorkerNetwork {
     worker.onFrame(frame.withPayload(payload));
     if (frame.kind() == Frame.Kind.RELAY_BUNDLE) {
       cluster.countEvent("relayed frame");
+    } else if (frame.kind() == Frame.Kind.PART && frame.senderIncarnation() != incarnation) {
+      cluster.countEvent("unbundled part");
     }
     if (frame.epoch() < process.epoch) {
       cluster.countEvent("stale frame");

@@ -21,9 +21,21 @@ import org.lorvik.storage.Storage;
 
 /** A program and one of a fixed set of small graphs, so that seeds share their reference runs. */
 record Workload(Program program, int graphIndex) {
-  static final int GRAPH_COUNT = 12;
+  /** The graphs below this index are connected, and have 4 to 70 vertices. */
+  static final int SMALL_GRAPH_COUNT = 12;
 
-  /** The built-in algorithms, and {@link ApiProgram} without and with order-dependent results. */
+  /** Several components and a hub, with enough imports that few of them can change. */
+  static final int MEDIUM_GRAPH = SMALL_GRAPH_COUNT;
+
+  /** The same with enough edges for delays in sssp, and for parts that are not bundled. */
+  static final int LARGE_GRAPH = MEDIUM_GRAPH + 1;
+
+  private static final int COMPONENT_COUNT = 5;
+
+  /**
+   * The built-in algorithms, {@link ModeProgram}, and {@link ApiProgram} without and with
+   * order-dependent results.
+   */
   enum Program {
     PAGERANK,
     WEIGHTED_PAGERANK,
@@ -31,6 +43,7 @@ record Workload(Program program, int graphIndex) {
     BFS,
     WCC,
     CDLP,
+    MODE,
     API,
     ORDERED_API
   }
@@ -41,6 +54,11 @@ record Workload(Program program, int graphIndex) {
   /** Returns a chain, which needs many supersteps, with hubs, self-loops and parallel edges. */
   List<Edge> createEdges() {
     Random random = new Random(graphIndex);
+    if (graphIndex >= SMALL_GRAPH_COUNT) {
+      return graphIndex == MEDIUM_GRAPH
+          ? createComponents(400, 2, random)
+          : createComponents(8000, 8, random);
+    }
     int vertexCount = 4 + 6 * graphIndex;
     List<Edge> edges = new ArrayList<>();
     for (int vertex = 0; vertex < vertexCount - 1; vertex++) {
@@ -65,7 +83,7 @@ record Workload(Program program, int graphIndex) {
     }
     return InputSpec.newBuilder()
         .setLocation(location)
-        .setPartitionCount(1 + (graphIndex * 5 + 6) % 12)
+        .setPartitionCount(graphIndex < SMALL_GRAPH_COUNT ? 1 + (graphIndex * 5 + 6) % 12 : 16)
         .build();
   }
 
@@ -85,8 +103,25 @@ record Workload(Program program, int graphIndex) {
       case BFS -> new BreadthFirstSearch(schema, parameters);
       case WCC -> new ConnectedComponents(schema, parameters);
       case CDLP -> new LabelPropagation(schema, parameters);
+      case MODE -> new ModeProgram(schema);
       case API, ORDERED_API -> new ApiProgram(schema, program == Program.ORDERED_API);
     };
+  }
+
+  /** Interleaves the components' ids. The first component's second vertex is its hub. */
+  private static List<Edge> createComponents(int vertexCount, int degree, Random random) {
+    List<Edge> edges = new ArrayList<>();
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      int component = vertex % COMPONENT_COUNT;
+      for (int count = 0; count < (component == 0 ? 2 * degree : degree); count++) {
+        int target = random.nextInt(vertexCount / COMPONENT_COUNT) * COMPONENT_COUNT + component;
+        edges.add(createEdge(vertex, target, random));
+      }
+      for (int count = 0; component == 0 && count < 3 * degree; count++) {
+        edges.add(createEdge(vertex, COMPONENT_COUNT, random));
+      }
+    }
+    return edges;
   }
 
   private static Edge createEdge(int source, int target, Random random) {

@@ -105,13 +105,13 @@ final class NaiveModel implements Schema, Vertex, Master {
         program.computeVertex(this);
       }
     }
+    // A message is in flight until the next superstep, also if a monotone channel drops it then.
+    boolean isSilent = sent.keySet().stream().allMatch(mailbox -> mailbox.channel() < 0);
     sent.entrySet().removeIf(entry -> isDropped(entry.getKey(), entry.getValue()));
     received = sent;
     sent = new HashMap<>();
     program.computeMaster(this);
-    isHalted |=
-        haltedIds.size() == properties.size()
-            && received.keySet().stream().allMatch(mailbox -> mailbox.channel() < 0);
+    isHalted |= isSilent && haltedIds.size() == properties.size();
     superstep++;
   }
 

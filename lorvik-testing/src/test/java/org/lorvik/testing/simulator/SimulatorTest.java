@@ -50,7 +50,7 @@ class SimulatorTest {
   @ParameterizedTest
   @EnumSource(names = "ORDERED_API", mode = EnumSource.Mode.EXCLUDE)
   void referenceRunMatchesTheNaiveModel(Workload.Program program) {
-    for (int graphIndex = 0; graphIndex < Workload.GRAPH_COUNT; graphIndex++) {
+    for (int graphIndex = 0; graphIndex <= Workload.MEDIUM_GRAPH; graphIndex++) {
       Workload workload = new Workload(program, graphIndex);
       Map<Long, String> output =
           Simulation.getReferenceResult(workload).output().values().stream()
