@@ -38,3 +38,20 @@ supersteps with one crash:
 
 No gain, so the supported API stays. The compiler is busy for seconds whatever the access, and a worker's first replay runs partly interpreted. A
 training run with a crash for the AOT cache is the untried next step.
+
+## The gather's lanes, again
+
+The array of lanes cost a load and a store per edge. With `-XX:-ClipInlining`, eight local variables fit, but only just: the compiler stops inlining
+at 18,000 nodes (`NodeCountInliningCutoff`), which is 20 to 26 off-heap accesses. CPU ms per superstep in the kernel, web graph, from profiles of
+concurrent runs on a loaded machine:
+
+| Kernel | ms |
+|---|---|
+| Lanes in an array | 182 |
+| Local variables, and eight separate result stores, of which three or four stayed calls | 143 to 155 |
+| **Local variables, one loop for the results, and the initial fill outside the method** | 120 |
+| The same with `Unsafe`, or with constant `VarHandle`s | 122 and 130 |
+
+The weighted kernel has eight more accesses and was not profiled again. Vector API gathers were not tried. In a whole cluster of 4 workers, the
+compute threads' CPU time fell only from 609-660 to 579-595 ms per superstep, and the C2 compiler still used 140 to 150 ms per superstep between supersteps
+20 and 100, up from 104 to 119, spread over hundreds of methods.

@@ -12,7 +12,7 @@ the rest is multiplied by 12 and added to the stall.
 | Log the frames as sent | Only the lost shard's frames | Twice the volume at 32 workers, by the counts in the starting design, and a second failure needs the log cut by shards that did not exist when it was written |
 | Export vector, compressed by zstd or LZ4 | Everything, decompressed | Not built: full decoding is the cost to avoid |
 | Differences from the previous superstep | Needed slots, but in superstep order and with state per subscriber | Not built: smaller by a few bits, but replay must survive epoch changes |
-| **Differences from the segment at the checkpoint, in blocks of 64 with one width** | Needed slots, in any order | Chosen |
+| **Differences from the segment at the checkpoint, in blocks of 64 with one width** | Needed slots, in any order | Chosen first; replaced, see below |
 
 One codec (`ColumnCodec`) serves the log, checkpoints, and frames in which many slots are absent. A block has a mask of the values that differ from
 their base, so unchanged and absent values cost 2.5 bits each. Widths are whole bytes, which keeps a decode to one unaligned load.
@@ -39,3 +39,52 @@ Profiles of one survivor during a redo, on a loaded machine, so only the shares 
    (`jit-compilation.md`).
 
 Neither change was timed alone on a quiet machine. `first-complete-version.md` has the totals.
+
+## Second version: differences from the previous superstep, in frames too
+
+Two problems remained. A survivor's first replay ran a loop that the JIT compiler had never seen, and frames were raw doubles on a network that
+moves 210 MB/s. All figures below are from a loaded machine and are a guide; byte counts are exact. "Harness" is one JVM that runs every worker's
+shard in turn, on the web graph with 200M edges or R-MAT with 134M.
+
+The first version rejected differences from the previous superstep because they seemed to need state per subscriber. That was wrong. The receiver's
+staged imports are that state, whatever the epoch: a shard that has completed superstep s holds the values of s - 1, and adding to them costs no more
+memory traffic than overwriting them. Only a restored shard has nothing, and it starts at a checkpoint, so that superstep holds whole values. A
+segment that an interrupted delivery logged before the snapshot is logged again. No base values are kept, and a recovery rolls nothing back.
+
+`DifferenceCodec` stores a 4-bit byte count per value, so a frame is a byte copy from the log's chunk, by the same code in a replay.
+
+| Step | Before | After |
+|---|---|---|
+| First and second replay of a process, 4 workers, web | 152 and 21 ms | 14 and 10 ms |
+| Later replays | 4.7 ms | 4.2 ms |
+| Network bytes per superstep, supersteps 1 to 40, 4 workers | 67 MB (web), 74 MB (R-MAT) | 48.5 and 28.7 MB |
+| The same with 30 workers, web, supersteps 1 to 35 | 148 MB | 111 MB |
+| Log bytes, supersteps 1 to 40 | 49.7 and 24.2 MB | 47.7 and 21.1 MB |
+
+Packing cost about 5 ns per value to copy and 2 to decode, against 2 for a plain gather, which made a loopback superstep about 15% more expensive.
+So workers on one host send plain values, except at checkpoints, which keep the replay's code compiled. There a first replay took 14 to 61 ms.
+
+| Attempt to speed up the copy | Result |
+|---|---|
+| A quarter fewer instructions per value | Within noise |
+| Biased instead of zigzag codes, 16 values per unrolled step | Decoding about 40% faster; kept |
+| Touching a chunk's cache lines first, in two ways | The same or slower |
+| Store addresses that depend on no load, in two or three passes | 4.2 and 5.0 ns against 3.7 in a microbenchmark. The guess that speculative store bypass was the limit was wrong too. |
+| **Partition by partition for all subscribers**, instead of frame by frame | A replay to 29 small shards took 10 ms instead of 21, and a normal superstep the same; kept |
+
+The last change followed a trace of 30 two-core machines, where a replayed superstep spent 10 ms reading and 35 to 100 ms copying: each adopter's
+frame walked the whole segment, at three cache misses per value.
+
+A replay still reads and checksums each whole chunk that has a subscribed slot. At the 1 to 10% that a lost worker reads, most cache lines or at least
+most pages are needed anyway, and finer checksums would cost every superstep. That was estimated, not built.
+
+## What logs and checkpoints cost
+
+CPU time per superstep of 4 workers with 2 threads, web, supersteps 20 to 100, three alternating runs: 850 to 869 ms with a checkpoint every 10, and
+737 to 759 ms with both off, which also skips the packing. That is 15%, against a target of 5%. Packing, snapshots and the packed frames at checkpoints are
+about 75 ms of it, and writing the log 18.
+
+## A small shard's inbox
+
+Building an inbox cleared and scanned a bitmap of the whole slot space twice. `SlotWindow` marks the used words in a second bitmap, so the cost
+follows the imports. What remains is one check per partition and 2 million slots, about 800 per partition at the target size. Not timed at that size.
