@@ -19,6 +19,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.engine.shard.LoadedPartitions;
 import org.lorvik.engine.shard.LogSink;
 import org.lorvik.engine.shard.ShardSet;
 
@@ -126,7 +127,8 @@ final class InProcessCluster implements AutoCloseable {
 
   private void loadShard(int worker) throws IOException {
     ShardSet shards = workers.get(worker);
-    shards.configureShards(configuration.build(), List.of(configuration.getShards(worker)));
+    List<ShardAssignment> ownShards = List.of(configuration.getShards(worker));
+    shards.configureShards(configuration.build(), ownShards, new LoadedPartitions(ownShards));
     subscriptions.forEach(byShard -> closeBuffers(getBuffers(byShard, worker)));
     shards.sendSubscriptions(
         worker,

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
-import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.exchange.Delivery;
@@ -49,7 +48,7 @@ final class Shard implements AutoCloseable {
       JobContext context,
       ShardAssignment assignment,
       @Nullable CheckpointManifest checkpoint,
-      RetiredPartitions retired,
+      LoadedPartitions loaded,
       LogSink logSink) {
     this.context = context;
     this.assignment = assignment;
@@ -60,7 +59,7 @@ final class Shard implements AutoCloseable {
     this.log = new MessageLog(assignment.getId());
     this.exchange = new ShardExchange(context.exchange, assignment);
     try {
-      restoreState(checkpoint, retired);
+      restoreState(checkpoint, loaded);
       exchange.buildInboxes();
     } catch (RuntimeException exception) {
       close();
@@ -80,13 +79,13 @@ final class Shard implements AutoCloseable {
     assignment = newAssignment;
     exchange.setShard(newAssignment);
     reports.clear();
-    restoreState(checkpoint, new RetiredPartitions(List.of()));
+    restoreState(checkpoint, new LoadedPartitions(List.of()));
   }
 
-  /** Closes this shard, but leaves its partitions to {@code retired}. */
-  void retireShard(RetiredPartitions retired) {
+  /** Closes this shard, but leaves its partitions to {@code loaded}. */
+  void retireShard(LoadedPartitions loaded) {
     for (Partition partition : partitions) {
-      retired.addPartition(partition, completedSuperstep);
+      loaded.addPartition(partition, completedSuperstep);
     }
     Arrays.fill(partitions, null);
     Arrays.fill(topologies, null);
@@ -191,26 +190,22 @@ final class Shard implements AutoCloseable {
     }
   }
 
-  private void restoreState(@Nullable CheckpointManifest checkpoint, RetiredPartitions retired) {
+  private void restoreState(@Nullable CheckpointManifest checkpoint, LoadedPartitions loaded) {
     completedSuperstep = checkpoint == null ? -1 : checkpoint.getSuperstep();
-    CheckpointReader reader =
-        checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
+    CheckpointReader reader = context.openCheckpoint(checkpoint);
     context.runStorageLoop(
-        checkpoint == null ? context.inputLocation : checkpoint.getDirectory(),
+        context.getStateLocation(checkpoint),
         partitions.length,
-        (_, index) -> loadPartition(index, reader, retired));
+        (_, index) -> loadPartition(index, reader, loaded));
   }
 
-  private void loadPartition(
-      int index, @Nullable CheckpointReader reader, RetiredPartitions retired) throws IOException {
+  private void loadPartition(int index, @Nullable CheckpointReader reader, LoadedPartitions loaded)
+      throws IOException {
     if (topologies[index] == null) {
       int id = assignment.getFirstPartition() + index;
-      RetiredPartitions.Entry entry = retired.takeEntry(id);
+      LoadedPartitions.Entry entry = loaded.takeEntry(id);
       if (entry == null) {
-        long firstVertexIndex = context.exchange.getFirstKeys(KeySpace.INDEX)[id];
-        topologies[index] =
-            new PartitionTopology(
-                context.graph, id, firstVertexIndex, context.channels, context.retryPolicy);
+        topologies[index] = context.loadTopology(id);
       } else {
         partitions[index] = entry.partition();
         topologies[index] = entry.partition().getTopology();
@@ -223,14 +218,11 @@ final class Shard implements AutoCloseable {
     }
     inheritedComputeCounts[index] = 0;
     Partition previous = partitions[index];
-    partitions[index] =
-        new Partition(topologies[index], context.schema, context.channels, context.pool);
+    partitions[index] = null;
     if (previous != null) {
       previous.close();
     }
-    if (reader != null) {
-      reader.restorePartition(partitions[index]);
-    }
+    partitions[index] = context.restorePartition(topologies[index], reader);
   }
 
   private void checkSuperstep(int expectedSuperstep) {

@@ -53,7 +53,7 @@ public final class ShardSet implements AutoCloseable {
   private final Set<Integer> interruptedIds = new HashSet<>();
   // The shard that is loading or computing.
   private volatile @Nullable Integer unfinishedId;
-  private @Nullable JobContext context;
+  private volatile @Nullable JobContext context;
   private @Nullable RuntimeException permanentFailure;
 
   /**
@@ -86,8 +86,33 @@ public final class ShardSet implements AutoCloseable {
         ownShards.stream().map(ShardAssignment::getId).collect(Collectors.toSet())::contains;
   }
 
-  /** Keeps or loads {@code ownShards}, drops all others, and returns their progress. */
-  public List<ShardReport> configureShards(Configure configuration, List<ShardAssignment> ownShards)
+  /** Reads new shards' partitions ahead of {@link #configureShards}, beside any other operation. */
+  public void readPartitions(
+      Configure configuration,
+      List<ShardAssignment> newShards,
+      LoadedPartitions loaded,
+      BooleanSupplier isObsolete) {
+    JobContext current = context;
+    if (current != null) {
+      current.readPartitions(newShards, getCheckpoint(configuration), loaded, isObsolete);
+    }
+  }
+
+  /**
+   * Keeps or loads {@code ownShards}, drops all others, and returns their progress. Empties {@code
+   * loaded}.
+   */
+  public List<ShardReport> configureShards(
+      Configure configuration, List<ShardAssignment> ownShards, LoadedPartitions loaded)
+      throws IOException {
+    try (loaded) {
+      replaceShards(configuration, ownShards, loaded);
+    }
+    return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
+  }
+
+  private void replaceShards(
+      Configure configuration, List<ShardAssignment> ownShards, LoadedPartitions loaded)
       throws IOException {
     if (permanentFailure != null) {
       throw permanentFailure;
@@ -104,40 +129,36 @@ public final class ShardSet implements AutoCloseable {
               isCancelled,
               this::isShardObsolete);
     }
-    CheckpointManifest checkpoint =
-        configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
+    CheckpointManifest checkpoint = getCheckpoint(configuration);
 
     unfinishedId = null;
-    try (RetiredPartitions retired = new RetiredPartitions(ownShards)) {
-      for (int id : List.copyOf(shards.keySet())) {
-        Shard shard = getShard(id);
-        ShardAssignment successor =
-            ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
-        if (successor == null && interruptedIds.contains(id)) {
-          shards.remove(id);
-          shard.close();
-        } else if (successor == null) {
-          shards.remove(id);
-          shard.retireShard(retired);
-        } else if (successor.getId() != id) {
-          shards.remove(id);
-          rollBackShard(shard, successor, checkpoint);
-        }
-      }
-      if (checkpoint != null) {
-        releaseLog(checkpoint.getSuperstep());
-      }
-      for (ShardAssignment assignment : ownShards) {
-        if (!shards.containsKey(assignment.getId())) {
-          ShardLimits.checkShard(context.graph, context.channels, assignment);
-          unfinishedId = assignment.getId();
-          shards.put(
-              assignment.getId(), new Shard(context, assignment, checkpoint, retired, logSink));
-          unfinishedId = null;
-        }
+
+    for (int id : List.copyOf(shards.keySet())) {
+      Shard shard = getShard(id);
+      ShardAssignment successor =
+          ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
+      if (successor == null && interruptedIds.contains(id)) {
+        shards.remove(id);
+        shard.close();
+      } else if (successor == null) {
+        shards.remove(id);
+        shard.retireShard(loaded);
+      } else if (successor.getId() != id) {
+        shards.remove(id);
+        rollBackShard(shard, successor, checkpoint);
       }
     }
-    return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
+    if (checkpoint != null) {
+      releaseLog(checkpoint.getSuperstep());
+    }
+    for (ShardAssignment assignment : ownShards) {
+      if (!shards.containsKey(assignment.getId())) {
+        ShardLimits.checkShard(context.graph, context.channels, assignment);
+        unfinishedId = assignment.getId();
+        shards.put(assignment.getId(), new Shard(context, assignment, checkpoint, loaded, logSink));
+        unfinishedId = null;
+      }
+    }
   }
 
   public void sendSubscriptions(int shardId, List<ShardAssignment> sources, PayloadSink sink) {
@@ -206,6 +227,10 @@ public final class ShardSet implements AutoCloseable {
       shard.close();
       throw exception;
     }
+  }
+
+  private static @Nullable CheckpointManifest getCheckpoint(Configure configuration) {
+    return configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
   }
 
   private Shard getShard(int id) {

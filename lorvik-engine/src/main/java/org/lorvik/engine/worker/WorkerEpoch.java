@@ -23,6 +23,7 @@ import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.LoadedPartitions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +72,11 @@ final class WorkerEpoch {
   /**
    * Loads the new shards, exchanges the missing subscriptions, and reports each shard's progress.
    */
-  void loadShards() {
+  void loadShards(LoadedPartitions loaded) {
+    if (isClosed) {
+      loaded.close();
+      return;
+    }
     receiver.relayRound(subscriptionRound);
     Map<Integer, List<ShardAssignment>> missingExporters = new LinkedHashMap<>();
     for (ShardAssignment shard : peers.getOwnShards()) {
@@ -85,7 +90,7 @@ final class WorkerEpoch {
     runStep(
         () -> {
           List<ShardReport> reports =
-              job.shards.configureShards(configuration, peers.getOwnShards());
+              job.shards.configureShards(configuration, peers.getOwnShards(), loaded);
           try (RoundOutput output =
               new RoundOutput(peers, job.resources.pool(), subscriptionRound)) {
             missingExporters.forEach(

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunSuperstep;
@@ -18,6 +19,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.LoadedPartitions;
 import org.lorvik.engine.shard.ShardSet;
 
 /** What a worker keeps of one job across epochs: shards, log, subscriptions and recent records. */
@@ -32,6 +34,7 @@ final class WorkerJob {
   private final FrameGate gate;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
+  private List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
 
   WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, FrameGate gate) {
@@ -140,10 +143,41 @@ final class WorkerJob {
     closeEpoch();
     WorkerEpoch newEpoch = new WorkerEpoch(this, message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
-    shards.announceShards(newEpoch.getPeers().getOwnShards());
+    List<ShardAssignment> oldShards = announcedShards;
+    announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
     gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
-    newEpoch.loadShards();
+    loadShards(newEpoch, message.getConfigure(), oldShards);
+  }
+
+  /**
+   * Starts to read adopted partitions at once, although a superstep may occupy the compute lane.
+   */
+  private void loadShards(
+      WorkerEpoch newEpoch, Configure configuration, List<ShardAssignment> oldShards) {
+    LoadedPartitions loaded = new LoadedPartitions(announcedShards);
+    List<ShardAssignment> newShards =
+        announcedShards.stream().filter(shard -> !oldShards.contains(shard)).toList();
+    // Dropped shards must first free their memory, or hand over their partitions.
+    if (oldShards.isEmpty() || newShards.isEmpty() || !announcedShards.containsAll(oldShards)) {
+      newEpoch.loadShards(loaded);
+      return;
+    }
+    channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> {
+          shards.readPartitions(
+              configuration, newShards, loaded, newEpoch.getPeers()::hasEpochEnded);
+          return true;
+        },
+        _ -> newEpoch.loadShards(loaded),
+        // The load reads what is missing, with retries and reports.
+        _ -> newEpoch.loadShards(loaded));
+  }
+
+  private void announceShards(List<ShardAssignment> ownShards) {
+    announcedShards = ownShards;
+    shards.announceShards(ownShards);
   }
 
   /** Answers after a failure too: the move then loads the shards, with retries and reports. */
@@ -155,11 +189,13 @@ final class WorkerJob {
         message.getPreload().getShardsList().stream()
             .map(shard -> shard.toBuilder().setId(-1 - shard.getFirstPartition()).build())
             .toList();
-    shards.announceShards(placeholders);
+    announceShards(placeholders);
     WorkerMessage.Builder answer =
         WorkerMessage.newBuilder().setEpoch(message.getEpoch()).setPreloaded(true);
     runOnShards(
-        () -> shards.configureShards(message.getPreload(), placeholders),
+        () ->
+            shards.configureShards(
+                message.getPreload(), placeholders, new LoadedPartitions(placeholders)),
         _ -> channel.sendMessage(answer),
         _ -> channel.sendMessage(answer));
   }

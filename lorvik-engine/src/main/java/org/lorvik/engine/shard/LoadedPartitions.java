@@ -7,15 +7,18 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** The partitions of dropped shards that a new shard on the same worker takes over. Thread-safe. */
-final class RetiredPartitions implements AutoCloseable {
+/**
+ * Partitions that new shards take instead of reading them: those of dropped shards, and those read
+ * ahead. Thread-safe.
+ */
+public final class LoadedPartitions implements AutoCloseable {
   /** A partition, which owns its topology here, and the last superstep that it completed. */
   record Entry(Partition partition, int superstep) {}
 
   private final List<ShardAssignment> successors;
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
 
-  RetiredPartitions(List<ShardAssignment> successors) {
+  public LoadedPartitions(List<ShardAssignment> successors) {
     this.successors = successors;
   }
 
@@ -27,7 +30,10 @@ final class RetiredPartitions implements AutoCloseable {
             shard ->
                 id >= shard.getFirstPartition()
                     && id < shard.getFirstPartition() + shard.getPartitionCount())) {
-      entries.put(id, new Entry(partition, superstep));
+      Entry replaced = entries.put(id, new Entry(partition, superstep));
+      if (replaced != null) {
+        freePartition(replaced.partition());
+      }
     } else {
       freePartition(partition);
     }
