@@ -1,10 +1,92 @@
 # The most frequent label
 
-Label propagation has no combiner, so finding the mode of each vertex's messages is its inner loop. Rows range from 1 message to millions.
+All times here are a guide: they come from 4 workers with 1 thread on 4 cores of a machine whose load average was 15 to 75, where repeats differ by up to 2 times.
+The graphs are `web` (10M vertices, 200M edges), `rmat` (scale 23, shuffled ids, 134M edges) and `hub` (6M vertices, 120M edges).
 
-`ModeFinder` returns the minimum for up to 2 messages. Otherwise it counts one candidate and returns it if it has a majority. Failing that, it compares up to 8 messages
-pairwise, and counts longer rows in a reused open-addressing table. The table holds at most 2^19 labels (14 MiB per thread). A row with more is
-counted in several passes over ranges of a hash, so a hub costs time instead of heap.
+## Problem
+
+Label propagation first read every message through `getMessages` and found the mode itself. That has three costs. A hub's partition imports one label per
+neighbour: at 2 billion vertices, 60 million labels or 480 MB, counted in over 100 passes of a bounded table. Every round reads every message, although few labels
+change. And the program cannot skip a vertex, because it cannot know what its neighbours sent earlier.
+
+A plain C++ loop counted what each round needs. *Changed* is the share of messages to vertices with a neighbour whose label differs from 1 or 2 rounds before.
+
+| Graph | Messages to rows with a majority, rounds 2 / 3 / 4 | Changed in round 10, against 1 / 2 rounds | In round 30 | First round equal to the one 2 before |
+|---|---|---|---|---|
+| cnr-2000 | 22% / 69% / 82% | 50% / 21% | 39% / 1% | 67 |
+| `web`, 30M edges | 0.4% / 38% / 86% | 6% / 8% | | 16 |
+| `rmat`, 34M edges | 33% / 100% / 100% | 0% / 0% | | 8 |
+
+## Decision
+
+A channel declares `withMostFrequentValue`, and the engine finds the mode. A general multiset of (value, count) pairs would serve more programs, but the
+engine could then neither stop at a majority nor reuse a result.
+
+### Hubs
+
+A source partition sorts the values that it sends to a hub, and sends them as delta-coded (value, count) pairs. They travel as point-to-point words, so the log and
+replay need no new code, and they derive from the outbox, so no checkpoint holds them. Fixed export slots cannot hold them, as their length varies. A summary of
+the top labels is inexact, and counting at each label's owner needs a second exchange per round.
+
+The hub counts one range of values at a time, with bounds from a sample. Measured on one thread, with synthetic partials of 60 million edges from 32,768 partitions:
+
+| Labels | Bytes, against 480 MB | Merge, ranges of 131,072 pairs | **Ranges of 16,384** |
+|---|---|---|---|
+| Ids, as in round 1 | 60 MB | 2.0 to 2.4 s | 1.1 to 1.3 s |
+| One per 8 neighbours, as in the generated web graph from round 5 | 24 MB | 0.22 s | 0.18 s |
+| Nearly all distinct, without locality | 187 MB | 7.7 s | 2.8 to 3.1 s |
+
+The merge is serial, so a hub of that size still sets the time of the first rounds. The sources spend 6 to 26 ns per edge.
+
+Two rules for choosing hubs failed. Counting *edges* from a partition made partials of R-MAT's parallel edges, and the merger took 7,300 of about 28,000 profile samples.
+Counting 64 distinct sources made partials of every host that spans two partitions, so 90% of `web`'s partitions received some. Only partitions with over twice
+the mean number of messages now receive any: 14 of 2,317.
+
+### Unchanged labels
+
+A row keeps its mode of two supersteps ago if none of its values differs from then, which covers constant and alternating labels. The inbox lists the changed imports
+from the differences that frames already carry, and a flat scan of the entries finds their rows. It costs 32 bytes per vertex and 8 per inbox entry.
+
+| Variant | Effect |
+|---|---|
+| Skip whole partitions only | `rmat` falls from about 400 to 170 ms in round 7. `web` skips almost nothing before round 26: one of 24,000 imports nearly always changes. |
+| Skip rows, with a limit on changes per inbox block | No gain on `web`, whose changes cluster in a few blocks |
+| **Skip rows, with a limit per shard** | `web` recomputes 9% of its rows in round 9 and 1% in round 12, and falls from about 600 to 300 ms |
+
+What remains of such a round is the vertex loop and the exchange of zero differences. Halting once no label differs from two rounds ago would be exact, and end
+`web` after 30 rounds. It was not built, since `cdlp` promises one superstep per iteration.
+
+### Inner loop
+
+The roofline is 2 to 4 bytes of entries per message, or about 20 ms for `web` at 50 GB/s. The loop is bound by mispredicted branches and L2 latency instead.
+These are ratios to the previous loop, which copied each row, both in one process on rows and labels dumped from real jobs:
+
+| Round | Method | `web` | `rmat` |
+|---|---|---|---|
+| 1 | Values ascend with their senders, so the longest run of equal entries wins. No gather. | 0.32 to 0.48 | 0.31 to 0.33 |
+| 2 | A table that a rising base empties, with no branch on the best label | 0.69 to 0.73 | **1.16 to 1.21** |
+| 3 | Both | 0.87 to 0.95 | 0.83 to 0.86 |
+| 4 | A majority test in place, 8 entries at a time, which stops when it is decided | 0.76 to 0.79 | 0.82 to 0.94 |
+
+Rejected tables, as ratios in round 2 on `web` and `rmat`: one word per slot for labels of 40 bits, 0.61 and 1.13 to 1.23, too little for a second implementation; clearing
+the used slots, 0.78 to 0.87 and 1.05; a branch on the best label, 1.05 and 1.49. Sorting each row took about twice as long as any table. The Vector API was not tried.
+
+## Result
+
+Mean ms of rounds 1 to 10. The labels' digests equal libgrape-lite's. Our first job on a cluster is cold.
+
+| Graph | libgrape-lite, 4 processes | Cold | Warm |
+|---|---|---|---|
+| `web` | 4,679, 4,978 | 1,587 | 1,260, 1,314 |
+| `hub` | 2,865, 3,092 | 1,164 | 677, 897 |
+| `rmat` | 1,383, 1,600 (at a lower load) | 980 | 578, 686 |
+
+Against the previous code, rounds 1 to 10 gain little at this size: 1,148 against 1,281 ms on `web` and 657 against 694 on `hub`, one warm run each. Cold runs were
+slower: 1,549 against 1,444, and 1,166 against 758. The gains are in later rounds and in the hub's bytes.
+
+## The first version
+
+It tested the middle message for a majority, compared up to 8 messages pairwise, and counted longer rows in a table.
 
 Mean ns per message over 10 iterations, for the mode alone. A guide only: one thread on a shared AMD EPYC, where repeats of one variant differed by up to 2 times.
 Ranges cover all runs. All variants ended with the same number of labels (28,669 on cnr-2000).
@@ -24,8 +106,8 @@ The majority test is the one large gain: iteration 10 costs about 1.5 ns per mes
 label on cnr-2000 (1.5 against 2.2 ns in iteration 10, best runs), where many vertices alternate between two labels. The pairwise case is within the noise.
 Wrong guess: that mispredicted ties dominate the first iterations. Removing that branch gained nothing. Those iterations stay at 6 to 10 ns per message.
 
-## Reading rows in place
+### Reading rows in place
 
-The engine copies a vertex's messages to an array before the program reads them. Reading them straight from the layout, when no value is absent,
+`getMessages` copies a vertex's messages to an array. Reading them straight from the layout, when no value is absent,
 removed that loop and gained nothing: the vertex loop took 6.5 times as many profile samples as the unchanged import staging, against 6.1 with the
 copy. It was dropped.

@@ -28,7 +28,6 @@ final class PreparedGraphs {
     GraphRequirements requirements = context.requirements();
     List<LayoutKey> layoutKeys =
         requirements.getLayoutsList().stream().map(graph::normalizeKey).distinct().toList();
-    List<SectionTable> layouts = layoutKeys.stream().map(graph::getLayoutTable).toList();
     List<LayoutKey> edgeLists =
         requirements.getEdgeListsList().stream()
             .map(graph::normalizeKey)
@@ -62,13 +61,16 @@ final class PreparedGraphs {
                 + table.getSectionBytes(SectionKind.TARGETS, partition)
                 + (key.getWeighted() ? table.getSectionBytes(SectionKind.WEIGHTS, partition) : 0);
       }
-      for (SectionTable table : layouts) {
+      for (LayoutKey key : layoutKeys) {
+        SectionTable table = graph.getLayoutTable(key);
+        // A mode channel also keeps each import's previous difference.
+        long bytesPerImport = BYTES_PER_IMPORT + (key.getCounted() ? Long.BYTES : 0);
         bytes +=
             table.getSectionBytes(SectionKind.EXPORTS, partition)
                 + table.getSectionBytes(SectionKind.IMPORTS, partition)
                 + table.getSectionBytes(SectionKind.ROWS, partition)
                 + BYTES_PER_EXPORT_SLOT * table.getElementCount(SectionKind.EXPORTS, partition)
-                + BYTES_PER_IMPORT * table.getElementCount(SectionKind.IMPORTS, partition);
+                + bytesPerImport * table.getElementCount(SectionKind.IMPORTS, partition);
       }
       result
           .addPartitionCosts(estimateSuperstepCost(graph, layoutKeys, partition))
