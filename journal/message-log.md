@@ -49,7 +49,8 @@ shard in turn, on the web graph with 200M edges or R-MAT with 134M.
 The first version rejected differences from the previous superstep because they seemed to need state per subscriber. That was wrong. The receiver's
 staged imports are that state, whatever the epoch: a shard that has completed superstep s holds the values of s - 1, and adding to them costs no more
 memory traffic than overwriting them. Only a restored shard has nothing, and it starts at a checkpoint, so that superstep holds whole values. A
-segment that an interrupted delivery logged before the snapshot is logged again. No base values are kept, and a recovery rolls nothing back.
+segment that an interrupted delivery logged before the snapshot is logged again. Removing that rule failed none of 1,600 simulator seeds, so
+`CheckpointAfterDeliveryTest` covers it. No base values are kept, and a recovery rolls nothing back.
 
 `DifferenceCodec` stores a 4-bit byte count per value, so a frame is a byte copy from the log's chunk, by the same code in a replay.
 

@@ -120,7 +120,7 @@ public final class LocalJob {
     }
   }
 
-  private PreparedJob prepareJob() throws IOException {
+  PreparedJob prepareJob() throws IOException {
     InMemoryStorage storage = new InMemoryStorage();
     storage.writeFile("mem:/edges.txt", edgeLines.toString().getBytes(UTF_8));
     storage.writeFile("mem:/vertices.txt", vertexLines.toString().getBytes(UTF_8));
