@@ -81,6 +81,9 @@ Mean ms of rounds 1 to 10. The labels' digests equal libgrape-lite's. Our first 
 | `hub` | 2,865, 3,092 | 1,164 | 677, 897 |
 | `rmat` | 1,383, 1,600 (at a lower load) | 980 | 578, 686 |
 
+One job of 150 rounds each, at a lower load, averaged 288 ms on `web`, 192 on `hub` and 163 on `rmat`. Its rounds 1 to 10 averaged 1,096, 678 and 558.
+libgrape-lite was not run for 150 rounds.
+
 Against the previous code, rounds 1 to 10 gain little at this size: 1,148 against 1,281 ms on `web` and 657 against 694 on `hub`, one warm run each. Cold runs were
 slower: 1,549 against 1,444, and 1,166 against 758. The gains are in later rounds and in the hub's bytes.
 
