@@ -61,9 +61,6 @@ final class TransferBatch {
     context.executor.runLoop(
         parts.size(),
         (_, index) -> {
-          if (sink.isAbandoned()) {
-            return;
-          }
           if (isAbandoned()) {
             return;
           }

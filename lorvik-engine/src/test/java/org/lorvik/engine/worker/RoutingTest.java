@@ -111,6 +111,22 @@ class RoutingTest {
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
   }
 
+  /** A receiver that is still in the epoch would take a bundle as proof of a whole input. */
+  @Test
+  void abandonedDeliverySendsNoBundle() {
+    Configure configuration = drawPlacement(3, Routing.DIRECT_VALUE, new Random(1));
+    List<ShardAssignment> shards = configuration.getShardsList();
+    try (EventThread scheduler = new EventThread(1, _ -> {})) {
+      var peers = new EpochPeers(new JobChannel(1, "w0", 0, scheduler, network), 1, configuration);
+      try (var output = new RoundOutput(peers, pool, peers.planRound(3, shards, shards))) {
+        peers.endEpoch();
+        assertThat(output.isAbandoned()).isTrue();
+        output.sendBundles(peers.getOwnShards());
+      }
+    }
+    assertThat(network.frames).isEmpty();
+  }
+
   @Test
   void thousandWorkersKeepMostLinksWhenFiftyAreLost() {
     Set<Link> links = collectLinks(IntStream.range(0, 1000).toArray());

@@ -31,6 +31,7 @@ public final class Workload {
   public static final int SUPERSTEP_COUNT = 30;
 
   private static final int EDGES_PER_VERTEX = 8;
+  private static final int GRID_EDGES_PER_VERTEX = 4;
 
   /** The smallest id, so that its component label also crosses every layer. */
   private static final long SOURCE_ID = Long.MIN_VALUE;
@@ -67,7 +68,8 @@ public final class Workload {
         JobRequest.createGenerate(
                 Objects.requireNonNullElse(model, "rmat"),
                 vertexCount,
-                (long) vertexCount * EDGES_PER_VERTEX,
+                (long) vertexCount
+                    * ("grid".equals(model) ? GRID_EDGES_PER_VERTEX : EDGES_PER_VERTEX),
                 location + "/generated-text")
             .setField("generate.weighted", model != null));
     for (String graph : List.of(location + "/generated", location + "/layered")) {
