@@ -23,7 +23,6 @@ final class EpochDriver {
   private static final long JOIN_SETTLE_MILLIS = 1000;
   // Long enough for the probe of a dead peer to end the epoch first.
   private static final long REDELIVERY_DELAY_MILLIS = 200;
-  private static final int MAX_CRASH_COUNT = 5;
 
   private final ActiveJob job;
   private final RecordSequence records;
@@ -117,7 +116,7 @@ final class EpochDriver {
         || (liveShards.isEmpty()
             && !shards.isEmpty()
             && membership.getMillisSinceLastJoin() < JOIN_SETTLE_MILLIS)
-        || failIfPartitionKillsWorkers()) {
+        || !checkRepeatedExits()) {
       return;
     }
     boolean hasLostShard = liveShards.size() < shards.size();
@@ -184,24 +183,25 @@ final class EpochDriver {
         });
   }
 
-  private boolean failIfPartitionKillsWorkers() {
-    List<ShardAssignment> crashedShards = job.data.getCrashedShardsList();
-    if (crashedShards.size() < MAX_CRASH_COUNT) {
-      return false;
-    }
-    int[] crashCounts = new int[job.data.getGraph().getPartitionCostsCount()];
-    for (ShardAssignment shard : crashedShards) {
+  /**
+   * Fails the job if a partition keeps killing its workers, and returns whether to place it now.
+   */
+  private boolean checkRepeatedExits() {
+    int[] exitCounts = new int[job.data.getGraph().getPartitionCostsCount()];
+    int maxCount = 0;
+    for (ShardAssignment shard : job.data.getCrashedShardsList()) {
       for (int index = 0; index < shard.getPartitionCount(); index++) {
         int partition = shard.getFirstPartition() + index;
-        if (++crashCounts[partition] == MAX_CRASH_COUNT) {
+        maxCount = Math.max(maxCount, ++exitCounts[partition]);
+        if (maxCount == Membership.MAX_EXIT_COUNT) {
           job.failJob(
               "%d worker processes in a row exited while they owned partition %d, before superstep %d completed"
-                  .formatted(MAX_CRASH_COUNT, partition, records.getCount()));
-          return true;
+                  .formatted(maxCount, partition, records.getCount()));
+          return false;
         }
       }
     }
-    return false;
+    return !job.membership.shouldDelayAttempt(maxCount);
   }
 
   /** Delivers the lost frames again in a new epoch, or evicts one of a pair that keeps failing. */

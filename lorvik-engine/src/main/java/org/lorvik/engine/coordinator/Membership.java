@@ -19,8 +19,13 @@ import org.slf4j.LoggerFactory;
 /** The leader's view of the workers: their connections, their liveness and their eviction. */
 final class Membership {
   static final long NO_CONNECTION = -1;
+
+  /** A partition or task with which this many workers exit in a row fails its job. */
+  static final int MAX_EXIT_COUNT = 5;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long TICK_MILLIS = 100;
+  private static final long EXIT_SETTLE_MILLIS = 3000;
   private static final long QUARANTINE_MILLIS = 30_000;
   // When every worker is silent, the coordinator's own network is the likelier cause.
   private static final int TOTAL_SILENCE_FACTOR = 3;
@@ -46,6 +51,7 @@ final class Membership {
   private final Set<Long> exitedIncarnations = new HashSet<>();
   private long version;
   private long lastJoinMillis;
+  private long lastExitMillis = Long.MIN_VALUE;
   private long lastTickMillis;
 
   Membership(LeaderContext context) {
@@ -88,6 +94,16 @@ final class Membership {
   /** Returns whether this leader evicted the worker because its process had ended. */
   boolean hasExited(long incarnation) {
     return exitedIncarnations.contains(incarnation);
+  }
+
+  /**
+   * Returns whether work that {@code exitCount} workers have exited with must wait before its last
+   * attempts. When many machines fail within seconds, it would pass from one to the next and be
+   * blamed for their exits.
+   */
+  boolean shouldDelayAttempt(int exitCount) {
+    return exitCount >= MAX_EXIT_COUNT - 2
+        && context.getNowMillis() - EXIT_SETTLE_MILLIS < lastExitMillis;
   }
 
   boolean areAllConnected() {
@@ -183,6 +199,7 @@ final class Membership {
     }
     if (hasExited) {
       exitedIncarnations.add(incarnation);
+      lastExitMillis = context.getNowMillis();
     }
     LOGGER.warn("evicting worker {}: {}", member.info.getId(), cause);
     closeConnection(member);

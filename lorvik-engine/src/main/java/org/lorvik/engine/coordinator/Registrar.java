@@ -34,7 +34,8 @@ final class Registrar {
     WorkerInfo worker = register.getInfo();
     long incarnation = worker.getIncarnation();
     String clusterName = context.state.getClusterName();
-    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder().setTerm(context.term);
+    CoordinatorMessage.Builder reply =
+        CoordinatorMessage.newBuilder().setTerm(context.term).setClusterName(clusterName);
     if (clusterName.isEmpty()) {
       pendingByConnection.put(connectionId, register);
       return;

@@ -30,7 +30,7 @@ final class StageDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(StageDriver.class);
   private static final int PLANNING_TASK = -1;
   private static final int MAX_RESTART_COUNT = 2;
-  private static final int MAX_LOST_ATTEMPT_COUNT = 5;
+
   // The rest of a worker's memory is for its JVM and for estimates that are too low.
   private static final double TASK_MEMORY_FRACTION = 0.7;
 
@@ -66,7 +66,9 @@ final class StageDriver {
       membershipVersion = job.membership.getVersion();
       requeueLostAttempts();
     }
-    if (hasNewWork && job.membership.areAllConnected()) {
+    if (hasNewWork
+        && job.membership.areAllConnected()
+        && lostCounts.values().stream().noneMatch(job.membership::shouldDelayAttempt)) {
       hasNewWork = false;
       startAttempts();
     }
@@ -194,10 +196,10 @@ final class StageDriver {
       return job.membership.getConnectionId(attempt.incarnation()) != Membership.NO_CONNECTION;
     }
     if (job.membership.hasExited(attempt.incarnation())
-        && lostCounts.merge(attempt.taskIndex(), 1, Integer::sum) == MAX_LOST_ATTEMPT_COUNT) {
+        && lostCounts.merge(attempt.taskIndex(), 1, Integer::sum) == Membership.MAX_EXIT_COUNT) {
       job.failJob(
           "%d worker processes in a row exited while they ran task %d of stage '%s'"
-              .formatted(MAX_LOST_ATTEMPT_COUNT, attempt.taskIndex(), getStage().getName()));
+              .formatted(Membership.MAX_EXIT_COUNT, attempt.taskIndex(), getStage().getName()));
     }
     return true;
   }

@@ -50,6 +50,12 @@ final class FrameGate {
     }
   }
 
+  /** Accepts job numbers and epochs from their start again. */
+  void resetCounters() {
+    lastEndedJobNumber = 0;
+    epoch = 0;
+  }
+
   long getRejectedFrameCount() {
     return rejectedFrameCount;
   }

@@ -30,6 +30,7 @@ public final class Worker implements WorkerEvents {
   private long incarnation;
   private boolean isMember;
   private ByteString nonce = ByteString.EMPTY;
+  private String clusterName = "";
   private long term;
   private int unansweredHeartbeatCount;
   private long lastEndedJobNumber;
@@ -59,6 +60,9 @@ public final class Worker implements WorkerEvents {
 
   @Override
   public void onCoordinatorMessage(CoordinatorMessage message) {
+    if (!message.getClusterName().isEmpty() && !message.getClusterName().equals(clusterName)) {
+      enterCluster(message.getClusterName());
+    }
     if (message.getTerm() < term) {
       network.reconnectToCoordinator();
       return;
@@ -135,6 +139,18 @@ public final class Worker implements WorkerEvents {
     } else {
       onStopped.run();
     }
+  }
+
+  /** Forgets the counters of an earlier cluster whose coordinators had the same addresses. */
+  private void enterCluster(String name) {
+    if (!clusterName.isEmpty()) {
+      endJobs(Long.MAX_VALUE, () -> {});
+      gate.resetCounters();
+      network.discardFramesBefore(0);
+      lastEndedJobNumber = 0;
+      term = 0;
+    }
+    clusterName = name;
   }
 
   private void startNewIncarnation() {

@@ -1,0 +1,56 @@
+package org.lorvik.engine.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.RunTask;
+import org.lorvik.engine.proto.Welcome;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.Scheduler;
+
+class WorkerTest {
+  private final List<String> calls = new ArrayList<>();
+
+  @Test
+  void runsFirstJobOfClusterThatReplacedItsOwn() {
+    Worker worker =
+        new Worker(
+            new WorkerConfig(WorkerInfo.getDefaultInstance(), 1),
+            createRecorder(Scheduler.class),
+            createRecorder(WorkerNetwork.class),
+            new WorkerResources(null, null, null, null, null));
+    worker.onCoordinatorMessage(
+        createMessage(5)
+            .setClusterName("old")
+            .setWelcome(Welcome.newBuilder().setLastEndedJobNumber(3))
+            .build());
+    worker.onCoordinatorMessage(createMessage(1).setClusterName("new").setFenced(true).build());
+    worker.onCoordinatorMessage(
+        createMessage(1).setClusterName("new").setWelcome(Welcome.getDefaultInstance()).build());
+    calls.clear();
+
+    worker.onCoordinatorMessage(
+        createMessage(1).setJobNumber(1).setRunTask(RunTask.getDefaultInstance()).build());
+
+    assertThat(calls).containsExactly("submitWork");
+  }
+
+  private static CoordinatorMessage.Builder createMessage(long term) {
+    return CoordinatorMessage.newBuilder().setTerm(term);
+  }
+
+  private <T> T createRecorder(Class<T> type) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) -> {
+              calls.add(method.getName());
+              return method.getReturnType() == long.class ? 0L : null;
+            }));
+  }
+}
