@@ -14,9 +14,13 @@ neighbours in id order as from anywhere, so the bytes of a contiguous run are cl
 Bandwidth enters through the measured speeds, which are scaled by the share of a superstep that the slowest worker is busy. What scattering does add
 is a fixed cost per transfer. Its 0.02 ms is an estimate, not a measurement.
 
-Speeds are measured, but a worker's own counts only if it deviates by 15%, in supersteps of 100 ms or more. The first version averaged 8 supersteps.
+Speeds are measured, but a worker's own counts only if it deviates clearly, in supersteps of 100 ms or more. The first version averaged 8 supersteps.
 On virtual machines, noise then caused a move at nearly every checkpoint, and a failure-free job took 61.4 s. With the best superstep of the last 20,
 and a gain threshold that doubles after each optional move, it took 34.2 s.
+
+That was still too eager at 133M edges per machine: a job of 62 supersteps moved twice, for 9.0 and 6.1 s, with no gain. Steal time made speeds
+fluctuate by 30%, and the workers were busy for only half of a superstep. Now a worker counts as slow only by as much as it is in 17 of 20 supersteps,
+and the threshold is 10%. The gain must come from the busy half, and repay the last move's measured stall. Hosts with over two threads per core are not measured.
 
 ## Partition costs
 
