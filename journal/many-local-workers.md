@@ -50,6 +50,9 @@ The rest of the profile is flat: no Java method has 0.5% on those threads, and e
 (64 workers) instead of 65 (125 workers). 20 MiB of that is the AOT cache's written pages, because it links the coordinator's and the command line's
 classes too. A cache of only the worker's classes is the next step, at the price of a second training run in every build.
 
+After a text import and `cdlp` on 125 workers it was 66 MiB, and 93 at most, which misses the target of 64. The likely cause is a heap that grew and that
+nothing collects between jobs. A full collection at a job's end is untried.
+
 ## At full size
 
 32 cores, 1B edges, PageRank. [Scaling](../docs/scaling.md) has the final figures and their commands.
