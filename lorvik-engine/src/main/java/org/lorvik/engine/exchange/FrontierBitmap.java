@@ -38,8 +38,13 @@ final class FrontierBitmap implements AutoCloseable {
     int wordCount = Math.toIntExact(Math.ceilDiv(context.graph.getVertexCount(), Long.SIZE));
     this.words = context.pool.acquireBuffer((long) wordCount * Long.BYTES);
     NativeMemory.fillLongs(words.getAddress(), wordCount, 0);
-    for (Part part : parts) {
-      mergeEntries(MessageList.decodeRun(part.data(), context.scratches[0]));
+    try {
+      for (Part part : parts) {
+        mergeEntries(MessageList.decodeRun(part.data(), context.scratches[0]));
+      }
+    } catch (RuntimeException exception) {
+      words.close();
+      throw exception;
     }
   }
 
