@@ -18,6 +18,12 @@
   <property name="dfs.namenode.avoid.write.stale.datanode" value="true"/>
   <property name="dfs.namenode.redundancy.considerLoad" value="false"/>
 
+  <!-- Hadoop's defaults copy fewer than one block per DataNode and second, too few for small blocks. -->
+  <property name="dfs.namenode.redundancy.interval.seconds" value="1"/>
+  <property name="dfs.namenode.replication.work.multiplier.per.iteration" value="8"/>
+  <property name="dfs.namenode.replication.max-streams" value="8"/>
+  <property name="dfs.namenode.replication.max-streams-hard-limit" value="16"/>
+
   <!-- A committed file survives the loss of one machine. -->
   <property name="dfs.namenode.replication.min" value="2"/>
   <property name="dfs.namenode.safemode.replication.min" value="1"/>
