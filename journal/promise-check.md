@@ -118,3 +118,87 @@ Builds that run at once can still collide. These timing assumptions remain, and 
 - The consensus tests expect a leader to stay, with an election timeout of 500 ms.
 - `DamagedDiskTest` copies the directory of a running member.
 - `CrashRecoveryTest` and `BenchmarkCommandTest` poll and then kill, so the job must outlast the delay.
+
+## The check of the state that outlives a superstep
+
+A further checker, who wrote no engine code before it, covered the commits after 137baad. The machine was overloaded throughout.
+
+### Claims, and what reaches them
+
+Line coverage of 600 simulator seeds showed which paths no seed reached. The first six rows were reached in part or not at all.
+
+| Claim | Reached by |
+|---|---|
+| A skipped row has its true mode, also after a move or a rollback | New: `ModeProgram`, whose values rarely change, and a graph of 400 vertices |
+| Counted partials merge with single messages | New: `ModeProgram`. Rows above 65,536 entries only with the small thresholds below |
+| wcc labels every component | New: graphs with five components. All earlier ones were connected, so no seed left the first search |
+| sssp's delays change no distance | New: a graph of 8,000 vertices, and `campaign --model`. Both earlier workloads were below the 65,536 edges at which delays start |
+| A part that is not bundled is awaited | New, between workers: the same graph |
+| Spilling changes no output | Real processes only; see below |
+| Differences decode after a restore, within a host and between hosts | Simulator |
+| A monotone table drops only what the receiver would drop | Simulator |
+| Routing changes no output | Simulator, `RoutingTest`; new in the campaign |
+| A move, a preload or a read ahead recomputes nothing | Simulator; drains are new in the campaign |
+
+Some paths need sizes that the simulator cannot afford: bundles of several frames, inboxes of several blocks, and a first checkpoint that does not wait for
+a preload. One run therefore replaced the thresholds in a scratch copy: 128 values per part, 100 bytes per bundle frame, direct parts from 48 bytes (80 on a grid),
+counted runs of 8, table slices of 24, smaller limits for tables and bitmaps, no small shares, and 2 pending supersteps.
+
+No seed under coverage cancelled a superstep of a shard whose range then changed, or moved partitions for slowness. Cached HDFS files were only read, not tested:
+sections have checksums, so a graph that is replaced at its location within the cache's 10 s should fail as damaged, and not give a wrong result.
+
+### Findings
+
+No run gave a wrong value.
+
+| Finding | Fix |
+|---|---|
+| Seed 1035607: a frontier bitmap leaked when the scratch space for its merge could not be allocated | It is freed, and the seed is replayed in `SimulatorTest` |
+| `NaiveModel` dropped monotone messages before it decided whether to halt, which would end wcc after its first component. The engine counts them as in flight | The model does too |
+| Only 2 of 5,000 seeds notice a bundle that follows an abandoned delivery | A case in `RoutingTest` |
+| Only 1 of 4,000 seeds notices an import history that is trusted one superstep early | `ImportHistoryTest` |
+
+### Changed fault tests
+
+These verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The simulator draws the routing, has several hosts, and `ApiProgram` has a monotone channel | Stricter; no check changed |
+| The simulator's workers report so many cores that no host counts as oversubscribed | As strict |
+| The simulator still accepts an eviction for a storage outage during a lazy edge load | As strict as before, but weaker than the new claim, which only `PauseTest` checks |
+| `MessageLogTest` has one example instead of a property | As strict: the property tested base segments, which no longer exist |
+| `DamagedFilesTest` draws both kinds of import | As strict |
+| The mutation `segment-c-is-logged-again` was added and removed | No seed reaches it; `CheckpointAfterDeliveryTest` covers the rule |
+
+### Runs
+
+| Commit | Run | Result |
+|---|---|---|
+| db7f2b9 and shortly after | Campaigns: 88 jobs on the default, hub and web graphs | No violation |
+| 859a4ef, e833356 | Seeds from 100000 (12,000) and from 200000 (6,000) | All pass |
+| e833356 | 40,000 seeds from 1000000 | The leak above |
+| e833356 | 5,000 seeds from 2000000 with the small thresholds | All pass |
+| e833356 | Campaigns from seeds 6000 to 10000 on the default, hub, rmat, grid and web graphs, with 1 to 3 threads: 92 jobs, 186 workers lost (29 during a recovery), 35 drains, 43 moves | No violation |
+| e833356 | `lorvik-benchmark` on web, rmat, hub and grid with 300,000 vertices: five algorithms against its own checks; pagerank and cdlp also with a nested crash, planned and with a global rollback | All right |
+| e833356 | wcc with 249 and 3,633 components, directed and undirected, against a union-find | Equal |
+| e833356 | A program that depends on message order, with every worker spilling, two kills and a move | The bytes of a run with ample memory |
+| ca6a82c, after the last fix | 30,000 seeds from 3000000, with 26,473 recoveries and 5,339 moves | All pass |
+| ca6a82c, after the last fix | Campaigns from seeds 11000 to 13000 on the default, hub and grid graphs: 108 jobs, 282 workers lost (66 during a recovery), 33 drains, 58 moves | No violation |
+
+The campaigns at the last two commits were stopped at a fixed time, so the job that each cluster was running has no verdict. The stored histories were checked again.
+
+At e833356, eight of the ten older mutations failed 9 to 288 of 1,000 seeds. `log-space-is-reserved` and `old-manifest-is-rejected` failed none, as in
+simulator.md. The new ones:
+
+| Mutation | Failing seeds of 1,000 |
+|---|---|
+| `announced-parts-are-awaited` | 833 |
+| `candidates-are-sent-again` | 9 |
+| `rollback-clears-candidates` | 22 |
+| `changed-imports-clear-modes` | 102 |
+| `retired-state-matches-checkpoint` | 22 of 300, at d678dc8 |
+| `abandoned-delivery-sends-no-bundle` | 0; see the findings |
+| `import-history-needs-two-supersteps` | 0; see the findings |
+
+A mutation that kept the differences through a rollback failed none of 300 seeds and was dropped: a checkpoint's superstep holds whole values anyway.
