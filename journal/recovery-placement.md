@@ -22,6 +22,10 @@ That was still too eager at 133M edges per machine: a job of 62 supersteps moved
 fluctuate by 30%, and the workers were busy for only half of a superstep. Now a worker counts as slow only by as much as it is in 17 of 20 supersteps,
 and the threshold is 10%. The gain must come from the busy half, and repay the last move's measured stall. Hosts with over two threads per core are not measured.
 
+Wrong guess: that a move which reads no topology costs a checkpoint and three supersteps. One that split most shards still took 9 to 12 s on 30
+machines and 18 s on 100, at about 0.8 s per superstep, because every inbox and subscription is built again. The first move is now charged ten
+supersteps. That last change has not been run on those machines.
+
 ## Partition costs
 
 The first version used only the graph's estimate, which counts layout entries. Wrong guess: that it would do for any program, as partitions are

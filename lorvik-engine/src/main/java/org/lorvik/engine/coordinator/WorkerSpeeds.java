@@ -12,6 +12,8 @@ final class WorkerSpeeds {
   // Partition cost per millisecond and thread, until a superstep has been measured.
   private static final double NOMINAL_THREAD_SPEED = 250_000;
   private static final double NOMINAL_LOAD_FACTOR = 3;
+  // What splitting most shards took on two-core machines (journal/recovery-placement.md).
+  private static final double MOVE_SUPERSTEP_COUNT = 10;
   private static final double DECAY = 0.9;
   // A worker's own speed counts only as far as it deviates in nearly all of enough long supersteps.
   private static final double MIN_DEVIATION = 1.1;
@@ -88,7 +90,8 @@ final class WorkerSpeeds {
    * predict the gain.
    */
   double getMoveMillis() {
-    double estimate = checkpointMillis + Math.min(loadMillis, 3 * getSuperstepMillis());
+    double estimate =
+        checkpointMillis + Math.min(loadMillis, MOVE_SUPERSTEP_COUNT * getSuperstepMillis());
     return Math.scalb(Math.max(estimate, lastMoveMillis), optionalMoveCount);
   }
 
