@@ -47,7 +47,8 @@ Options considered and not measured:
 - Each ranged read opens a stream, so it can wait for a silent DataNode again. Marking DataNodes stale on the
   NameNode after 3 s bounds that without state in the client.
 - A cache of open streams would save a NameNode request per read, but would return old bytes after a file is
-  replaced. A 4 KiB read takes about 2 ms when warm and 7 to 11 ms while the JVMs are cold, so there is no cache.
+  replaced. A 4 KiB read takes about 2 ms when warm and 7 to 11 ms while the JVMs are cold, so there was no cache at first.
+  Files that are never replaced now have one (`separate-machines.md`).
 
 ## S3
 
