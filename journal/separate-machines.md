@@ -22,7 +22,7 @@ which is 80 ms. A checkpoint is 40 MB per worker, so with three replicas each ma
 | Of which reload, ms | 800 to 1,100 | 974 to 1,576 | 978 to 1,501 | 948 to 2,364 |
 | A move, s | 11 to 24 | 6 to 9 | 7 to 9 | 9 to 12 |
 
-The first column ran on other machines. Preparation improved (`preparation-at-scale.md`); **the stall did not**, although every step below removed work from it.
+The first column ran on other machines, and the second column's outputs were deleted before their hashes were compared. Preparation improved (`preparation-at-scale.md`); **the stall did not**, although every step below removed work from it.
 
 ## Where a superstep and a stall go
 
@@ -70,6 +70,16 @@ defaults had copied almost nothing by then. The job paused for 130 s until they 
 
 On 128 machines, `CoupledOscillators` first stalled for 5.2, 19.1 and 19.6 s, because partitions were balanced on edges while it costs per vertex. Measured costs made that 3.3 to 4.6 s. One partition per
 adopter would need 13 × 0.11 s, but the planner used only 63 to 110 of 127 workers for 110 partitions, and each redone superstep waits for its slowest adopter.
+
+## 100 machines
+
+Preparation and load took about as long as on 30, and early supersteps 1.16 times as long. Converged supersteps send little, and took 1.57 times as long, so a cost per frame or the slowest machine sets their time.
+
+In the long job the planner once chose 12 of 99 adopters, for a stall of 6.9 s, and once 9; with 37 the stall was 1.4 s. The guess was that it needs a higher minimum. A shorter job with three crashes did not confirm that:
+`planned` chose 67, 30 and 25 adopters and stalled for 1.9, 1.8 and 1.7 s, while `even-scatter` used all and stalled for 2.7, 2.5 and 1.2 s. So the narrow plans are occasional, and a minimum of about 25 is untested.
+
+Two machines vanished without an injected fault, one of the 30 and one of the 100. They held 445 and 510 partitions, where the means were about 360 and 191. Their logs went with them, so it is unknown whether the host
+reclaimed them or they ran out of memory. Both jobs completed. The second loss came during the output of the shorter job's failure-free run, and the hashes of those three jobs were then not compared.
 
 ## Faults that only these runs found
 
