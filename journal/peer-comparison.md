@@ -1,0 +1,45 @@
+# Comparing with other engines
+
+The targets are ratios to Gemini, libgrape-lite, GraphX and Giraph. A ratio is only worth having if the peer is set up well, computes the same
+answer, and runs beside Lorvik. `docs/benchmarks.md` has the figures.
+
+## Alternating without reloading
+
+libgrape-lite loads a graph in 17 to 65 s and needs three forms of it, while a timed run takes 0.1 to 10 s. Reloading for each of three runs of five
+algorithms would have separated the compared runs by minutes, on a machine whose speed drifts. Its serialised fragments were the other option, but
+need about 7 GB per graph. So each peer got a small driver that loads once, blocks, and calls the peer's own program on request. Lorvik's cluster
+stays up in the same way, which makes its figures warm ones; the first job's are given separately.
+
+## What the checksums found
+
+Every run prints the sum of value × (1 + id mod 97).
+
+- Our first Giraph program gave 49.64 instead of 49.26. Giraph's edge input creates only the sources, so the vertex count was too small at the
+  start. One extra superstep gave 51.40, because the count lags one more. With two, the sum equals libgrape-lite's to 13 digits. Forty iterations
+  would have hidden most of this error.
+- Gemini and GraphX do not redistribute dangling rank. They agree with each other to 12 digits after 8 iterations, and with Lorvik to between 1e-9
+  and 1e-5 after 40.
+
+## Settings
+
+Gemini crashed when built with GCC 12 until a function without a return statement became `void`. libgrape-lite crashed in a second PageRank on one
+fragment, because it split the edges again. Both fixes are outside the timed code.
+
+PageRank on the hub graph, ms per iteration, one run of 10 iterations each:
+
+| Gemini's threads per process | Pinned to 4 cores | Free on 16 | Pinned, passive waiting | Free, passive waiting |
+|---|---|---|---|---|
+| 3 | **131** | 143 | 154 | 161 |
+| 4 | 143 | 137 | 141 | 188 |
+
+Its communication threads spin, which probably explains why three compute threads do as well as four. The same search for libgrape-lite stopped after
+its first setting, through a bug in the script, so it ran pinned and without rebalancing. Neither peer was tuned per algorithm.
+
+For GraphX on R-MAT we guessed that `EdgePartition2D` would be best. Loading, repartitioning and 8 iterations exceeded the 90 s limit three times, and
+the default partitioning was not tried there.
+
+Giraph 1.3 runs on JDK 17 only with an older ZooKeeper client: 3.4.14 cannot parse the JDK's text for an unresolved address, and 3.4.6 works.
+
+## Separate machines
+
+The C++ peers ran without a launcher: each rank was started directly, and found the others through MPICH's `PMI_PORT` and a small key-value server.
