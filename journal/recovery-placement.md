@@ -54,6 +54,11 @@ partitions, the plan's total is within 12% of an exhaustive search's (`PlannerTe
 On a tiny graph the model wants one adopter, since transfers dominate. It gets at least eight anyway: before the first measurement, a compute-heavy
 program looks like a tiny graph, and that error costs a factor of the worker count.
 
+Wrong guess: that 100 later supersteps are the right weight for the slowdown. On 100 machines the planner then took 12 adopters and accepted a
+stall of 6.9 s, which it had predicted, where another crash with 30 adopters stalled 1.4 s. On 128 machines it put 110 heavy partitions on as few as
+63. The slowdown that it avoided was a few percent of one worker's time, on machines whose speeds fluctuate by 30%. The weight is now 20 supersteps.
+That value has not been run on those machines, so the published stalls there are those of the weight 100.
+
 ## Moves
 
 On 30 two-core machines with 133M edges each, a move first cost 11 to 24 s, against 2 to 3.5 s for the crash that it repaired. The new owner read

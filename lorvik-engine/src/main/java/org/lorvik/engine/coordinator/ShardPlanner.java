@@ -26,8 +26,11 @@ final class ShardPlanner {
   /** The shards of a new epoch, or the reason why there are none. */
   record Plan(List<ShardAssignment> shards, double predictedMillis, String obstacle) {}
 
-  // How long a placement is assumed to last if no idle worker is about to change it.
+  // How long the placement of a move is assumed to last.
   private static final int HORIZON_SUPERSTEP_COUNT = 100;
+  // Shorter for a recovery: its stall is certain, while a predicted slowdown of a few percent is
+  // mostly hidden by the noise of the other workers (journal/recovery-placement.md).
+  private static final int RECOVERY_HORIZON_SUPERSTEP_COUNT = 20;
   private static final double TRANSFER_MILLIS = 0.02;
   private static final double MOVE_OVERHEAD_MILLIS = 200;
   private static final double EPOCH_MILLIS = 80;
@@ -160,8 +163,10 @@ final class ShardPlanner {
     int laterCount =
         hasIdleWorker
             ? Math.clamp(
-                job.getRun().getCheckpointInterval() - redoCount, 1, HORIZON_SUPERSTEP_COUNT)
-            : HORIZON_SUPERSTEP_COUNT;
+                job.getRun().getCheckpointInterval() - redoCount,
+                1,
+                RECOVERY_HORIZON_SUPERSTEP_COUNT)
+            : RECOVERY_HORIZON_SUPERSTEP_COUNT;
     return new RecoveryModel(redoCount, laterCount, job.speeds.getLoadFactor(), TRANSFER_MILLIS);
   }
 
