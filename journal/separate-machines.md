@@ -45,7 +45,7 @@ partition-major. Sending and computing do not overlap, and the cores are a third
 | Keep immutable files open, checkpoints too | An adopter's opens fell from 15 to 22 to between 4 and 7. The reload did not get shorter. |
 | No `hsync` before `close`, since each block is synced at its end anyway | A commit of 600 KB took 89 to 139 ms, and then 60 to 127. Output fell from 28 to 24.5 s. |
 | 16 concurrent requests, 256 KiB packets and 8 KiB checksum chunks | Output fell to 21.3 s. Not timed apart. |
-| 8 MiB blocks. A lost worker's sections were in about 12 replicas, so a few DataNodes served every adopter. | No measurable gain in the reload or in a checkpoint. They stay because 300 machines have more adopters for the same replicas, which is an argument and no measurement. |
+| 8 MiB blocks. A lost worker's sections were in about 12 replicas, so a few DataNodes served every adopter. | No measurable gain in the reload or in a checkpoint. **Reverted** after the runs: more blocks make it likelier that some block loses all its replicas. |
 | Hedged reads after 150 ms | Reloads of 1,173 to 1,690 ms, against 948 to 2,364 without. Three crashes at once reloaded in 6.7 s. **Not adopted.** |
 
 The first wrong guess was that NameNode requests made the reload slow; they were under a tenth of it. The second was packet loss: a machine had 17,677 retransmissions, but 17,126 were

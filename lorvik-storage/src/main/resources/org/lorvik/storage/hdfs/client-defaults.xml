@@ -19,10 +19,6 @@
   <property name="dfs.client.block.write.locateFollowingBlock.max.delay.ms" value="2000"/>
   <property name="dfs.client.block.write.locateFollowingBlock.retries" value="20"/>
 
-  <!-- Small blocks spread a checkpoint's writes and a recovery's reads over all DataNodes. -->
-  <property name="dfs.blocksize" value="8m"/>
-  <property name="dfs.client.read.prefetch.size" value="268435456"/>
-
   <!-- Larger packets and checksum chunks cost less CPU per byte. A writer still queues at most 5 MiB. -->
   <property name="dfs.bytes-per-checksum" value="8192"/>
   <property name="dfs.client-write-packet-size" value="262144"/>
