@@ -36,7 +36,7 @@ Its communication threads spin, which probably explains why three compute thread
 its first setting, through a bug in the script, so it ran pinned and without rebalancing. Neither peer was tuned per algorithm.
 
 For GraphX on R-MAT we guessed that `EdgePartition2D` would be best. Loading, repartitioning and 8 iterations exceeded the 90 s limit three times, and
-the default partitioning was not tried there.
+we then ran the default partitioning once on the other machine: 51 s to the first iteration, and 3.4 s for each later one.
 
 Giraph 1.3 runs on JDK 17 only with an older ZooKeeper client: 3.4.14 cannot parse the JDK's text for an unresolved address, and 3.4.6 works.
 
