@@ -202,3 +202,8 @@ simulator.md. The new ones:
 | `import-history-needs-two-supersteps` | 0; see the findings |
 
 A mutation that kept the differences through a rollback failed none of 300 seeds and was dropped: a checkpoint's superstep holds whole values anyway.
+
+## After the last constants changed
+
+Two planner constants and the HDFS block size changed after the check above. At 5666ba3, 20,000 new simulator seeds passed, and a campaign of 36 jobs,
+31 of them with two or more faults, found no violation. The author of those changes ran both, so they are no independent check.

@@ -47,8 +47,10 @@ that holds it. The first placement and moves still cut in proportion, because th
 |---|---|---|
 | Every count down to 8, in steps of 1.2 | 75 ms | 5 ms |
 | Stop after three counts without a gain | 25 ms | 4.4 ms |
+| With the bisection, after the job's first placement; three runs | 32, 37, 43 ms | 0.8 ms |
+| The same in a new JVM, as after a leader change | 73, 78, 87 ms | 1.1 ms |
 
-These are CPU times on a loaded machine. The first call is the one that a job's first crash pays. On 200 random cases of 2 to 4 workers and 7
+The first two rows are CPU times, and the others wall times, all on a machine with other load. The first call is the one that a job's first crash pays. On 200 random cases of 2 to 4 workers and 7
 partitions, the plan's total is within 12% of an exhaustive search's (`PlannerTest`). Moves and swaps of single partitions were not tried.
 
 On a tiny graph the model wants one adopter, since transfers dominate. It gets at least eight anyway: before the first measurement, a compute-heavy
@@ -57,7 +59,9 @@ program looks like a tiny graph, and that error costs a factor of the worker cou
 Wrong guess: that 100 later supersteps are the right weight for the slowdown. On 100 machines the planner then took 12 adopters and accepted a
 stall of 6.9 s, which it had predicted, where another crash with 30 adopters stalled 1.4 s. On 128 machines it put 110 heavy partitions on as few as
 63. The slowdown that it avoided was a few percent of one worker's time, on machines whose speeds fluctuate by 30%. The weight is now 20 supersteps.
-That value has not been run on those machines, so the published stalls there are those of the weight 100.
+That value has not been run on those machines, so the published stalls there are those of the weight 100. On one machine with 32 workers,
+three alternating runs of four crashes gave median stalls of 303, 263 and 260 ms at c9c7d32, against 246, 238 and 244 at e833356. The worst were 503 and
+475 ms. So it may cost a little there, where an adopter borrows idle cores; other commits lie between the two.
 
 ## Moves
 
