@@ -23,6 +23,8 @@ record Columns(int source, int target, int weight, String weightProblem) {
   private static final Pattern WEIGHT_NAME =
       Pattern.compile("(edge)?weights?|w|cost|distance|length|value|count");
   private static final Pattern VERTEX_NAME = Pattern.compile("(node|vertex)(id)?|id");
+  private static final Pattern PLAUSIBLE_ID =
+      Pattern.compile("from|to|start|end|origin|destination|(node|vertex)[12]?|id[12]");
   private static final Pattern ID_NAME_PAIR =
       Pattern.compile("(?i:u,v|i,j|(.+)1,\\1[2]|(.+[_ ])a,\\2b)|.+([_ ]id|Id|ID),.+([_ ]id|Id|ID)");
 
@@ -37,6 +39,11 @@ record Columns(int source, int target, int weight, String weightProblem) {
   /** Returns whether two names are customary above integers, although strings could be ids too. */
   static boolean areIdColumnNames(List<String> names) {
     return ID_NAME_PAIR.matcher(String.join(",", names)).matches();
+  }
+
+  /** Returns whether a customary column name is also an ordinary word or a numbered vertex. */
+  static boolean isPlausibleId(String name) {
+    return PLAUSIBLE_ID.matcher(normalizeName(name)).matches();
   }
 
   static boolean isColumnName(String option) {

@@ -64,6 +64,9 @@ final class TableDetector {
                 row -> Stream.of(getField(row, columns.source()), getField(row, columns.target())))
             .filter(id -> !id.isEmpty())
             .toList();
+    if (layout.mayHeaderBeData && options.hasStringIds()) {
+      checkHeaderEvidence(ids);
+    }
     boolean isNumeric =
         2 * ids.stream().filter(NUMERIC_ID.asMatchPredicate()).count() >= ids.size();
     layout.sampledIdType =
@@ -168,10 +171,11 @@ final class TableDetector {
     List<List<String>> laterRows = rows.subList(1, rows.size());
     if (Columns.hasKnownNames(first, options)) {
       if (first.stream().anyMatch(NUMBER.asMatchPredicate())) {
-        throw createHeaderError();
+        throw createHeaderError(first);
       }
-      // Without a third name, such as "weight", the row would be a valid edge between strings.
-      layout.mayHeaderBeEdge = first.size() == 2 && !options.isVertexFile();
+      // A third name, such as "weight", makes the row an invalid edge unless options ignore it.
+      layout.mayHeaderBeData =
+          first.size() == (options.isVertexFile() ? 1 : 2) || ignoresOtherColumns();
       return true;
     }
     if (!first.stream().allMatch(field -> field.isEmpty() || NAME.matcher(field).matches())
@@ -181,9 +185,28 @@ final class TableDetector {
       return false;
     }
     if (laterRows.isEmpty() || !laterRows.stream().allMatch(row -> isDataBelowNames(first, row))) {
-      throw createHeaderError();
+      throw createHeaderError(first);
     }
     return true;
+  }
+
+  private boolean ignoresOtherColumns() {
+    return options.hasColumnOption()
+        && Columns.resolve(file, List.of(), _ -> false).weight() == Columns.NONE;
+  }
+
+  /**
+   * Above string ids, customary names are a header only if the {@code ids} below are no words, or
+   * if a delimited table has names such as {@code source,target}, which are reserved for headers.
+   */
+  private void checkHeaderEvidence(List<String> ids) {
+    boolean differsFromIds = !ids.isEmpty() && ids.stream().noneMatch(NAME.asMatchPredicate());
+    boolean isReserved =
+        layout.delimiter != FieldScanner.WHITESPACE
+            && !layout.header.stream().allMatch(Columns::isPlausibleId);
+    if (!differsFromIds && !isReserved) {
+      throw createHeaderError(layout.header);
+    }
   }
 
   /**
@@ -197,8 +220,7 @@ final class TableDetector {
                 && row.stream().limit(2).allMatch(NUMBER.asMatchPredicate())));
   }
 
-  private InvalidInputException createHeaderError() {
-    List<String> first = rows.getFirst();
+  private InvalidInputException createHeaderError(List<String> first) {
     return file.createError(
         "the first row %s may be a header, a title or data; set the option %s"
             .formatted(

@@ -14,8 +14,8 @@ final class TextLayout {
   Columns columns = new Columns(0, 1, 2, "");
   List<String> header = List.of();
 
-  /** Whether the header was detected by its names alone, and is a valid edge if ids are strings. */
-  boolean mayHeaderBeEdge;
+  /** Whether the header was detected by its names alone, and is a valid row if ids are strings. */
+  boolean mayHeaderBeData;
 
   int minFieldCount = 2;
   int maxFieldCount = 3;

@@ -10,6 +10,7 @@ final class TextReader {
   private final FieldScanner fields;
   private final NumberParser numbers;
   private final SplitOutput output;
+  private final TextEdgeSink edges;
   private final boolean hasStringIds;
   private final StringId sourceId = new StringId();
   private final StringId targetId = new StringId();
@@ -19,6 +20,7 @@ final class TextReader {
     this.layout = layout;
     this.lines = lines;
     this.output = output;
+    this.edges = new TextEdgeSink(layout, lines, output);
     this.hasStringIds = file.options.hasStringIds();
     this.fields = new FieldScanner(lines, layout.delimiter, file.options, hasStringIds);
     this.numbers = new NumberParser(lines, file.options, layout.delimiter);
@@ -34,7 +36,7 @@ final class TextReader {
       TextReader reader = new TextReader(file, layout, lines, output);
       reader.readLines();
       if (startOffset == 0 && layout.declaredEdgeCount >= 0) {
-        reader.applyDeclaredCounts(endOffset == Long.MAX_VALUE);
+        reader.edges.applyDeclaredCounts(file.location, endOffset == Long.MAX_VALUE);
       }
     }
   }
@@ -101,7 +103,7 @@ final class TextReader {
     } else if (!LineBuffer.isTerminator(bytes[end]) || layout.minFieldCount > firstColumn + 2) {
       return false;
     }
-    addEdge(
+    edges.addEdge(
         NumberParser.convertDigits(bytes, sourceStart, sourceLength),
         NumberParser.convertDigits(bytes, targetStart, targetLength),
         weight);
@@ -156,10 +158,9 @@ final class TextReader {
     } else if (hasStringIds) {
       setId(sourceId, sourceStart, sourceEnd);
       setId(targetId, targetStart, targetEnd);
-      checkNotHeader();
-      output.getStringSink().addEdge(sourceId, targetId, readWeight(weightStart, weightEnd));
+      edges.addEdge(sourceId, targetId, readWeight(weightStart, weightEnd));
     } else {
-      addEdge(
+      edges.addEdge(
           numbers.parseId(sourceStart, sourceEnd),
           numbers.parseId(targetStart, targetEnd),
           readWeight(weightStart, weightEnd));
@@ -205,27 +206,6 @@ final class TextReader {
     }
   }
 
-  private void checkNotHeader() throws IOException {
-    if (layout.header.isEmpty()) {
-      return;
-    }
-    String sourceName = layout.header.get(layout.columns.source());
-    String targetName = layout.header.get(layout.columns.target());
-    // Concatenated files repeat their header, which would otherwise be a valid edge.
-    if (sourceId.hasText(sourceName) && targetId.hasText(targetName)) {
-      throw lines.createError("the line repeats the header");
-    }
-    if (layout.mayHeaderBeEdge
-        && (sourceId.hasText(sourceName)
-            || sourceId.hasText(targetName)
-            || targetId.hasText(sourceName)
-            || targetId.hasText(targetName))) {
-      throw lines.createError(
-          "an id also occurs in the first row %s, which may be a header or data; set the option header to true or false"
-              .formatted(layout.header));
-    }
-  }
-
   private void readAdjacencyList() throws IOException {
     long source = 0;
     boolean hasSource = false;
@@ -267,50 +247,6 @@ final class TextReader {
   }
 
   private double readWeight(int start, int end) throws IOException {
-    return start == end ? 1 : recordWeight(numbers.parseWeight(start, end));
-  }
-
-  private double recordWeight(double weight) throws IOException {
-    if (output.recordWeight(weight)) {
-      output.invalidWeightMessage = lines.describeLineCheaply() + ": the weight is " + weight;
-    }
-    return weight;
-  }
-
-  private void addEdge(long source, long target, double weight) throws IOException {
-    if (layout.declaredEdgeCount >= 0) {
-      output.edgeLineCount++;
-      checkDeclaredRange(source, layout.declaredSourceCount);
-      checkDeclaredRange(target, layout.declaredTargetCount);
-    }
-    output.getSink().addEdge(source, layout.negatesTargets ? -target : target, weight);
-    if (layout.reverseWeightFactor != 0 && source != target) {
-      boolean isNegated = layout.reverseWeightFactor < 0 && layout.columns.weight() != Columns.NONE;
-      output
-          .getSink()
-          .addEdge(
-              /* source= */ target,
-              /* target= */ source,
-              isNegated ? recordWeight(-weight) : weight);
-    }
-  }
-
-  private void checkDeclaredRange(long id, long count) throws IOException {
-    if (id < 1 || id > count) {
-      throw lines.createError("id " + id + " is outside the declared range of 1 to " + count);
-    }
-  }
-
-  private void applyDeclaredCounts(boolean isWholeFile) {
-    if (isWholeFile) {
-      SplitSummary.checkEdgeCount(file.location, layout.declaredEdgeCount, output.edgeLineCount);
-    }
-    for (long id = 1; id <= layout.declaredSourceCount; id++) {
-      output.getSink().addVertex(id);
-    }
-    long firstTarget = layout.negatesTargets ? 1 : layout.declaredSourceCount + 1;
-    for (long id = firstTarget; id <= layout.declaredTargetCount; id++) {
-      output.getSink().addVertex(layout.negatesTargets ? -id : id);
-    }
+    return start == end ? 1 : edges.recordWeight(numbers.parseWeight(start, end));
   }
 }

@@ -52,8 +52,15 @@ class TextFormatsTest {
           a,b,c,d/1,2,3,4 ! source_column=d target_column=2 weight_column=a ! 4>2
           1 2 3 99/4 5 6 99 ! weight_column=3 ! 1>2:3.0 4>5:6.0
           Title/(2020)/src|dst/1|2 ! skip_lines=2 ! 1>2
-          from,to/"a,b","c ""d""\"/é,x y ! '' ! a,b>c "d" é>x y
+          source,target/"a,b","c ""d""\"/é,x y ! '' ! a,b>c "d" é>x y
           a.com?x,y b.com/b.com c.com/c.com d.com ! '' ! a.com?x,y>b.com b.com>c.com c.com>d.com
+          from to/a b ! header=false ! from>to a>b
+          from to/a b ! header=true ! a>b
+          from,to/a@x.org,b@x.org ! '' ! a@x.org>b@x.org
+          from to/1 2 ! id_type=string ! 1>2
+          from,to,weight/a,b,2 ! '' ! a>b:2.0
+          from_id,to_id/a,b ! '' ! a>b
+          source,destination/a,b ! '' ! a>b
           a b/b c ! '' ! a>b b>c
           '#x,#y/#y,z' ! comments=false ! #x>#y #y>z
           007 7 ! id_type=string ! 007>7
@@ -113,7 +120,14 @@ class TextFormatsTest {
           david,sid/1,2 ! '' ! set the option header
           u,v/1,2 ! id_type=string ! set the option header
           start end 3/a b 1 ! '' ! set the option header
-          start end/a b/b end ! '' ! line 3: an id also occurs in the first row
+          source,target/a,b/b,target ! '' ! line 3: an id also occurs in the first row
+          from to/a b ! '' ! the first row [from, to] may be a header
+          end,start/a,b ! '' ! set the option header
+          node1~node2/node3~node4 ! '' ! set the option header
+          source target/a b ! '' ! set the option header
+          from to ! id_type=string ! set the option header
+          from to likes/a b knows ! weight_column=none ! set the option header
+          node/edge/face ! vertices ! set the option vertex_header
           x,y/a,b ! '' ! set the option header
           id,a,b/1,2,3 ! '' ! source_column and target_column
           a,b/1,2 ! source_column=c ! there is no column 'c'
