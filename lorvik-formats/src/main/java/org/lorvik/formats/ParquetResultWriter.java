@@ -38,17 +38,17 @@ final class ParquetResultWriter implements OutputFile {
             .build();
     try (ParquetFileWriter writer =
         ParquetFileWriter.create(new ParquetResultWriter(output), schema, config)) {
-      for (long first = 0; first < ResultBatch.countRows(ids); first += ResultBatch.MAX_ROW_COUNT) {
-        ResultBatch idBatch = new ResultBatch(ids, first);
-        ResultBatch valueBatch = new ResultBatch(values, first);
-        writer
-            .columnWriter()
-            .writeBatch(
-                batch -> {
-                  setColumn(batch, 0, idBatch);
-                  setColumn(batch, 1, valueBatch);
-                });
-      }
+      ResultBatch.forEachBatch(
+          ids,
+          values,
+          (idBatch, valueBatch) ->
+              writer
+                  .columnWriter()
+                  .writeBatch(
+                      batch -> {
+                        setColumn(batch, 0, idBatch);
+                        setColumn(batch, 1, valueBatch);
+                      }));
     }
   }
 

@@ -1,14 +1,19 @@
 package org.lorvik.formats;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive rows of a result column, with their strings if it has any. */
 final class ResultBatch {
-  static final int MAX_ROW_COUNT = 1 << 14;
+  /** Receives the same rows of two columns. */
+  interface Consumer {
+    void writeBatch(ResultBatch ids, ResultBatch values) throws IOException;
+  }
 
+  private static final long MAX_BYTES = Long.BYTES << 14;
   private static final ValueLayout.OfLong VALUE =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -16,15 +21,22 @@ final class ResultBatch {
   final boolean isDouble;
   final byte @Nullable [][] strings;
 
-  ResultBatch(ResultColumn column, long firstRow) throws IOException {
-    long rowCount = Math.min(MAX_ROW_COUNT, countRows(column) - firstRow);
-    values = column.values().asSlice(firstRow * Long.BYTES, rowCount * Long.BYTES).toArray(VALUE);
+  private ResultBatch(ResultColumn column, int segmentIndex, long offset) throws IOException {
+    MemorySegment segment = column.segments().get(segmentIndex);
+    values =
+        segment.asSlice(offset, Math.min(MAX_BYTES, segment.byteSize() - offset)).toArray(VALUE);
     isDouble = column instanceof ResultColumn.Doubles;
     strings =
         column instanceof ResultColumn.Strings text ? text.decoder().readStrings(values) : null;
   }
 
-  static long countRows(ResultColumn column) {
-    return column.values().byteSize() / Long.BYTES;
+  static void forEachBatch(ResultColumn ids, ResultColumn values, Consumer consumer)
+      throws IOException {
+    for (int index = 0; index < ids.segments().size(); index++) {
+      for (long offset = 0; offset < ids.segments().get(index).byteSize(); offset += MAX_BYTES) {
+        consumer.writeBatch(
+            new ResultBatch(ids, index, offset), new ResultBatch(values, index, offset));
+      }
+    }
   }
 }

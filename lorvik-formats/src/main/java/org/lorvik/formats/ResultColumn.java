@@ -4,19 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 
-/** A column of a job's result, stored as little-endian 8-byte values. */
+/** A column of a job's result, stored as little-endian 8-byte values in consecutive segments. */
 public sealed interface ResultColumn {
-  MemorySegment values();
+  List<MemorySegment> segments();
 
   /** Signed integers. */
-  record Longs(MemorySegment values) implements ResultColumn {}
+  record Longs(List<MemorySegment> segments) implements ResultColumn {}
 
   /** IEEE 754 doubles. */
-  record Doubles(MemorySegment values) implements ResultColumn {}
+  record Doubles(List<MemorySegment> segments) implements ResultColumn {}
 
   /** Integers that stand for strings. */
-  record Strings(MemorySegment values, StringDecoder decoder) implements ResultColumn {}
+  record Strings(List<MemorySegment> segments, StringDecoder decoder) implements ResultColumn {}
 
   /** Converts a batch of integers to UTF-8 strings without tabs or line breaks. */
   interface StringDecoder {

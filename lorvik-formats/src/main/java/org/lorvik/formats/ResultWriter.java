@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
 
-/** Writes a job's result from two columns of equal length. */
+/** Writes a job's result from two columns with segments of equal sizes. */
 public final class ResultWriter {
   private ResultWriter() {}
 
@@ -13,11 +15,12 @@ public final class ResultWriter {
   public static void writeRows(
       OutputStream output, ResultColumn ids, ResultColumn values, OutputFormat format)
       throws IOException {
-    long idBytes = ids.values().byteSize();
-    if (idBytes != values.values().byteSize() || idBytes % Long.BYTES != 0) {
+    List<Long> idSizes = ids.segments().stream().map(MemorySegment::byteSize).toList();
+    List<Long> valueSizes = values.segments().stream().map(MemorySegment::byteSize).toList();
+    if (!idSizes.equals(valueSizes)) {
       throw new IllegalArgumentException(
-          "ids (%d bytes) and values (%d bytes) must hold the same number of 8-byte values"
-              .formatted(idBytes, values.values().byteSize()));
+          "the segments of ids (%s bytes) and values (%s bytes) must have the same sizes"
+              .formatted(idSizes, valueSizes));
     }
     if (format == OutputFormat.PARQUET) {
       ParquetResultWriter.writeFile(output, ids, values);
@@ -28,16 +31,17 @@ public final class ResultWriter {
     if (format == OutputFormat.CSV) {
       text.appendAscii("id,value\n");
     }
-    for (long first = 0; first < ResultBatch.countRows(ids); first += ResultBatch.MAX_ROW_COUNT) {
-      ResultBatch idBatch = new ResultBatch(ids, first);
-      ResultBatch valueBatch = new ResultBatch(values, first);
-      for (int row = 0; row < idBatch.values.length; row++) {
-        appendField(text, idBatch, row, format);
-        text.appendCharacter(delimiter);
-        appendField(text, valueBatch, row, format);
-        text.endLine();
-      }
-    }
+    ResultBatch.forEachBatch(
+        ids,
+        values,
+        (idBatch, valueBatch) -> {
+          for (int row = 0; row < idBatch.values.length; row++) {
+            appendField(text, idBatch, row, format);
+            text.appendCharacter(delimiter);
+            appendField(text, valueBatch, row, format);
+            text.endLine();
+          }
+        });
     text.writeBuffer();
   }
 

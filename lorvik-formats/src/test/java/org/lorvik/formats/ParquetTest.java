@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -95,8 +96,8 @@ class ParquetTest {
       ByteArrayOutputStream output = new ByteArrayOutputStream();
       ResultWriter.writeRows(
           output,
-          new ResultColumn.Longs(MemorySegment.ofArray(ids)),
-          new ResultColumn.Doubles(MemorySegment.ofArray(values)),
+          new ResultColumn.Longs(List.of(MemorySegment.ofArray(ids))),
+          new ResultColumn.Doubles(List.of(MemorySegment.ofArray(values))),
           OutputFormat.PARQUET);
 
       assertThat(readValues(output.toByteArray())).containsExactly(values);

@@ -26,8 +26,10 @@ class WritersTest {
     MemorySegment segment = MemorySegment.ofArray(values);
     ResultWriter.writeRows(
         output,
-        new ResultColumn.Longs(MemorySegment.ofArray(ids)),
-        isDouble ? new ResultColumn.Doubles(segment) : new ResultColumn.Longs(segment),
+        new ResultColumn.Longs(List.of(MemorySegment.ofArray(ids))),
+        isDouble
+            ? new ResultColumn.Doubles(List.of(segment))
+            : new ResultColumn.Longs(List.of(segment)),
         format);
     return output.toString(UTF_8);
   }
@@ -47,7 +49,7 @@ class WritersTest {
     long[] numbers = LongStream.range(0, strings.size()).toArray();
     ResultColumn column =
         new ResultColumn.Strings(
-            MemorySegment.ofArray(numbers),
+            List.of(MemorySegment.ofArray(numbers)),
             batch ->
                 Arrays.stream(batch)
                     .mapToObj(number -> strings.get((int) number).getBytes(UTF_8))

@@ -19,6 +19,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.shard.LoadedPartitions;
 import org.lorvik.engine.shard.LogSink;
 import org.lorvik.engine.shard.ShardSet;
@@ -109,7 +110,11 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void writeOutput(String directory) {
-    workers.forEach(worker -> worker.writeOutput(directory));
+    for (boolean isSecondRound : List.of(false, true)) {
+      WriteOutput command =
+          WriteOutput.newBuilder().setDirectory(directory).setIsSecondRound(isSecondRound).build();
+      workers.forEach(worker -> worker.writeOutput(command));
+    }
   }
 
   @Override

@@ -4,11 +4,13 @@ import static org.lorvik.benchmarks.check.PageRankCheck.DAMPING;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.Sha256;
 import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.OutputFiles;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.storage.FileStatus;
@@ -41,7 +43,7 @@ final class OutputSlice {
               .lines()
               .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf('\t') + 1)))
               .toArray();
-      addRanks(graph, Integer.parseInt(file.getName().substring("part-".length())), ranks);
+      addFileRanks(graph, Integer.parseInt(file.getName().substring("part-".length())), ranks);
     }
   }
 
@@ -94,14 +96,27 @@ final class OutputSlice {
         .formatted(rankSum, sampleCount, maxError);
   }
 
-  private void addRanks(StoredGraph graph, int partition, double[] ranks) throws IOException {
-    long firstIndex = graph.getFirstVertexIndexes()[partition];
-    long expectedCount = graph.getFirstVertexIndexes()[partition + 1] - firstIndex;
+  private void addFileRanks(StoredGraph graph, int file, double[] ranks) throws IOException {
+    long[] firstIndexes = graph.getFirstVertexIndexes();
+    int[] firstPartitions = OutputFiles.computeFirstPartitions(firstIndexes);
+    long expectedCount =
+        file + 1 < firstPartitions.length
+            ? firstIndexes[firstPartitions[file + 1]] - firstIndexes[firstPartitions[file]]
+            : 0;
     if (ranks.length != expectedCount) {
       throw new WrongAnswerException(
-          "partition %d has %d rows, expected %d"
-              .formatted(partition, ranks.length, expectedCount));
+          "part file %d has %d rows, expected %d".formatted(file, ranks.length, expectedCount));
     }
+    for (int offset = 0, row = 0; row < ranks.length; offset++) {
+      int partition = firstPartitions[file] + offset;
+      int endRow = row + (int) (firstIndexes[partition + 1] - firstIndexes[partition]);
+      addRanks(graph, partition, Arrays.copyOfRange(ranks, row, endRow));
+      row = endRow;
+    }
+  }
+
+  private void addRanks(StoredGraph graph, int partition, double[] ranks) throws IOException {
+    long firstIndex = graph.getFirstVertexIndexes()[partition];
     long stride = getSampleStride(graph);
     vertexCount += ranks.length;
     try (Adjacency edges = graph.loadAdjacency(partition, EdgeDirection.OUT, false)) {

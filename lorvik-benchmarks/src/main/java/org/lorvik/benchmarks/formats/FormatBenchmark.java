@@ -139,13 +139,14 @@ public final class FormatBenchmark {
     MemorySegment idValues = MemorySegment.ofArray(LongStream.range(0, rowCount).toArray());
     ResultColumn ids =
         content.startsWith("URLs")
-            ? new ResultColumn.Strings(idValues, FormatBenchmark::encodeUrls)
-            : new ResultColumn.Longs(idValues);
+            ? new ResultColumn.Strings(List.of(idValues), FormatBenchmark::encodeUrls)
+            : new ResultColumn.Longs(List.of(idValues));
     ResultColumn values =
         content.endsWith("doubles")
-            ? new ResultColumn.Doubles(MemorySegment.ofArray(random.doubles(rowCount).toArray()))
+            ? new ResultColumn.Doubles(
+                List.of(MemorySegment.ofArray(random.doubles(rowCount).toArray())))
             : new ResultColumn.Longs(
-                MemorySegment.ofArray(random.longs(rowCount, 0, rowCount).toArray()));
+                List.of(MemorySegment.ofArray(random.longs(rowCount, 0, rowCount).toArray())));
     IORunnable write =
         () -> ResultWriter.writeRows(OutputStream.nullOutputStream(), ids, values, format);
     return measureMedianNanos(runCount, write) / rowCount;

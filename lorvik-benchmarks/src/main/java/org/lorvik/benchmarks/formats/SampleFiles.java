@@ -80,8 +80,8 @@ final class SampleFiles implements EdgeSink {
       if (name.endsWith(".parquet")) {
         ResultWriter.writeRows(
             output,
-            new ResultColumn.Longs(MemorySegment.ofArray(sources)),
-            new ResultColumn.Longs(MemorySegment.ofArray(targets)),
+            new ResultColumn.Longs(List.of(MemorySegment.ofArray(sources))),
+            new ResultColumn.Longs(List.of(MemorySegment.ofArray(targets))),
             OutputFormat.PARQUET);
         return;
       }

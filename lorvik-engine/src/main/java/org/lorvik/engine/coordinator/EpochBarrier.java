@@ -17,6 +17,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WriteOutput;
 
 /**
  * Runs the supersteps of one epoch by one rule: a superstep starts as soon as the record before it
@@ -42,9 +43,9 @@ final class EpochBarrier {
   private final OutputManifest.Builder output = OutputManifest.newBuilder();
   private boolean isSynced;
   private boolean isRecovering;
-  private boolean isWritingOutput;
   private boolean isHeld;
   private long syncedNanos;
+  private int outputRoundCount;
   private int recoveryTarget;
   private int nextSuperstep;
 
@@ -82,7 +83,7 @@ final class EpochBarrier {
   /** Returns why no superstep can run, or "". */
   String getPauseReason() {
     if (storageErrors.isEmpty()
-        || (isSynced && !isWritingOutput && !isHeld && blockedOwners.isEmpty())) {
+        || (isSynced && outputRoundCount == 0 && !isHeld && blockedOwners.isEmpty())) {
       return isHeld && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
           : "";
@@ -125,7 +126,11 @@ final class EpochBarrier {
     if (!awaitedOwners.isEmpty()) {
       return;
     }
-    if (isWritingOutput) {
+    if (outputRoundCount == 1) {
+      startOutputRound();
+      return;
+    }
+    if (outputRoundCount == 2) {
       job.decideOutcome(JobState.COMPLETED, "", output.build());
       return;
     }
@@ -139,11 +144,17 @@ final class EpochBarrier {
     records.checkLimit();
     startSupersteps();
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
-      isWritingOutput = true;
-      awaitedOwners.addAll(owners.getIncarnations());
-      owners.broadcastMessage(
-          job.createMessage().setWriteOutput(job.getLocations().stagingDirectory()));
+      startOutputRound();
     }
+  }
+
+  private void startOutputRound() {
+    WriteOutput.Builder command =
+        WriteOutput.newBuilder()
+            .setDirectory(job.getLocations().stagingDirectory() + "/epoch-" + owners.getEpoch())
+            .setIsSecondRound(++outputRoundCount == 2);
+    awaitedOwners.addAll(owners.getIncarnations());
+    owners.broadcastMessage(job.createMessage().setWriteOutput(command));
   }
 
   /** Excludes redo, and the first supersteps after a load, which are not representative. */

@@ -1,6 +1,8 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.lorvik.engine.compute.ParallelExecutor;
@@ -102,11 +104,18 @@ final class JobFinisher {
           List.of(
               directories.subList(0, lastIndex),
               directories.subList(lastIndex, directories.size()))) {
+        // One call per location, since each call syncs directories.
+        Map<String, List<String>> namesByLocation = new LinkedHashMap<>();
+        for (StagedDirectory directory : batch) {
+          namesByLocation
+              .computeIfAbsent(directory.getLocation(), _ -> new ArrayList<>())
+              .addAll(directory.getFileNamesList());
+        }
+        var moves = List.copyOf(namesByLocation.entrySet());
         executor.runLoop(
-            batch.size(),
+            moves.size(),
             (_, index) ->
-                storage.moveFiles(
-                    batch.get(index).getLocation(), output, batch.get(index).getFileNamesList()));
+                storage.moveFiles(moves.get(index).getKey(), output, moves.get(index).getValue()));
       }
     }
   }

@@ -5,6 +5,8 @@ import java.lang.foreign.MemorySegment;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 
 /** Builds one section at a time. An address is valid until the next call that appends. */
@@ -59,16 +61,27 @@ public final class SectionBuilder implements AutoCloseable {
 
   /** Writes the section, starts an empty one, and returns the written section's checksum. */
   public int writeSection(StorageOutput output, SectionKind kind, int index) throws IOException {
-    reserveBytes(0);
-    MemorySegment section = buffer.getSegment().asSlice(0, size);
-    Sections.writeHeader(section, kind, index);
+    MemorySegment section = finishSection(kind, index);
     output.write(section);
-    size = Sections.HEADER_BYTES;
     return NativeMemory.computeChecksum(section);
+  }
+
+  /** Writes the section as a durable file for {@link Sections#readSectionFile}. */
+  public void writeFile(Storage storage, String location, SectionKind kind, int index)
+      throws IOException {
+    Sections.writeSectionFile(storage, location, Durability.DURABLE, finishSection(kind, index));
   }
 
   @Override
   public void close() {
     buffer.close();
+  }
+
+  private MemorySegment finishSection(SectionKind kind, int index) {
+    reserveBytes(0);
+    MemorySegment section = buffer.getSegment().asSlice(0, size);
+    Sections.writeHeader(section, kind, index);
+    size = Sections.HEADER_BYTES;
+    return section;
   }
 }

@@ -6,11 +6,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.NoSuchFileException;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Durability;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 
@@ -18,8 +20,8 @@ import org.lorvik.storage.StorageOutput;
  * The framing of graph and shuffle files, which are sequences of sections.
  *
  * <p>A section is four int32 (magic number, version, kind, index) and a payload. Its CRC32C is
- * stored with the reference to it, so that a valid section of another file does not verify. A
- * message file has no such reference, and ends with the CRC32C of its only section.
+ * stored with the reference to it, so that a valid section of another file does not verify. A file
+ * of one section, such as a message file, has no such reference, and ends with the CRC32C.
  */
 public final class Sections {
   static final int HEADER_BYTES = 16;
@@ -97,28 +99,59 @@ public final class Sections {
       MessageLite message)
       throws IOException {
     byte[] payload = message.toByteArray();
-    int sectionBytes = HEADER_BYTES + payload.length;
-    MemorySegment file = MemorySegment.ofArray(new byte[sectionBytes + Integer.BYTES]);
-    writeHeader(file, kind, 0);
-    file.asSlice(HEADER_BYTES).copyFrom(MemorySegment.ofArray(payload));
-    file.set(INT, sectionBytes, NativeMemory.computeChecksum(file.asSlice(0, sectionBytes)));
-    try (StorageOutput output = storage.createFile(location, durability)) {
-      output.write(file);
-      output.commit();
-    }
+    MemorySegment section = MemorySegment.ofArray(new byte[HEADER_BYTES + payload.length]);
+    writeHeader(section, kind, 0);
+    section.asSlice(HEADER_BYTES).copyFrom(MemorySegment.ofArray(payload));
+    writeSectionFile(storage, location, durability, section);
   }
 
   /** Reads and verifies a message file. */
   public static <T> T readMessageFile(
       Storage storage, String location, SectionKind kind, Parser<T> parser) throws IOException {
     byte[] bytes = storage.readFile(location);
-    int sectionBytes = bytes.length - Integer.BYTES;
-    if (sectionBytes < HEADER_BYTES) {
-      throw new CorruptFileException(location, "truncated to " + bytes.length + " bytes");
-    }
-    MemorySegment file = MemorySegment.ofArray(bytes);
-    verifySection(location, file.asSlice(0, sectionBytes), kind, 0, file.get(INT, sectionBytes));
+    int sectionBytes = (int) verifySectionFile(location, MemorySegment.ofArray(bytes), kind, 0);
     return parser.parseFrom(bytes, HEADER_BYTES, sectionBytes - HEADER_BYTES);
+  }
+
+  /** Reads and verifies a file of one section, and returns the section. */
+  public static NativeBuffer readSectionFile(
+      Storage storage, String location, SectionKind kind, int index) throws IOException {
+    FileStatus status =
+        storage.getStatus(location).orElseThrow(() -> new NoSuchFileException(location));
+    NativeBuffer buffer = NativeBuffer.allocate(status.size());
+    try {
+      storage.readFully(location, 0, buffer.getSegment());
+      buffer.truncateSize(verifySectionFile(location, buffer.getSegment(), kind, index));
+      return buffer;
+    } catch (IOException | RuntimeException exception) {
+      buffer.close();
+      throw exception;
+    }
+  }
+
+  static void writeSectionFile(
+      Storage storage, String location, Durability durability, MemorySegment section)
+      throws IOException {
+    try (StorageOutput output = storage.createFile(location, durability)) {
+      output.write(section);
+      MemorySegment checksum = MemorySegment.ofArray(new byte[Integer.BYTES]);
+      checksum.set(INT, 0, NativeMemory.computeChecksum(section));
+      output.write(checksum);
+      output.commit();
+    }
+  }
+
+  /** Returns the size of the file's section. */
+  private static long verifySectionFile(
+      String location, MemorySegment file, SectionKind kind, int index)
+      throws CorruptFileException {
+    long sectionBytes = file.byteSize() - Integer.BYTES;
+    if (sectionBytes < HEADER_BYTES) {
+      throw new CorruptFileException(location, "truncated to " + file.byteSize() + " bytes");
+    }
+    verifySection(
+        location, file.asSlice(0, sectionBytes), kind, index, file.get(INT, sectionBytes));
+    return sectionBytes;
   }
 
   static void writeHeader(MemorySegment section, SectionKind kind, int index) {

@@ -3,13 +3,19 @@ package org.lorvik.engine.shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.graph.OutputFiles;
 import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.job.TopValues;
-import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.TopValue;
@@ -19,7 +25,10 @@ import org.lorvik.formats.ResultWriter;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.StorageOutput;
 
-/** Writes one file per partition, so that the files' names and bytes ignore the placement. */
+/**
+ * Writes a worker's share of the {@link OutputFiles}, whose names and bytes ignore the placement.
+ * The owner of a file's first partition writes it.
+ */
 final class OutputStager {
   private static final int MIN_DIGIT_COUNT = 5;
 
@@ -28,82 +37,138 @@ final class OutputStager {
 
   private final JobContext context;
   private final OutputFormat format;
+  private final String directory;
+  private final int[] firstPartitions;
+  private final NavigableMap<Integer, Partition> ownPartitions = new TreeMap<>();
 
-  OutputStager(JobContext context) {
+  OutputStager(JobContext context, List<Partition> partitions, String directory) {
     this.context = context;
+    this.directory = directory;
     format = OutputFormat.parseName(context.run.getOutputFormat());
+    firstPartitions = OutputFiles.computeFirstPartitions(context.graph.getFirstVertexIndexes());
+    partitions.forEach(each -> ownPartitions.put(each.getTopology().getPartition(), each));
   }
 
-  OutputManifest writePartitions(List<Partition> partitions, String directory) {
-    List<Partition> nonEmpty =
-        partitions.stream().filter(each -> each.getTopology().getVertexCount() > 0).toList();
-    List<String> names = nonEmpty.stream().map(this::getFileName).toList();
+  OutputManifest runRound(boolean isSecondRound) {
+    if (!isSecondRound) {
+      writeRowsForOtherWorkers();
+      return OutputManifest.getDefaultInstance();
+    }
+    int[] files = IntStream.range(0, getFileCount()).filter(this::isOwnFile).toArray();
+    context.runStorageLoop(directory, files.length, (_, index) -> writeFile(files[index]));
+    List<String> names = IntStream.of(files).mapToObj(this::getFileName).toList();
+    return OutputManifest.newBuilder()
+        .addDirectories(StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
+        .putSummary("id_type", context.graph.getIdType().getName())
+        .addAllTopValues(collectTopValues())
+        .build();
+  }
+
+  /** Writes a rows file for each run of own partitions in another worker's output file. */
+  private void writeRowsForOtherWorkers() {
+    List<SortedMap<Integer, Partition>> runs = new ArrayList<>();
+    for (int file = 0; file < getFileCount(); file++) {
+      if (isOwnFile(file)) {
+        continue;
+      }
+      ownPartitions
+          .subMap(firstPartitions[file], firstPartitions[file + 1])
+          .forEach(
+              (id, partition) -> {
+                if (!ownPartitions.containsKey(id - 1)) {
+                  runs.add(new TreeMap<>());
+                }
+                runs.getLast().put(id, partition);
+              });
+    }
+    context.runStorageLoop(directory, runs.size(), (_, index) -> writeRows(runs.get(index)));
+  }
+
+  private void writeRows(SortedMap<Integer, Partition> run) throws IOException {
+    Optional<Integer> first = run.keySet().stream().filter(this::hasVertices).findFirst();
+    if (first.isPresent()) {
+      try (OutputRows rows = new OutputRows(context.storage, directory)) {
+        run.values().forEach(rows::addPartition);
+        rows.writeFile(first.get());
+      }
+    }
+  }
+
+  private void writeFile(int file) throws IOException {
+    try (OutputRows rows = new OutputRows(context.storage, directory);
+        StorageOutput output =
+            context.storage.createFile(directory + "/" + getFileName(file), Durability.DURABLE)) {
+      for (int id = firstPartitions[file]; id < firstPartitions[file + 1]; ) {
+        Partition partition = ownPartitions.get(id);
+        if (partition != null) {
+          rows.addPartition(partition);
+        }
+        id =
+            partition == null && hasVertices(id)
+                ? rows.readFile(id, context.graph.getFirstVertexIndexes())
+                : id + 1;
+      }
+      ResultWriter.writeRows(
+          output, createIdColumn(rows.ids), createValueColumn(rows.values), format);
+      output.commit();
+    }
+  }
+
+  private int getFileCount() {
+    return firstPartitions.length - 1;
+  }
+
+  private boolean isOwnFile(int file) {
+    return ownPartitions.containsKey(firstPartitions[file]);
+  }
+
+  private boolean hasVertices(int partition) {
+    long[] firstIndexes = context.graph.getFirstVertexIndexes();
+    return firstIndexes[partition + 1] > firstIndexes[partition];
+  }
+
+  private String getFileName(int file) {
+    int digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(getFileCount()).length());
+    return String.format(
+        Locale.ROOT, "part-%0" + digitCount + "d%s", file, format.getFileExtension());
+  }
+
+  private List<TopValue> collectTopValues() {
+    List<Partition> partitions = List.copyOf(ownPartitions.values());
     List<TopCollector> collectors =
         Stream.generate(
                 () -> new TopCollector(context.run.getTopCount(), context.schema.isOutputDouble()))
             .limit(context.executor.getThreadCount())
             .toList();
-    context.runStorageLoop(
-        directory,
-        nonEmpty.size(),
-        (_, index) -> writeFile(nonEmpty.get(index), directory + "/" + names.get(index)));
     context.runLoop(
-        nonEmpty.size(),
-        (threadIndex, index) -> collectors.get(threadIndex).addPartition(nonEmpty.get(index)));
+        partitions.size(),
+        (threadIndex, index) -> collectors.get(threadIndex).addPartition(partitions.get(index)));
     List<TopValue> rows = collectors.stream().flatMap(each -> each.getRows().stream()).toList();
-    return OutputManifest.newBuilder()
-        .addDirectories(StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
-        .putSummary("id_type", context.graph.getIdType().getName())
-        .addAllTopValues(
-            TopValues.selectLargest(rows, context.run.getTopCount()).stream()
-                .map(this::addText)
-                .toList())
-        .build();
-  }
-
-  private String getFileName(Partition partition) {
-    int digitCount =
-        Math.max(MIN_DIGIT_COUNT, Integer.toString(context.graph.getPartitionCount()).length());
-    return String.format(
-        Locale.ROOT,
-        "part-%0" + digitCount + "d%s",
-        partition.getTopology().getPartition(),
-        format.getFileExtension());
-  }
-
-  private void writeFile(Partition partition, String location) throws IOException {
-    long columnBytes = (long) partition.getTopology().getVertexCount() * Long.BYTES;
-    long ids = partition.getTopology().getVertices().getIdsAddress();
-    try (StorageOutput output = context.storage.createFile(location, Durability.DURABLE)) {
-      ResultWriter.writeRows(
-          output,
-          createIdColumn(NativeMemory.getSegment(ids, columnBytes)),
-          createValueColumn(NativeMemory.getSegment(partition.getColumnAddress(0), columnBytes)),
-          format);
-      output.commit();
-    }
+    return TopValues.selectLargest(rows, context.run.getTopCount()).stream()
+        .map(this::addText)
+        .toList();
   }
 
   private TopValue addText(TopValue row) {
     long bits = TopCollector.convertSortKey(row.getSortKey(), context.schema.isOutputDouble());
     try {
       return row.toBuilder()
-          .setId(truncateText(createIdColumn(MemorySegment.NULL).formatValue(row.getVertexId())))
-          .setValue(truncateText(createValueColumn(MemorySegment.NULL).formatValue(bits)))
+          .setId(truncateText(createIdColumn(List.of()).formatValue(row.getVertexId())))
+          .setValue(truncateText(createValueColumn(List.of()).formatValue(bits)))
           .build();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  private ResultColumn createIdColumn(MemorySegment ids) {
+  private ResultColumn createIdColumn(List<MemorySegment> ids) {
     StringDictionary dictionary = context.graph.getDictionary();
     return dictionary == null
         ? new ResultColumn.Longs(ids)
         : new ResultColumn.Strings(ids, dictionary::readStrings);
   }
 
-  private ResultColumn createValueColumn(MemorySegment values) {
+  private ResultColumn createValueColumn(List<MemorySegment> values) {
     if (context.schema.isOutputVertexId()) {
       return createIdColumn(values);
     }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
@@ -31,6 +32,7 @@ import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.storage.Storage;
 
 /**
@@ -201,12 +203,12 @@ public final class ShardSet implements AutoCloseable {
     shards.values().forEach(shard -> shard.releaseLog(checkpointSuperstep));
   }
 
-  /** Writes every partition's output durably to {@code directory}. */
-  public OutputManifest writeOutput(String directory) {
-    return new OutputStager(Objects.requireNonNull(context))
-        .writePartitions(
-            shards.values().stream().flatMap(shard -> Stream.of(shard.getPartitions())).toList(),
-            directory);
+  /** Runs one round of the output. Every worker must finish the first before the second starts. */
+  public OutputManifest writeOutput(WriteOutput command) {
+    List<Partition> partitions =
+        shards.values().stream().flatMap(shard -> Stream.of(shard.getPartitions())).toList();
+    return new OutputStager(Objects.requireNonNull(context), partitions, command.getDirectory())
+        .runRound(command.getIsSecondRound());
   }
 
   @Override

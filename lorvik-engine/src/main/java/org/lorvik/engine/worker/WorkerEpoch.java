@@ -21,6 +21,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.LoadedPartitions;
@@ -252,11 +253,9 @@ final class WorkerEpoch {
         });
   }
 
-  private void writeOutput(String stagingDirectory) {
-    String directory =
-        stagingDirectory + "/epoch-" + number + "-" + peers.getOwnShards().getFirst().getId();
+  private void writeOutput(WriteOutput command) {
     runStep(
-        () -> job.shards.writeOutput(directory),
+        () -> job.shards.writeOutput(command),
         staged -> sendMessage(WorkerMessage.newBuilder().setOutputWritten(staged)));
   }
 
