@@ -73,11 +73,13 @@ public final class JavaCommands {
     // coordinators whatever the workers' nice value.
     ProcessBuilder builder =
         isOversubscribed ? new ProcessBuilder(command) : createDetachedProcess(command);
-    if (memoryBytes >= HUGE_PAGE_MIN_MEMORY_BYTES) {
-      builder
-          .environment()
-          .putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1");
-    }
+    // malloc_trim shrinks only the main arena.
+    builder
+        .environment()
+        .putIfAbsent(
+            "GLIBC_TUNABLES",
+            "glibc.malloc.arena_max=1"
+                + (memoryBytes >= HUGE_PAGE_MIN_MEMORY_BYTES ? ":glibc.malloc.hugetlb=1" : ""));
     return builder;
   }
 
@@ -94,7 +96,10 @@ public final class JavaCommands {
     command.addAll(
         List.of(
             "-XX:CompilerDirectivesFile=" + directivesFile,
+            "-Xms8m",
             "-Xmn4m",
+            "-XX:-ShrinkHeapInSteps",
+            "-XX:MaxHeapFreeRatio=40",
             "-XX:TrimNativeHeapInterval=10000"));
     // Profiling code is several times slower, and code that runs once per superstep stays in it, or
     // in the interpreter, for hundreds of supersteps at the default thresholds.

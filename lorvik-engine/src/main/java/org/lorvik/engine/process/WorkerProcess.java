@@ -91,7 +91,8 @@ public final class WorkerProcess implements AutoCloseable {
                 new FileLogDisk(directory.resolve("log")),
                 new GraphPreparation(),
                 bufferPool,
-                computeThreads));
+                computeThreads,
+                System::gc));
     eventThread.execute(worker::start);
     List<InetSocketAddress> coordinators =
         options.addresses().coordinators().stream()

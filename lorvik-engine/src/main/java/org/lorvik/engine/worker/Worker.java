@@ -20,6 +20,7 @@ public final class Worker implements WorkerEvents {
   private static final int HEARTBEATS_PER_TIMEOUT = 8;
   // Early enough to reach another coordinator before this worker's own heartbeat timeout.
   private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 4;
+  private static final int IDLE_HEARTBEAT_COUNT = 3;
 
   private final WorkerConfig config;
   private final Scheduler scheduler;
@@ -33,6 +34,7 @@ public final class Worker implements WorkerEvents {
   private String clusterName = "";
   private long term;
   private int unansweredHeartbeatCount;
+  private long heartbeatsUntilCollection;
   private long lastEndedJobNumber;
   private @Nullable WorkerJob job;
 
@@ -205,9 +207,19 @@ public final class Worker implements WorkerEvents {
                     .setComputeMs(job == null ? 0 : job.lastBusyMillis)
                     .setRejectedFrameCount(gate.getRejectedFrameCount()))
             .build());
-    if (job == null) {
-      resources.pool().freeUnusedBuffers();
-    }
+    releaseIdleMemory();
     start();
+  }
+
+  private void releaseIdleMemory() {
+    if (job != null) {
+      heartbeatsUntilCollection = IDLE_HEARTBEAT_COUNT;
+      return;
+    }
+    resources.pool().freeUnusedBuffers();
+    // An idle JVM would keep the last job's heap and classes.
+    if (--heartbeatsUntilCollection == 0) {
+      resources.garbageCollector().run();
+    }
   }
 }

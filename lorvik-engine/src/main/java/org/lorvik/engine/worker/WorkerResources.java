@@ -12,4 +12,5 @@ public record WorkerResources(
     LogDisk logDisk,
     StageRunner stageRunner,
     BufferPool pool,
-    ParallelExecutor executor) {}
+    ParallelExecutor executor,
+    Runnable garbageCollector) {}

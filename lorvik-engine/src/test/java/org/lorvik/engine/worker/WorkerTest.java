@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.Welcome;
@@ -14,15 +15,30 @@ import org.lorvik.engine.protocol.Scheduler;
 
 class WorkerTest {
   private final List<String> calls = new ArrayList<>();
+  private final List<Runnable> timers = new ArrayList<>();
+  private final Worker worker =
+      new Worker(
+          new WorkerConfig(WorkerInfo.getDefaultInstance(), 1),
+          createRecorder(Scheduler.class),
+          createRecorder(WorkerNetwork.class),
+          new WorkerResources(null, null, null, new BufferPool(), null, () -> calls.add("gc")));
+
+  @Test
+  void collectsGarbageOnceAfterJob() {
+    sendHeartbeats();
+    worker.onCoordinatorMessage(
+        createMessage(1).setJobNumber(1).setRunTask(RunTask.getDefaultInstance()).build());
+    sendHeartbeats();
+    assertThat(calls).doesNotContain("gc");
+
+    worker.onCoordinatorMessage(createMessage(1).setJobNumber(1).setEndJob(true).build());
+    sendHeartbeats();
+
+    assertThat(calls).containsOnlyOnce("gc");
+  }
 
   @Test
   void runsFirstJobOfClusterThatReplacedItsOwn() {
-    Worker worker =
-        new Worker(
-            new WorkerConfig(WorkerInfo.getDefaultInstance(), 1),
-            createRecorder(Scheduler.class),
-            createRecorder(WorkerNetwork.class),
-            new WorkerResources(null, null, null, null, null));
     worker.onCoordinatorMessage(
         createMessage(5)
             .setClusterName("old")
@@ -39,6 +55,13 @@ class WorkerTest {
     assertThat(calls).containsExactly("submitWork");
   }
 
+  private void sendHeartbeats() {
+    worker.start();
+    for (int index = 0; index < 10; index++) {
+      timers.getLast().run();
+    }
+  }
+
   private static CoordinatorMessage.Builder createMessage(long term) {
     return CoordinatorMessage.newBuilder().setTerm(term);
   }
@@ -48,7 +71,10 @@ class WorkerTest {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, _) -> {
+            (_, method, arguments) -> {
+              if (method.getName().equals("scheduleCallback")) {
+                timers.add((Runnable) arguments[1]);
+              }
               calls.add(method.getName());
               return method.getReturnType() == long.class ? 0L : null;
             }));

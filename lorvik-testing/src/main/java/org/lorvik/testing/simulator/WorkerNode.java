@@ -57,7 +57,12 @@ final class WorkerNode implements WorkerNetwork {
             process,
             this,
             new WorkerResources(
-                cluster.storage, disk, new GraphPreparation(), pool, ParallelExecutor.create(1)));
+                cluster.storage,
+                disk,
+                new GraphPreparation(),
+                pool,
+                ParallelExecutor.create(1),
+                () -> {}));
     worker.start();
     scheduleConnection();
   }
