@@ -46,8 +46,7 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster startCluster(Path directory, int workerCount, Object... options)
       throws IOException, InterruptedException {
     TestCluster cluster = new TestCluster(directory);
-    int firstPort =
-        FIRST_PORT + NEXT_PORT_RANGE_INDEX.getAndIncrement() % PORT_RANGE_COUNT * PORT_RANGE_SIZE;
+    int firstPort = allocatePortRange();
     try (RunningCommand command =
         RunningCommand.startWithEnvironment(
             Map.of("LORVIK_PORT_RANGE", firstPort + "-" + (firstPort + PORT_RANGE_SIZE - 1)),
@@ -61,6 +60,12 @@ public final class TestCluster implements AutoCloseable {
       command.awaitExit().requireSuccess();
     }
     return cluster;
+  }
+
+  /** Returns the first port of a range that no other cluster of this JVM uses. */
+  public static int allocatePortRange() {
+    return FIRST_PORT
+        + NEXT_PORT_RANGE_INDEX.getAndIncrement() % PORT_RANGE_COUNT * PORT_RANGE_SIZE;
   }
 
   public Path getDirectory() {

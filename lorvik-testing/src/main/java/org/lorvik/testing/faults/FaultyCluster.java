@@ -97,6 +97,19 @@ public final class FaultyCluster implements AutoCloseable {
     processes.destroyProcess(processId);
   }
 
+  /**
+   * Kills a process, and gives it the data directory that the previous call removed, or an empty
+   * one.
+   */
+  void restoreOldDisk(JobRecorder job, String processId) throws IOException, InterruptedException {
+    job.recordFault("RESTORE_OLD_DISK", processId);
+    processes.sendSignal(processId, Signal.KILL);
+    Path backup = Files.createDirectories(storageLink.resolveSibling("old-disk-" + processId));
+    Path current = Files.move(getDataDirectory(processId), backup.resolveSibling("current-disk"));
+    Files.move(backup, getDataDirectory(processId));
+    Files.move(current, backup);
+  }
+
   /** Asks for a drain, which must not cause an eviction, and so has no target in the history. */
   void drainWorker(JobRecorder job, String workerId) throws InterruptedException {
     job.recordFault("DRAIN", "");

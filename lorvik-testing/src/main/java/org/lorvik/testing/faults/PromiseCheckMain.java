@@ -8,7 +8,13 @@ import picocli.CommandLine.Command;
     name = "check-promises",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {CampaignCommand.class, RecordCommand.class, CheckCommand.class})
+    subcommands = {
+      CampaignCommand.class,
+      SoakCommand.class,
+      RecordCommand.class,
+      MonitorCommand.class,
+      CheckCommand.class
+    })
 public final class PromiseCheckMain {
   private PromiseCheckMain() {}
 

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.testing.cluster.Polling;
 import org.lorvik.testing.cluster.Signal;
+import org.lorvik.testing.history.Expectation;
 import org.lorvik.testing.history.History;
 import org.lorvik.testing.history.JobRecorder;
 
@@ -31,6 +33,7 @@ final class RandomFaults {
     KILL_LEADER,
     PAUSE_LEADER,
     DESTROY_COORDINATOR,
+    RESTORE_OLD_DISK,
     DISCONNECT_STORAGE,
     KILL_ALL
   }
@@ -48,17 +51,26 @@ final class RandomFaults {
   private final FaultyCluster cluster;
   private final JobRecorder job;
   private final RandomGenerator random;
+  private final Set<String> sparedIds;
   private @Nullable String drainedWorker;
 
-  RandomFaults(FaultyCluster cluster, JobRecorder job, RandomGenerator random) {
+  /** The processes of {@code sparedIds} may be paused, but are never killed. */
+  RandomFaults(
+      FaultyCluster cluster, JobRecorder job, RandomGenerator random, Set<String> sparedIds) {
     this.cluster = cluster;
     this.job = job;
     this.random = random;
+    this.sparedIds = sparedIds;
   }
 
-  /** Applies two to five faults, in bursts that each end with a repair of the cluster. */
-  void applyFaults(int lastSuperstep) throws IOException, InterruptedException {
-    int remainingCount = random.nextInt(2, 6);
+  /** Applies the faults in bursts that each end with a repair of the cluster. */
+  void applyFaults(int faultCount) throws IOException, InterruptedException {
+    int lastSuperstep =
+        job.getHistory()
+            .getValues(History.Kind.EXPECTATION, Expectation.class)
+            .getLast()
+            .getLastSuperstep();
+    int remainingCount = faultCount;
     // -1 stands for the import and the loading, and lastSuperstep for the output.
     int[] supersteps =
         random
@@ -87,7 +99,10 @@ final class RandomFaults {
   /** Drains a worker, and lets the next burst fall into the move or soon after it. */
   private void drainWorker() throws IOException, InterruptedException {
     List<String> ids =
-        cluster.getProcesses().listLiveWorkers().stream().map(ClusterStatus.Worker::id).toList();
+        cluster.getProcesses().listLiveWorkers().stream()
+            .map(ClusterStatus.Worker::id)
+            .filter(id -> !sparedIds.contains(id))
+            .toList();
     if (drainedWorker == null && ids.size() > 1) {
       drainedWorker = ids.get(random.nextInt(ids.size()));
       cluster.drainWorker(job, drainedWorker);
@@ -98,8 +113,10 @@ final class RandomFaults {
   private void applyBurst(int faultCount) throws IOException, InterruptedException {
     int outageMillis = 0;
     for (int index = 0; index < faultCount && !job.getStatus().state().isTerminal(); index++) {
-      FaultType type = WEIGHTED_TYPES.get(random.nextInt(WEIGHTED_TYPES.size()));
-      applyFault(type);
+      FaultType type;
+      do {
+        type = WEIGHTED_TYPES.get(random.nextInt(WEIGHTED_TYPES.size()));
+      } while (!tryFault(type));
       if (type.name().startsWith("PAUSE") || type == FaultType.DISCONNECT_STORAGE) {
         outageMillis = random.nextInt(MAX_OUTAGE_MILLIS);
       }
@@ -118,7 +135,8 @@ final class RandomFaults {
     cluster.repairCluster();
   }
 
-  private void applyFault(FaultType type) throws IOException, InterruptedException {
+  /** Returns false if the fault has no target, or would kill a spared process. */
+  private boolean tryFault(FaultType type) throws IOException, InterruptedException {
     Optional<String> target =
         switch (type) {
           case KILL_WORKER, DESTROY_WORKER, PAUSE_WORKER -> chooseProcess("w");
@@ -126,19 +144,23 @@ final class RandomFaults {
             Optional<String> anyCoordinator = chooseProcess("c");
             yield cluster.findLeader(Duration.ZERO).or(() -> anyCoordinator);
           }
-          case DESTROY_COORDINATOR -> chooseProcess(DISPOSABLE_COORDINATOR);
+          case DESTROY_COORDINATOR, RESTORE_OLD_DISK -> chooseProcess(DISPOSABLE_COORDINATOR);
           case DISCONNECT_STORAGE, KILL_ALL -> Optional.of(History.Fault.ANY_TARGET);
         };
-    if (target.isEmpty()) {
-      return;
+    if (target.isEmpty()
+        || (type == FaultType.KILL_ALL && !sparedIds.isEmpty())
+        || (!type.name().startsWith("PAUSE") && sparedIds.contains(target.get()))) {
+      return false;
     }
     switch (type) {
       case KILL_WORKER, KILL_LEADER -> cluster.sendSignal(job, target.get(), Signal.KILL);
       case PAUSE_WORKER, PAUSE_LEADER -> cluster.sendSignal(job, target.get(), Signal.STOP);
       case DESTROY_WORKER, DESTROY_COORDINATOR -> cluster.destroyProcess(job, target.get());
+      case RESTORE_OLD_DISK -> cluster.restoreOldDisk(job, target.get());
       case DISCONNECT_STORAGE -> cluster.disconnectStorage(job);
       case KILL_ALL -> cluster.killAllProcesses(job);
     }
+    return true;
   }
 
   private Optional<String> chooseProcess(String prefix) throws IOException {

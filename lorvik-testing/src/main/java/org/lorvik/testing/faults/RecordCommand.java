@@ -3,12 +3,9 @@ package org.lorvik.testing.faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
-import org.lorvik.algorithms.Algorithms;
-import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.RoutingStorage;
@@ -49,26 +46,26 @@ final class RecordCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Selects the jobs' options.")
   private long seed = 1;
 
+  @Option(
+      names = "--min-job-ms",
+      description = "Stretches the supersteps, so that more faults hit one.")
+  private int minJobMillis;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Files.createDirectories(directory);
     LorvikClient client = LorvikClient.forCluster(cluster);
     RandomGenerator random = new SplittableRandom(seed);
-    List<String> algorithms = Algorithms.getNames();
     Report report = new Report();
     try (RoutingStorage storage = new RoutingStorage()) {
       var workload =
           new Workload(
               client, storage, Locations.normalizeLocation(location), vertexCount, partitionCount);
-      for (String algorithm : algorithms) {
-        workload.getExpectation(client, algorithm);
-      }
+      workload.prepareAllPrograms(client);
       System.out.println("ready");
       for (int index = 0; !Files.exists(stopFile); index++) {
-        String algorithm = algorithms.get(index % algorithms.size());
         Path file = directory.resolve("job-%05d.jsonl".formatted(index));
-        JobRequest request = workload.createRandomRequest(algorithm, random, 0);
-        try (JobRecorder job = workload.startJob(client, algorithm, request)) {
+        try (JobRecorder job = workload.startRandomJob(client, index, random, minJobMillis)) {
           job.recordFault("EXTERNAL", History.Fault.ANY_TARGET);
           try {
             report.checkHistory(file, job.finishRecording());

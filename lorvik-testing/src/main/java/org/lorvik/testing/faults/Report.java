@@ -46,6 +46,20 @@ final class Report {
     return violations.isEmpty();
   }
 
+  /** Counts each series that is not flat as a violation. */
+  synchronized void checkUsage(ResourceUsage usage) {
+    for (ResourceUsage.Series series : usage.listSeries()) {
+      System.out.printf(
+          "%s %s: %s; minimum of each third %s%n",
+          series.owner(),
+          series.resource(),
+          series.isFlat() ? "flat" : "GROWING",
+          series.computeMinima());
+      violationCount += series.isFlat() ? 0 : 1;
+      addTotal("resource series", 1);
+    }
+  }
+
   /** Prints the totals, and returns the command's exit code. */
   synchronized int printTotals() {
     totals.forEach((name, count) -> System.out.printf("%8d %s%n", count, name));

@@ -1,7 +1,10 @@
 package org.lorvik.testing.faults;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +12,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.client.JobRequest;
@@ -20,15 +24,23 @@ import org.lorvik.storage.Storage;
 import org.lorvik.testing.history.Expectation;
 import org.lorvik.testing.history.History;
 import org.lorvik.testing.history.JobRecorder;
+import org.lorvik.testing.simulator.ApiProgram;
 
 /**
  * Graphs, jobs of the five algorithms on them, and the jobs' failure-free results. PageRank and
  * label propagation run on a skewed R-MAT graph and send export vectors. The others run on a
  * layered graph, whose long diameter keeps the frontier small, and send point-to-point messages.
+ * {@link ApiProgram} runs from an uploaded jar, on a graph with the ids that it addresses.
  */
 public final class Workload {
   /** Without a model, every job has at least this many supersteps. */
   public static final int SUPERSTEP_COUNT = 30;
+
+  private static final String USER_PROGRAM = "jar";
+
+  /** The built-in algorithms, and the name of the program from a jar. */
+  private static final List<String> PROGRAMS =
+      Stream.concat(Algorithms.getNames().stream(), Stream.of(USER_PROGRAM)).toList();
 
   private static final int EDGES_PER_VERTEX = 8;
   private static final int GRID_EDGES_PER_VERTEX = 4;
@@ -38,9 +50,11 @@ public final class Workload {
 
   private final Storage storage;
   private final String location;
+  private final int vertexCount;
   private final int partitionCount;
   private final @Nullable String model;
   private final Map<String, Expectation> expectations = new ConcurrentHashMap<>();
+  private @Nullable String jarLocation;
 
   /** Writes and imports the graphs under {@code location}, which must be new. */
   public Workload(
@@ -61,6 +75,7 @@ public final class Workload {
     this.model = model;
     this.storage = storage;
     this.location = location;
+    this.vertexCount = vertexCount;
     this.partitionCount = partitionCount;
     writeLayeredGraph(vertexCount / SUPERSTEP_COUNT);
     runJob(
@@ -72,15 +87,25 @@ public final class Workload {
                     * ("grid".equals(model) ? GRID_EDGES_PER_VERTEX : EDGES_PER_VERTEX),
                 location + "/generated-text")
             .setField("generate.weighted", model != null));
-    for (String graph : List.of(location + "/generated", location + "/layered")) {
-      runJob(
-          client,
-          JobRequest.createImport(graph + "-text", graph)
-              .setField("import_graph.partition_count", partitionCount));
+    importGraph(client, location + "/generated");
+    importGraph(client, location + "/layered");
+  }
+
+  /** Uploads the jar, imports its graph, and runs each of {@link #PROGRAMS} without faults. */
+  void prepareAllPrograms(LorvikClient client) throws IOException, InterruptedException {
+    URL jar = ApiProgram.class.getProtectionDomain().getCodeSource().getLocation();
+    jarLocation = client.uploadJar(Path.of(URI.create(jar.toString())));
+    writeStridedGraph(vertexCount / 10);
+    importGraph(client, getGraphLocation(USER_PROGRAM));
+    for (String program : PROGRAMS) {
+      getExpectation(client, program);
     }
   }
 
   public String getGraphLocation(String algorithm) {
+    if (algorithm.equals(USER_PROGRAM)) {
+      return location + "/strided";
+    }
     return location + (model != null || isIterative(algorithm) ? "/generated" : "/layered");
   }
 
@@ -94,10 +119,14 @@ public final class Workload {
 
   /** Returns a job on the imported graph, with a new output location. */
   public JobRequest createRequest(String algorithm) {
+    String input = getGraphLocation(algorithm);
+    String output = location + "/outputs/" + algorithm + "-" + UUID.randomUUID();
+    if (algorithm.equals(USER_PROGRAM)) {
+      return JobRequest.createRun(ApiProgram.class.getName(), input, output)
+          .setJarLocation(Objects.requireNonNull(jarLocation));
+    }
     return JobRequest.createRun(
-            Algorithms.findProgramClass(algorithm).orElseThrow().getName(),
-            getGraphLocation(algorithm),
-            location + "/outputs/" + algorithm + "-" + UUID.randomUUID())
+            Algorithms.findProgramClass(algorithm).orElseThrow().getName(), input, output)
         .setParameters(getParameters(algorithm));
   }
 
@@ -108,14 +137,22 @@ public final class Workload {
         .setField("run.input.partition_count", partitionCount);
   }
 
-  /** Returns a job with a random input form, checkpoint interval and routing. */
-  JobRequest createRandomRequest(String algorithm, RandomGenerator random, int minSuperstepMillis) {
+  /**
+   * Submits the program that {@code index} selects, with a random input form, checkpoint interval
+   * and routing.
+   */
+  JobRecorder startRandomJob(
+      LorvikClient client, long index, RandomGenerator random, int minJobMillis)
+      throws InterruptedException {
+    String algorithm = PROGRAMS.get(Math.floorMod(index, PROGRAMS.size()));
+    int lastSuperstep = getExpectation(client, algorithm).getLastSuperstep();
     JobRequest request =
         createRequest(algorithm)
             .setField("run.checkpoint_interval", random.nextInt(1, 16))
-            .setField("run.min_superstep_ms", minSuperstepMillis)
+            .setField("run.min_superstep_ms", minJobMillis / Math.max(1, lastSuperstep))
             .setField("run.routing", random.nextBoolean() ? "GRID" : "DIRECT");
-    return random.nextInt(4) == 0 ? useTextInput(request, algorithm) : request;
+    return startJob(
+        client, algorithm, random.nextInt(4) == 0 ? useTextInput(request, algorithm) : request);
   }
 
   /** Returns the failure-free result. The first call for an algorithm runs its job. */
@@ -144,12 +181,33 @@ public final class Workload {
     return algorithm.equals("pagerank") || algorithm.equals("cdlp");
   }
 
+  private void importGraph(LorvikClient client, String graph) throws InterruptedException {
+    runJob(
+        client,
+        JobRequest.createImport(graph + "-text", graph)
+            .setField("import_graph.partition_count", partitionCount));
+  }
+
   private static void runJob(LorvikClient client, JobRequest request) throws InterruptedException {
     JobStatus status = client.waitForJob(client.submitJob(request));
     if (status.state() != JobState.COMPLETED) {
       throw new LorvikException(
           "the job for " + status.output() + " is " + status.state() + ": " + status.reason());
     }
+  }
+
+  /** Every vertex has out-edges, and low ids have far more in-edges than high ones. */
+  private void writeStridedGraph(int idCount) throws IOException {
+    Random random = new Random(1);
+    StringBuilder lines = new StringBuilder();
+    for (long edge = 0; edge < 3L * idCount; edge++) {
+      long source = edge % idCount * ApiProgram.ID_STRIDE;
+      long target = ((long) (idCount * Math.pow(random.nextDouble(), 4))) * ApiProgram.ID_STRIDE;
+      lines.append(source + " " + target + " " + random.nextDouble() + "\n");
+    }
+    storage.writeFile(
+        getGraphLocation(USER_PROGRAM) + "-text/edges",
+        lines.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   /** Ids are random, so that every superstep but the first involves every partition. */

@@ -19,14 +19,15 @@ import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Master;
+import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
 
 /** Uses the parts of the API that the built-in algorithms do not, and hashes all that it reads. */
-final class ApiProgram implements VertexProgram {
+public final class ApiProgram implements VertexProgram {
   /** The ids of a workload's vertices are the first multiples of this. */
-  static final int ID_STRIDE = 7;
+  public static final int ID_STRIDE = 7;
 
   private static final int LAST_SUPERSTEP = 11;
 
@@ -45,6 +46,11 @@ final class ApiProgram implements VertexProgram {
   private final LongGlobal salt;
   private final BytesProperty lastBytes;
   private final BytesChannel bytes;
+
+  /** The constructor that a cluster calls. */
+  public ApiProgram(Schema schema, Parameters unusedParameters) {
+    this(schema, true);
+  }
 
   /** With {@code isOrderDependent}, message order, rounding and getRandom change the output. */
   ApiProgram(Schema schema, boolean isOrderDependent) {

@@ -3,8 +3,6 @@ package org.lorvik.testing.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,16 +77,9 @@ final class UserJarTest {
 
   /** Returns the classes that have instances after a full garbage collection. */
   private static String listLiveClasses(ProcessIdentity process) throws IOException {
-    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    try (InputStream output =
-        new ProcessBuilder(jcmd, Long.toString(process.pid()), "GC.class_histogram")
-            .redirectErrorStream(true)
-            .start()
-            .getInputStream()) {
-      String histogram = new String(output.readAllBytes(), StandardCharsets.UTF_8);
-      assertThat(histogram).contains("org.lorvik.engine");
-      return histogram;
-    }
+    String histogram = HeapHistogram.readHistogram(process.pid());
+    assertThat(histogram).contains("org.lorvik.engine");
+    return histogram;
   }
 
   private static void runTool(String name, String... arguments) {

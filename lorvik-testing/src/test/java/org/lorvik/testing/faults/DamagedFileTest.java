@@ -1,6 +1,8 @@
 package org.lorvik.testing.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.cluster.FileTrees.copyFiles;
+import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
 import java.io.IOException;
 import java.nio.file.Files;

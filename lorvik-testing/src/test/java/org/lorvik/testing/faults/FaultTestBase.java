@@ -1,6 +1,7 @@
 package org.lorvik.testing.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -248,27 +248,7 @@ abstract class FaultTestBase {
     return toPath(job.getStatus().output());
   }
 
-  static void copyFiles(Path source, Path target) throws IOException {
-    for (Path file : listFiles(source, "")) {
-      Path copy = target.resolve(source.relativize(file));
-      Files.createDirectories(copy.getParent());
-      Files.copy(file, copy);
-    }
-  }
-
   static Path toPath(String location) {
     return Path.of(location.substring("file:".length()));
-  }
-
-  /** Returns the files whose path contains {@code text}. Tolerates concurrent deletion. */
-  static List<Path> listFiles(Path directory, String text) {
-    String[] names = directory.toFile().list();
-    if (names == null) {
-      boolean matches = Files.isRegularFile(directory) && directory.toString().contains(text);
-      return matches ? List.of(directory) : List.of();
-    }
-    return Stream.of(names)
-        .flatMap(name -> listFiles(directory.resolve(name), text).stream())
-        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package org.lorvik.testing.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
 import java.util.ArrayList;
 import java.util.List;

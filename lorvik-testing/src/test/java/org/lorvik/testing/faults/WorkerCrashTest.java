@@ -1,6 +1,7 @@
 package org.lorvik.testing.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
