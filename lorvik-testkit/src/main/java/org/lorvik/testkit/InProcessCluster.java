@@ -158,7 +158,7 @@ final class InProcessCluster implements AutoCloseable {
       }
       return targets.stream()
           .map(ShardAssignment::getId)
-          .map(id -> workers.get(id).computeSuperstep(id, previous, getBuffers(inputs, id)))
+          .map(id -> workers.get(id).computeSuperstep(id, previous, getBuffers(inputs, id), null))
           .toList();
     } finally {
       inputs.values().forEach(InProcessCluster::closeBuffers);

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.MessageRun;
-import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -37,25 +36,18 @@ final class ChannelExchange implements AutoCloseable {
     }
   }
 
-  /**
-   * Sends the outboxes of {@code partitions} if they are dense, and logs them if given a segment.
-   */
-  void sendOutboxes(
-      Partition[] partitions,
-      int superstep,
-      boolean isCheckpointed,
-      @Nullable LogSegment segment,
-      Delivery delivery,
-      TransferBatch batch) {
-    if (channel.isDense(delivery.denseChannels())) {
-      getExportVector()
-          .sendOutboxes(
-              partitions,
-              superstep,
-              isCheckpointed,
-              segment,
-              findSubscribers(delivery, batch),
-              batch);
+  /** Sends and logs the outboxes if they are dense. */
+  void sendOutboxes(ExportRequest request, TransferBatch batch) {
+    if (channel.isDense(request.delivery().denseChannels())) {
+      getExportVector().sendOutboxes(request, findSubscribers(request.delivery(), batch), batch);
+    }
+  }
+
+  /** Adds this channel's export to {@code exports}, if it has an export vector. */
+  void addExport(ExportRequest request, TransferBatch batch, List<ExportVector.Export> exports) {
+    if (exportVector != null) {
+      exports.add(
+          exportVector.createExport(request, findSubscribers(request.delivery(), batch), batch));
     }
   }
 

@@ -39,6 +39,20 @@ public final class ExchangeContext implements AutoCloseable {
     this.firstVertexIds = graph.getFirstVertexIds();
   }
 
+  /** Returns whether some channel sends to neighbors, and every such channel is always dense. */
+  public boolean canSendEarly() {
+    boolean hasExportVector = false;
+    for (BoundChannel channel : channels) {
+      if (channel.layoutKey() == null
+          ? channel.monotone() != null
+          : !channel.spec().alwaysDense()) {
+        return false;
+      }
+      hasExportVector |= channel.layoutKey() != null;
+    }
+    return hasExportVector;
+  }
+
   /** Returns each partition's smallest key. A key belongs to the last bound at or below it. */
   public long[] getFirstKeys(KeySpace keySpace) {
     return keySpace == KeySpace.INDEX ? firstVertexIndexes : firstVertexIds;

@@ -2,11 +2,8 @@ package org.lorvik.engine.exchange;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
-import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
@@ -19,21 +16,21 @@ import org.lorvik.engine.proto.ShardAssignment;
  *
  * <p>An always-dense channel holds differences from the previous superstep, which every target
  * either has consumed or, having just been restored, does not need: the first superstep of a shard
- * and the superstep of a checkpoint hold whole values.
+ * and the log of a checkpoint's superstep hold whole values.
  */
 final class ExportVector implements AutoCloseable {
   private static final int NO_SUPERSTEP = Integer.MIN_VALUE;
-  private static final SlotWriter[] NO_WRITERS = {};
 
   // More ranges balance the threads better, but each ends one frame per subscriber early.
   private static final int MAX_RANGES_PER_THREAD = 4;
   private static final int MIN_MEAN_PART_LENGTH = Part.MAX_VALUE_COUNT / 2;
 
-  /** Passes one partition that has slots to {@link #appendPartition}. */
-  @FunctionalInterface
-  private interface PartitionSource {
-    void sendPartition(int threadIndex, int partitionIndex, SlotWriter[] writers)
-        throws IOException;
+  /** Sends ranges of partitions. */
+  interface PartitionSource {
+    RangeSender openRange(int start, int end);
+
+    /** Sends the next partition of a range. */
+    void sendPartition(int threadIndex, int partitionIndex, RangeSender sender) throws IOException;
   }
 
   private final ExchangeContext context;
@@ -63,33 +60,15 @@ final class ExportVector implements AutoCloseable {
     encodedSuperstep = NO_SUPERSTEP;
   }
 
-  /** Sends the outboxes of {@code partitions}, and logs them if given a segment. */
-  void sendOutboxes(
-      Partition[] partitions,
-      int superstep,
-      boolean isCheckpointed,
-      @Nullable LogSegment segment,
-      List<Subscriber> subscribers,
-      TransferBatch batch) {
-    boolean hasPrevious = channel.spec().alwaysDense() && superstep - 1 == encodedSuperstep;
-    Part.Type type = hasPrevious && !isCheckpointed ? Part.Type.DIFFERENCES : Part.Type.VALUES;
-    encodedSuperstep = superstep;
-    // Whole values are always packed, so that the code of a replay is compiled before a crash. A
-    // mode channel's differences are mostly 0, and its receivers skip those.
-    boolean allowsPlainValues = type == Part.Type.DIFFERENCES && !channel.spec().isMode();
-    sendPartitions(
-        subscribers,
-        subscriber ->
-            allowsPlainValues && subscriber.isOnSameHost() ? Part.Type.PLAIN_VALUES : type,
-        batch,
-        (threadIndex, index, writers) ->
-            encodePartition(
-                threadIndex,
-                index,
-                partitions[index].getOutbox(channel.index()),
-                type,
-                segment,
-                writers));
+  /** Prepares to send and log the outboxes, which may still be unfilled. */
+  Export createExport(ExportRequest request, List<Subscriber> subscribers, TransferBatch batch) {
+    return new Export(request, subscribers, batch);
+  }
+
+  void sendOutboxes(ExportRequest request, List<Subscriber> subscribers, TransferBatch batch) {
+    Export export = createExport(request, subscribers, batch);
+    sendPartitions(subscribers, export);
+    export.finishExport();
   }
 
   /** Sends the values in {@code segment}. It reads only the chunks with a subscribed slot. */
@@ -104,16 +83,22 @@ final class ExportVector implements AutoCloseable {
             : Part.Type.DIFFERENCES;
     sendPartitions(
         subscribers,
-        _ -> type,
-        batch,
-        (threadIndex, index, writers) -> {
-          if (needsColumn(index, writers)) {
-            long key = type.getChunkKey(index, channel.index());
-            appendPartition(
-                threadIndex,
-                index,
-                segment.readChunk(key, context.scratches[threadIndex]),
-                writers);
+        new PartitionSource() {
+          @Override
+          public RangeSender openRange(int start, int end) {
+            return new RangeSender(
+                context, subscribers, _ -> type, batch, getFirstSlot(start), getFirstSlot(end));
+          }
+
+          @Override
+          public void sendPartition(int threadIndex, int index, RangeSender sender)
+              throws IOException {
+            if (sender.needsSlotBelow(type, getFirstSlot(index + 1))) {
+              long key = type.getChunkKey(index, channel.index());
+              long column = segment.readChunk(key, context.scratches[threadIndex]);
+              sender.appendPartition(
+                  threadIndex, type, getFirstSlot(index), getSlotCount(index), column);
+            }
           }
         });
   }
@@ -123,12 +108,7 @@ final class ExportVector implements AutoCloseable {
     latestValues.close();
   }
 
-  /** Runs {@code source} on contiguous ranges of partitions, each with its own writers. */
-  private void sendPartitions(
-      List<Subscriber> subscribers,
-      Function<Subscriber, Part.Type> getType,
-      TransferBatch batch,
-      PartitionSource source) {
+  private void sendPartitions(List<Subscriber> subscribers, PartitionSource source) {
     long partitionCount = partitionOffsets.length - 1L;
     int rangeCount = (int) Math.min(partitionCount, chooseRangeCount(subscribers));
     context.executor.runLoop(
@@ -136,28 +116,9 @@ final class ExportVector implements AutoCloseable {
         (threadIndex, range) -> {
           int start = (int) (partitionCount * range / rangeCount);
           int end = (int) (partitionCount * (range + 1) / rangeCount);
-          SlotWriter[] writers = new SlotWriter[subscribers.size()];
-          for (int index = 0; index < writers.length; index++) {
-            Subscriber subscriber = subscribers.get(index);
-            writers[index] =
-                new SlotWriter(
-                    subscriber,
-                    getType.apply(subscriber),
-                    batch,
-                    getFirstSlot(start),
-                    getFirstSlot(end));
-          }
-          try {
+          try (RangeSender sender = source.openRange(start, end)) {
             for (int index = start; index < end; index++) {
-              if (getSlotCount(index) > 0) {
-                // An abandoned delivery must still be logged.
-                source.sendPartition(
-                    threadIndex, index, batch.isAbandoned() ? NO_WRITERS : writers);
-              }
-            }
-          } finally {
-            for (SlotWriter writer : writers) {
-              writer.close();
+              source.sendPartition(threadIndex, index, sender);
             }
           }
         });
@@ -178,75 +139,6 @@ final class ExportVector implements AutoCloseable {
     return threadCount * Math.clamp(partCount / threadCount, 1, MAX_RANGES_PER_THREAD);
   }
 
-  private void encodePartition(
-      int threadIndex,
-      int partitionIndex,
-      Outbox outbox,
-      Part.Type type,
-      @Nullable LogSegment segment,
-      SlotWriter[] writers) {
-    int count = getSlotCount(partitionIndex);
-    boolean keepsValues = channel.spec().alwaysDense();
-    boolean isPacked = segment != null || !keepsValues || needsColumn(partitionIndex, writers);
-    long values =
-        isPacked
-            ? context.secondScratches[threadIndex].reserveLongs(count)
-            : getLatestValues(partitionIndex);
-    CompilationBarrier.runSeparately(
-        () -> outbox.writeExportVector(values, context.scratches[threadIndex]));
-    if (!isPacked) {
-      appendPartition(threadIndex, partitionIndex, 0, writers);
-      return;
-    }
-    if (!keepsValues) {
-      DifferenceCodec.swapWithZero(values, count, channel.spec().getAbsentBits());
-    }
-    long previous = keepsValues ? getLatestValues(partitionIndex) : values;
-    long previousMask = type == Part.Type.DIFFERENCES ? -1 : 0;
-    try (NativeBuffer column =
-        context.pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count))) {
-      CompilationBarrier.runSeparately(
-          () ->
-              column.truncateSize(
-                  DifferenceCodec.encodeValues(
-                      values, count, previous, previousMask, column.getAddress())));
-      if (segment != null) {
-        segment.addChunk(
-            type.getChunkKey(partitionIndex, channel.index()),
-            column.createSlice(0, column.getSize()));
-      }
-      appendPartition(threadIndex, partitionIndex, column.getAddress(), writers);
-    }
-  }
-
-  /** Appends a partition to every writer. {@code column} is read only if {@link #needsColumn}. */
-  private void appendPartition(
-      int threadIndex, int partitionIndex, long column, SlotWriter[] writers) {
-    int count = getSlotCount(partitionIndex);
-    long columnIndex =
-        context.secondScratches[threadIndex].reserveBytes(DifferenceCodec.getIndexSize(count));
-    if (needsColumn(partitionIndex, writers)) {
-      CompilationBarrier.runSeparately(
-          () -> DifferenceCodec.buildIndex(column, count, columnIndex));
-    }
-    int startSlot = getFirstSlot(partitionIndex);
-    for (SlotWriter writer : writers) {
-      if (writer.needsSlotBelow(startSlot + count)) {
-        long source = writer.isPlain() ? getLatestValues(partitionIndex) : column;
-        writer.appendValues(startSlot, startSlot + count, source, columnIndex, context.pool);
-      }
-    }
-  }
-
-  private boolean needsColumn(int partitionIndex, SlotWriter[] writers) {
-    for (SlotWriter writer : writers) {
-      if (!writer.isPlain() && writer.needsSlotBelow(getFirstSlot(partitionIndex + 1))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private long getLatestValues(int partitionIndex) {
     return latestValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES;
   }
@@ -257,5 +149,111 @@ final class ExportVector implements AutoCloseable {
 
   private int getSlotCount(int partitionIndex) {
     return partitionOffsets[partitionIndex + 1] - partitionOffsets[partitionIndex];
+  }
+
+  /** Encodes, logs and sends the outboxes of one superstep. */
+  final class Export implements PartitionSource {
+    private final ExportRequest request;
+    private final List<Subscriber> subscribers;
+    private final TransferBatch batch;
+    private final Part.Type sentType;
+    private final Part.Type loggedType;
+
+    private Export(ExportRequest request, List<Subscriber> subscribers, TransferBatch batch) {
+      this.request = request;
+      this.subscribers = subscribers;
+      this.batch = batch;
+      boolean hasPrevious =
+          channel.spec().alwaysDense() && request.superstep() - 1 == encodedSuperstep;
+      this.sentType =
+          hasPrevious && !request.sendsWholeValues() ? Part.Type.DIFFERENCES : Part.Type.VALUES;
+      this.loggedType = request.logsWholeValues() ? Part.Type.VALUES : sentType;
+    }
+
+    boolean hasValue(int partitionIndex) {
+      return getOutbox(partitionIndex).getFrontierSize() > 0;
+    }
+
+    /** Called after the last partition, whose values the next differences refer to. */
+    void finishExport() {
+      encodedSuperstep = request.superstep();
+    }
+
+    @Override
+    public RangeSender openRange(int start, int end) {
+      // Whole values are always packed, so that the code of a replay is compiled before a crash. A
+      // mode channel's differences are mostly 0, and its receivers skip those.
+      boolean allowsPlainValues = sentType == Part.Type.DIFFERENCES && !channel.spec().isMode();
+      return new RangeSender(
+          context,
+          subscribers,
+          subscriber ->
+              allowsPlainValues && subscriber.isOnSameHost() ? Part.Type.PLAIN_VALUES : sentType,
+          batch,
+          getFirstSlot(start),
+          getFirstSlot(end));
+    }
+
+    @Override
+    public void sendPartition(int threadIndex, int index, RangeSender sender) {
+      int count = getSlotCount(index);
+      if (count == 0) {
+        return;
+      }
+      boolean keepsValues = channel.spec().alwaysDense();
+      boolean isLogged = request.segment() != null;
+      boolean isPacked =
+          !keepsValues
+              || (isLogged && loggedType == sentType)
+              || sender.needsSlotBelow(sentType, getFirstSlot(index + 1));
+      long latest = getLatestValues(index);
+      long values = isPacked ? context.secondScratches[threadIndex].reserveLongs(count) : latest;
+      CompilationBarrier.runSeparately(
+          () -> getOutbox(index).writeExportVector(values, context.scratches[threadIndex]));
+      if (!keepsValues) {
+        DifferenceCodec.swapWithZero(values, count, channel.spec().getAbsentBits());
+      }
+      if (isPacked) {
+        packPartition(threadIndex, index, sentType, values, keepsValues ? latest : values, sender);
+      }
+      if (isLogged && loggedType != sentType) {
+        packPartition(threadIndex, index, loggedType, latest, latest, sender);
+      }
+      sender.appendPartition(
+          threadIndex, Part.Type.PLAIN_VALUES, getFirstSlot(index), count, latest);
+    }
+
+    /**
+     * Logs and sends {@code values} as a column of {@code type}, and copies them to {@code
+     * previous}.
+     */
+    private void packPartition(
+        int threadIndex,
+        int index,
+        Part.Type type,
+        long values,
+        long previous,
+        RangeSender sender) {
+      int count = getSlotCount(index);
+      long previousMask = type == Part.Type.DIFFERENCES ? -1 : 0;
+      try (NativeBuffer column =
+          context.pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count))) {
+        CompilationBarrier.runSeparately(
+            () ->
+                column.truncateSize(
+                    DifferenceCodec.encodeValues(
+                        values, count, previous, previousMask, column.getAddress())));
+        LogSegment segment = request.segment();
+        if (segment != null && type == loggedType) {
+          segment.addChunk(
+              type.getChunkKey(index, channel.index()), column.createSlice(0, column.getSize()));
+        }
+        sender.appendPartition(threadIndex, type, getFirstSlot(index), count, column.getAddress());
+      }
+    }
+
+    private Outbox getOutbox(int partitionIndex) {
+      return request.partitions()[partitionIndex].getOutbox(channel.index());
+    }
   }
 }

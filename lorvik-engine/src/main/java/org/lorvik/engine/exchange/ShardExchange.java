@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.Partition;
@@ -77,25 +76,29 @@ public final class ShardExchange implements AutoCloseable {
     batch.sendParts();
   }
 
-  /**
-   * Sends the current outboxes, and returns the number of bytes for other workers.
-   *
-   * @param isCheckpointed whether a shard may be restored at {@code superstep}, and so needs whole
-   *     values
-   * @param segment an empty segment in which to log the outboxes
-   */
-  public long sendOutboxes(
-      Partition[] partitions,
-      int superstep,
-      boolean isCheckpointed,
-      Delivery delivery,
-      @Nullable LogSegment segment) {
-    sparseExchanges.forEach(
-        sparse -> sparse.encodeOutboxes(partitions, delivery.denseChannels(), segment));
+  /** Sends the current outboxes, and returns the number of bytes for other workers. */
+  public long sendOutboxes(ExportRequest request) {
+    encodeMessages(request);
     return sendTransfers(
-        delivery,
-        (channel, batch) ->
-            channel.sendOutboxes(partitions, superstep, isCheckpointed, segment, delivery, batch));
+        request.delivery(), (channel, batch) -> channel.sendOutboxes(request, batch));
+  }
+
+  /**
+   * Prepares to send the outboxes while they are computed. Requires {@link
+   * ExchangeContext#canSendEarly}.
+   */
+  public ExportPipeline openPipeline(ExportRequest request) {
+    TransferBatch batch = new TransferBatch(context, shard, request.delivery().sink());
+    List<ExportVector.Export> exports = new ArrayList<>();
+    channels.forEach(channel -> channel.addExport(request, batch, exports));
+    return new ExportPipeline(request, batch, exports, context.executor.getThreadCount());
+  }
+
+  /** Completes the delivery of a started pipeline, with the result of {@link #sendOutboxes}. */
+  public long finishPipeline(ExportPipeline pipeline) {
+    pipeline.sendRemainingPartitions(context.executor);
+    encodeMessages(pipeline.request);
+    return sendMessages(pipeline.request.delivery(), pipeline.batch);
   }
 
   /**
@@ -114,13 +117,24 @@ public final class ShardExchange implements AutoCloseable {
     sendTransfers(delivery, (channel, batch) -> channel.replaySegment(segment, delivery, batch));
   }
 
-  /** Copies a superstep's whole input, given in source partition order, into the inboxes. */
+  /**
+   * Copies a superstep's whole input, given in source partition order, into the inboxes. It closes
+   * and removes the payloads with slot values, so that the next delivery reuses their buffers.
+   */
   public void receivePayloads(List<NativeBuffer> payloads) {
     List<Part> parts = payloads.stream().map(Part::parsePayload).toList();
     for (ChannelExchange channel : channels) {
       channel.receiveParts(parts);
     }
     sparseExchanges.forEach(sparse -> sparse.receiveParts(parts));
+    payloads.removeIf(
+        payload -> {
+          boolean hasSlotValues = Part.parsePayload(payload).type().hasSlotValues();
+          if (hasSlotValues) {
+            payload.close();
+          }
+          return hasSlotValues;
+        });
   }
 
   /** Returns a partition's input on each channel, valid until {@link #clearInputs}. */
@@ -151,6 +165,13 @@ public final class ShardExchange implements AutoCloseable {
     sparseExchanges.forEach(SparseExchange::close);
   }
 
+  private void encodeMessages(ExportRequest request) {
+    for (SparseExchange sparse : sparseExchanges) {
+      sparse.encodeOutboxes(
+          request.partitions(), request.delivery().denseChannels(), request.segment());
+    }
+  }
+
   /** Sends the export slots, and then the encoded point-to-point messages. */
   private long sendTransfers(
       Delivery delivery, BiConsumer<ChannelExchange, TransferBatch> sendSlots) {
@@ -158,6 +179,10 @@ public final class ShardExchange implements AutoCloseable {
     for (ChannelExchange channel : channels) {
       sendSlots.accept(channel, batch);
     }
+    return sendMessages(delivery, batch);
+  }
+
+  private long sendMessages(Delivery delivery, TransferBatch batch) {
     List<Part.Builder> parts = new ArrayList<>();
     for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
       for (SparseExchange sparse : sparseExchanges) {

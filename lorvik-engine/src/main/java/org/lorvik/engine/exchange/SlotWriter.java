@@ -42,8 +42,8 @@ final class SlotWriter implements AutoCloseable {
     selectNextPart(startSlot);
   }
 
-  boolean isPlain() {
-    return type == Part.Type.PLAIN_VALUES;
+  Part.Type getType() {
+    return type;
   }
 
   boolean needsSlotBelow(int slot) {
@@ -90,6 +90,10 @@ final class SlotWriter implements AutoCloseable {
     if (payload != null) {
       payload.close();
     }
+  }
+
+  private boolean isPlain() {
+    return type == Part.Type.PLAIN_VALUES;
   }
 
   private static void copyPlainValues(

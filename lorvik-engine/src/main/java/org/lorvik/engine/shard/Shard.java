@@ -9,13 +9,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
-import org.lorvik.engine.log.LogSegment;
-import org.lorvik.engine.log.MessageLog;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -35,13 +34,11 @@ final class Shard implements AutoCloseable {
   private final int[] inheritedComputeCounts;
   private final ShardExchange exchange;
   private ShardAssignment assignment;
-  private MessageLog log;
+  private ShardSender sender;
   // The supersteps after the checkpoint. All but the last have only their digest.
   private final NavigableMap<Integer, ShardReport> reports = new TreeMap<>();
   private int completedSuperstep;
-  private int snapshotSuperstep = -1;
-  private long networkBytes;
-  private long logBytes;
+  private boolean hasSentEarly;
 
   /** Loads the partitions and restores {@code checkpoint}, or the initial state without one. */
   Shard(
@@ -56,8 +53,8 @@ final class Shard implements AutoCloseable {
     this.topologies = new PartitionTopology[assignment.getPartitionCount()];
     this.partitions = new Partition[topologies.length];
     this.inheritedComputeCounts = new int[topologies.length];
-    this.log = new MessageLog(assignment.getId());
     this.exchange = new ShardExchange(context.exchange, assignment);
+    this.sender = new ShardSender(context, assignment.getId(), exchange, partitions, logSink);
     try {
       restoreState(checkpoint, loaded);
       exchange.buildInboxes();
@@ -74,8 +71,8 @@ final class Shard implements AutoCloseable {
 
   /** Becomes a new shard with the same range, without loading the topology again. */
   void rollBack(ShardAssignment newAssignment, @Nullable CheckpointManifest checkpoint) {
-    log.removeSegmentsBelow(Integer.MAX_VALUE, logSink::releaseSegment);
-    log = new MessageLog(newAssignment.getId());
+    sender.close();
+    sender = new ShardSender(context, newAssignment.getId(), exchange, partitions, logSink);
     assignment = newAssignment;
     exchange.setShard(newAssignment);
     reports.clear();
@@ -107,36 +104,32 @@ final class Shard implements AutoCloseable {
   /** Sends the outboxes of {@code superstep}: the current ones, or older ones from the log. */
   void deliverOutboxes(int superstep, Delivery delivery) {
     if (superstep < completedSuperstep) {
-      exchange.replayOutboxes(delivery, log.getSegment(superstep));
-      return;
-    }
-    checkSuperstep(superstep);
-    if (log.hasSegment(superstep)) {
-      networkBytes = exchange.resendOutboxes(partitions, delivery, log.getSegment(superstep));
-      return;
-    }
-    LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
-    networkBytes =
-        exchange.sendOutboxes(
-            partitions, superstep, superstep == snapshotSuperstep, delivery, segment);
-    if (segment != null) {
-      logBytes = segment.getSize();
-      logSink.appendSegment(segment);
+      sender.replayOutboxes(superstep, delivery);
+    } else {
+      checkSuperstep(superstep);
+      sender.sendOutboxes(superstep, delivery);
     }
   }
 
   /**
-   * Runs the superstep after {@code previous}, whose outboxes this shard has just delivered.
+   * Runs the superstep after {@code previous}, whose outboxes this shard has delivered.
    *
-   * @param payloads the whole input in source partition order
+   * @param payloads the whole input in source partition order. The caller closes what remains.
+   * @param nextDelivery where the new outboxes go, if that is known; see {@link #hasSentEarly}
    */
-  ShardReport computeSuperstep(@Nullable SuperstepRecord previous, List<NativeBuffer> payloads) {
+  ShardReport computeSuperstep(
+      @Nullable SuperstepRecord previous,
+      List<NativeBuffer> payloads,
+      @Nullable Delivery nextDelivery) {
     checkSuperstep(previous == null ? -1 : previous.getSuperstep());
     long denseChannels = previous == null ? 0 : previous.getDenseChannels();
+    ShardReport.Builder traffic =
+        ShardReport.newBuilder()
+            .setNetworkBytes(sender.getNetworkBytes())
+            .setLogBytes(sender.getLogBytes());
     exchange.receivePayloads(payloads);
     int[] computeMicros = new int[partitions.length];
-    context.runLoop(
-        partitions.length,
+    ParallelExecutor.LoopBody computePartition =
         (threadIndex, index) -> {
           long startNanos = context.clock.getAsLong();
           context.runners[threadIndex].runSuperstep(
@@ -146,7 +139,13 @@ final class Shard implements AutoCloseable {
           exchange.clearInputs(index);
           computeMicros[index] =
               Math.clamp((context.clock.getAsLong() - startNanos) / 1000, 0, Integer.MAX_VALUE);
-        });
+        };
+    if (nextDelivery != null && context.exchange.canSendEarly()) {
+      hasSentEarly = sender.computeAndSend(completedSuperstep + 1, nextDelivery, computePartition);
+    } else {
+      hasSentEarly = false;
+      context.runLoop(partitions.length, computePartition);
+    }
     reports.computeIfPresent(
         completedSuperstep,
         (superstep, report) ->
@@ -156,29 +155,34 @@ final class Shard implements AutoCloseable {
                 .setDigest(report.getDigest())
                 .build());
     completedSuperstep++;
-    ShardReport report = buildReport(computeMicros);
+    ShardReport report = buildReport(traffic, computeMicros);
     reports.put(completedSuperstep, report);
     return report;
   }
 
-  ShardSnapshot takeSnapshot(int superstep) {
+  /** Returns whether the last superstep has made its {@code nextDelivery}. */
+  boolean hasSentEarly() {
+    return hasSentEarly;
+  }
+
+  void prepareCheckpoint(int superstep) {
     checkSuperstep(superstep);
-    // A shard that is restored from this snapshot needs whole values. An interrupted delivery may
-    // have logged differences.
-    snapshotSuperstep = superstep;
-    log.removeSegment(superstep, logSink::releaseSegment);
+    sender.prepareCheckpoint(superstep);
+  }
+
+  ShardSnapshot takeSnapshot() {
     return new ShardSnapshot(partitions, context.pool, context.executor);
   }
 
   /** Drops what a recovery from a committed checkpoint does not need. */
   void releaseLog(int checkpointSuperstep) {
-    log.removeSegmentsBelow(checkpointSuperstep, logSink::releaseSegment);
+    sender.releaseLog(checkpointSuperstep);
     reports.headMap(Math.min(checkpointSuperstep + 1, completedSuperstep)).clear();
   }
 
   @Override
   public void close() {
-    log.removeSegmentsBelow(Integer.MAX_VALUE, logSink::releaseSegment);
+    sender.close();
     exchange.close();
     for (int index = 0; index < partitions.length; index++) {
       if (partitions[index] != null) {
@@ -233,13 +237,8 @@ final class Shard implements AutoCloseable {
     }
   }
 
-  private ShardReport buildReport(int[] computeMicros) {
-    ShardReport.Builder report =
-        ShardReport.newBuilder()
-            .setShard(assignment.getId())
-            .setSuperstep(completedSuperstep)
-            .setNetworkBytes(networkBytes)
-            .setLogBytes(logBytes);
+  private ShardReport buildReport(ShardReport.Builder report, int[] computeMicros) {
+    report.setShard(assignment.getId()).setSuperstep(completedSuperstep);
     if (Arrays.stream(computeMicros).asLongStream().sum() >= MIN_MEASURED_MICROS) {
       Arrays.stream(computeMicros).forEach(report::addComputeMicros);
     }

@@ -176,21 +176,38 @@ public final class ShardSet implements AutoCloseable {
         });
   }
 
-  /** Runs a shard's next superstep on its whole input, given in source partition order. */
+  /**
+   * Runs a shard's next superstep on its whole input, given in source partition order.
+   *
+   * @param nextDelivery where the new outboxes go, if that is known; see {@link #hasSentEarly}
+   */
   public ShardReport computeSuperstep(
-      int shardId, @Nullable SuperstepRecord previous, List<NativeBuffer> payloads) {
+      int shardId,
+      @Nullable SuperstepRecord previous,
+      List<NativeBuffer> payloads,
+      @Nullable Delivery nextDelivery) {
     unfinishedId = shardId;
     ShardReport report =
-        runIrreversible(() -> getShard(shardId).computeSuperstep(previous, payloads));
+        runIrreversible(() -> getShard(shardId).computeSuperstep(previous, payloads, nextDelivery));
     unfinishedId = null;
     return report;
   }
 
+  /** Returns whether a shard's last superstep has made its {@code nextDelivery}. */
+  public boolean hasSentEarly(int shardId) {
+    return getShard(shardId).hasSentEarly();
+  }
+
   /** Copies each shard's state. The caller closes the snapshots. */
   public List<ShardSnapshot> takeSnapshots(int superstep) {
+    runIrreversible(
+        () -> {
+          shards.values().forEach(shard -> shard.prepareCheckpoint(superstep));
+          return true;
+        });
     List<ShardSnapshot> snapshots = new ArrayList<>();
     try {
-      shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot(superstep)));
+      shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot()));
     } catch (RuntimeException exception) {
       snapshots.forEach(ShardSnapshot::close);
       throw exception;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,12 @@ import org.lorvik.engine.proto.SuperstepRecord;
 /**
  * One worker's part of one superstep, the same in normal execution and in redo: every shard
  * delivers its previous outboxes to the targets, and each own target computes on its whole input.
+ * If every shard is a target, the same holds for the next superstep, so a shard may deliver while
+ * it computes.
  */
 final class SuperstepRun {
+  private static final long ALL_CHANNELS = -1;
+
   /** What follows from a command's bit sets, and takes time in proportion to the shard count. */
   private record Participants(
       ByteString targetBits,
@@ -38,6 +43,10 @@ final class SuperstepRun {
   private final Participants participants;
   private final Round round;
   private final List<ShardAssignment> undeliveredShards;
+
+  // The shards that delivered while they computed the previous superstep, and this one.
+  private final List<ShardAssignment> previousEarlySenders;
+  private final List<ShardAssignment> earlySenders = new ArrayList<>();
   private boolean isStarted;
 
   /** Reuses the participants of {@code lastRun}, the epoch's previous one, if they are the same. */
@@ -56,6 +65,7 @@ final class SuperstepRun {
             : selectParticipants(peers, command);
     this.round = participants.round().withNumber(superstep);
     this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
+    this.previousEarlySenders = lastRun == null ? List.of() : lastRun.earlySenders;
   }
 
   private static Participants selectParticipants(EpochPeers peers, RunSuperstep command) {
@@ -71,8 +81,9 @@ final class SuperstepRun {
         peers.planRound(command.getSuperstep(), senders, targets));
   }
 
-  /** Returns whether this is the first call. */
+  /** Called once the previous superstep has finished. Returns whether this is the first call. */
   boolean markStarted() {
+    undeliveredShards.removeAll(previousEarlySenders);
     boolean wasStarted = isStarted;
     isStarted = true;
     return !wasStarted;
@@ -102,11 +113,10 @@ final class SuperstepRun {
     for (ShardAssignment shard : shards) {
       deliveries.put(
           shard.getId(),
-          new Delivery(
+          createDelivery(
+              shard,
               previous == null ? 0 : previous.getDenseChannels(),
               participants.ownSenders().contains(shard) ? participants.targets() : List.of(),
-              job.subscriptions.getSubscriptions(shard.getId()),
-              peers::isOnSameHost,
               output));
     }
     return () -> {
@@ -132,15 +142,46 @@ final class SuperstepRun {
     for (BundleEntry part : receiver.takeInput(round)) {
       requireNonNull(inputs.get(part.targetShard())).add(requireNonNull(part.payload()));
     }
+    RoundOutput nextOutput =
+        new RoundOutput(peers, job.resources.pool(), round.withNumber(superstep + 1));
+    Map<Integer, Delivery> nextDeliveries = new HashMap<>();
+    if (participants.targets().size() == peers.getShards().size()
+        && !job.logWriter.isBacklogged()) {
+      for (ShardAssignment shard : getOwnTargets()) {
+        nextDeliveries.put(
+            shard.getId(), createDelivery(shard, ALL_CHANNELS, participants.targets(), nextOutput));
+      }
+    }
     return () -> {
       List<ShardReport> reports = new ArrayList<>();
-      try {
-        inputs.forEach(
-            (id, input) -> reports.add(job.shards.computeSuperstep(id, previous, input)));
+      try (nextOutput) {
+        for (ShardAssignment shard : getOwnTargets()) {
+          int id = shard.getId();
+          reports.add(
+              job.shards.computeSuperstep(
+                  id, previous, requireNonNull(inputs.get(id)), nextDeliveries.get(id)));
+          if (job.shards.hasSentEarly(id)) {
+            earlySenders.add(shard);
+          }
+        }
+        nextOutput.sendBundles(earlySenders);
       } finally {
         inputs.values().forEach(input -> input.forEach(NativeBuffer::close));
       }
       return reports;
     };
+  }
+
+  private Delivery createDelivery(
+      ShardAssignment source,
+      long denseChannels,
+      List<ShardAssignment> targets,
+      RoundOutput output) {
+    return new Delivery(
+        denseChannels,
+        targets,
+        job.subscriptions.getSubscriptions(source.getId()),
+        peers::isOnSameHost,
+        output);
   }
 }

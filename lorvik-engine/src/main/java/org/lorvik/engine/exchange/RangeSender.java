@@ -1,0 +1,66 @@
+package org.lorvik.engine.exchange;
+
+import java.util.List;
+import java.util.function.Function;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.DifferenceCodec;
+
+/** Copies a range of slots to every subscriber's payloads, one partition after another. */
+final class RangeSender implements AutoCloseable {
+  private final ExchangeContext context;
+  private final TransferBatch batch;
+  private final SlotWriter[] writers;
+
+  /** Creates a sender of the slots {@code [startSlot, endSlot)}. */
+  RangeSender(
+      ExchangeContext context,
+      List<Subscriber> subscribers,
+      Function<Subscriber, Part.Type> getType,
+      TransferBatch batch,
+      int startSlot,
+      int endSlot) {
+    this.context = context;
+    this.batch = batch;
+    this.writers = new SlotWriter[subscribers.size()];
+    for (int index = 0; index < writers.length; index++) {
+      Subscriber subscriber = subscribers.get(index);
+      writers[index] =
+          new SlotWriter(subscriber, getType.apply(subscriber), batch, startSlot, endSlot);
+    }
+  }
+
+  /** Returns whether a subscriber still needs a slot below {@code slot} as {@code type}. */
+  boolean needsSlotBelow(Part.Type type, int slot) {
+    for (SlotWriter writer : writers) {
+      if (writer.getType() == type && writer.needsSlotBelow(slot)) {
+        return !batch.isAbandoned();
+      }
+    }
+    return false;
+  }
+
+  /** Appends the {@code count} slots at {@code source} for the subscribers of {@code type}. */
+  void appendPartition(int threadIndex, Part.Type type, int firstSlot, int count, long source) {
+    if (!needsSlotBelow(type, firstSlot + count)) {
+      return;
+    }
+    long columnIndex =
+        context.secondScratches[threadIndex].reserveBytes(DifferenceCodec.getIndexSize(count));
+    if (type != Part.Type.PLAIN_VALUES) {
+      CompilationBarrier.runSeparately(
+          () -> DifferenceCodec.buildIndex(source, count, columnIndex));
+    }
+    for (SlotWriter writer : writers) {
+      if (writer.getType() == type) {
+        writer.appendValues(firstSlot, firstSlot + count, source, columnIndex, context.pool);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    for (SlotWriter writer : writers) {
+      writer.close();
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.lorvik.engine.shard;
+
+import java.util.List;
+import java.util.Map;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.ExportPipeline;
+import org.lorvik.engine.exchange.ExportRequest;
+import org.lorvik.engine.exchange.ShardExchange;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.log.MessageLog;
+
+/** Sends and logs one shard's outboxes, and replays them from its log. */
+final class ShardSender implements AutoCloseable {
+  private final JobContext context;
+  private final ShardExchange exchange;
+  private final Partition[] partitions;
+  private final LogSink logSink;
+  private final MessageLog log;
+
+  private int snapshotSuperstep = -1;
+  private boolean isLastSegmentWhole;
+  private long lastDenseChannels;
+  private long networkBytes;
+  private long logBytes;
+
+  ShardSender(
+      JobContext context,
+      int shardId,
+      ShardExchange exchange,
+      Partition[] partitions,
+      LogSink logSink) {
+    this.context = context;
+    this.exchange = exchange;
+    this.partitions = partitions;
+    this.logSink = logSink;
+    this.log = new MessageLog(shardId);
+  }
+
+  /** Returns the bytes that the current outboxes sent to other workers. */
+  long getNetworkBytes() {
+    return networkBytes;
+  }
+
+  long getLogBytes() {
+    return logBytes;
+  }
+
+  void replayOutboxes(int superstep, Delivery delivery) {
+    exchange.replayOutboxes(delivery, log.getSegment(superstep));
+  }
+
+  /** Sends the current outboxes, which are those of {@code superstep}. */
+  void sendOutboxes(int superstep, Delivery delivery) {
+    if (log.hasSegment(superstep)) {
+      networkBytes = exchange.resendOutboxes(partitions, delivery, log.getSegment(superstep));
+    } else {
+      ExportRequest request = createRequest(superstep, delivery);
+      finishRequest(request, exchange.sendOutboxes(request));
+    }
+  }
+
+  /**
+   * Runs {@code computePartition} for every partition, and sends the resulting outboxes of {@code
+   * superstep} meanwhile. Returns false if it sent nothing, as their encoding is still unknown.
+   */
+  boolean computeAndSend(
+      int superstep, Delivery delivery, ParallelExecutor.LoopBody computePartition) {
+    ExportRequest request = createRequest(superstep, delivery);
+    try (ExportPipeline pipeline = exchange.openPipeline(request)) {
+      context.runLoop(
+          partitions.length,
+          (threadIndex, _) -> pipeline.runNextPartition(threadIndex, computePartition));
+      if (pipeline.hasStarted()) {
+        finishRequest(request, exchange.finishPipeline(pipeline));
+      } else {
+        log.removeSegment(superstep, logSink::releaseSegment);
+      }
+      return pipeline.hasStarted();
+    }
+  }
+
+  /**
+   * Makes the current outboxes reach a shard that is restored at {@code superstep} as whole values.
+   */
+  void prepareCheckpoint(int superstep) {
+    snapshotSuperstep = superstep;
+    if (log.hasSegment(superstep) && !isLastSegmentWhole) {
+      log.removeSegment(superstep, logSink::releaseSegment);
+      ExportRequest request =
+          createRequest(
+              superstep,
+              new Delivery(
+                  lastDenseChannels,
+                  List.of(),
+                  Map.of(),
+                  _ -> false,
+                  (_, _, _, payload) -> payload.close()));
+      exchange.sendOutboxes(request);
+      finishRequest(request, networkBytes);
+    }
+  }
+
+  void releaseLog(int checkpointSuperstep) {
+    log.removeSegmentsBelow(checkpointSuperstep, logSink::releaseSegment);
+  }
+
+  @Override
+  public void close() {
+    releaseLog(Integer.MAX_VALUE);
+  }
+
+  private ExportRequest createRequest(int superstep, Delivery delivery) {
+    boolean hasSnapshot = superstep == snapshotSuperstep;
+    // An early delivery precedes the snapshot, which would otherwise have to log it again.
+    boolean isCheckpointDue =
+        context.keepsLog && superstep % context.run.getCheckpointInterval() == 0;
+    LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
+    return new ExportRequest(
+        partitions, superstep, hasSnapshot, hasSnapshot || isCheckpointDue, delivery, segment);
+  }
+
+  private void finishRequest(ExportRequest request, long sentBytes) {
+    networkBytes = sentBytes;
+    isLastSegmentWhole = request.logsWholeValues();
+    lastDenseChannels = request.delivery().denseChannels();
+    LogSegment segment = request.segment();
+    if (segment != null) {
+      logBytes = segment.getSize();
+      logSink.appendSegment(segment);
+    }
+  }
+}
