@@ -28,8 +28,8 @@ public interface Schema {
    * if it is smaller for MIN, or larger for MAX, in the order of {@link Double#compare}. The engine
    * drops most other messages at the sender, or never creates them.
    *
-   * <p>A vertex that receives a message must set the property to it. If a vertex later worsens the
-   * property, no message may reach it again. Otherwise the program is not deterministic.
+   * <p>A vertex that receives a message must set the property to it or to a better value, and after
+   * superstep 0 no vertex may worsen the property. Otherwise the job fails.
    *
    * @param options with a direction and a MIN or MAX combiner, and not always dense
    */

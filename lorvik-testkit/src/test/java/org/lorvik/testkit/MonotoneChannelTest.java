@@ -56,7 +56,7 @@ class MonotoneChannelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 3000", "400, 700"})
+  @CsvSource({"400, 3000", "400, 700", "9000, 30000"})
   void depthsMatchReference(int vertexCount, int edgeCount) {
     LocalJob job = LocalJob.forProgram(BreadthFirstSearch.class).setParameter("source", 0);
     addRandomEdges(job, vertexCount, edgeCount, _ -> 1);
@@ -95,10 +95,7 @@ class MonotoneChannelTest {
               var superstepBits = schema.addLongProperty("superstep_bits");
               DoubleProperty max = schema.addDoubleProperty("max");
               DoubleChannel channel =
-                  schema.addMonotoneChannel(
-                      "values",
-                      ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MAX),
-                      max);
+                  schema.addMonotoneChannel("values", createOptions(Combiner.MAX), max);
               return vertex -> {
                 int superstep = vertex.getSuperstep();
                 if (superstep == 0) {
@@ -119,6 +116,48 @@ class MonotoneChannelTest {
     assertThat(result.getLongValues()).isEqualTo(Map.of(1L, 0L, 2L, 0b1101101L, 3L, 0L));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "9 | vertex 2 has the value 9 in the property of monotone channel 'values', which must not"
+            + " be larger than its message, 5",
+        "10 | vertex 2 has the value 10 in the property of monotone channel 'values', which must"
+            + " not be larger than its previous value, 9"
+      })
+  void rejectsAPropertyThatIsWorseThanItsMessageOrItsPreviousValue(long value, String error) {
+    assertThatThrownBy(
+            () ->
+                ScriptedProgram.runWith(
+                    ScriptedProgram.createJob().addEdge(1, 2)::runJob,
+                    schema -> {
+                      var min = schema.addLongProperty("min");
+                      var channel =
+                          schema.addMonotoneChannel("values", createOptions(Combiner.MIN), min);
+                      return vertex -> {
+                        vertex.setValue(min, vertex.getSuperstep() == 0 ? 9 : value);
+                        vertex.sendToNeighbors(channel, 5);
+                        vertex.voteToHalt();
+                      };
+                    }))
+        .hasMessageContaining("in superstep 1, " + error);
+  }
+
+  @Test
+  void rejectsOppositeCombinersOnOneProperty() {
+    assertThatThrownBy(
+            () ->
+                ScriptedProgram.runWith(
+                    ScriptedProgram.createJob().addEdge(1, 2)::runJob,
+                    schema -> {
+                      var property = schema.addLongProperty("value");
+                      schema.addMonotoneChannel("low", createOptions(Combiner.MIN), property);
+                      schema.addMonotoneChannel("high", createOptions(Combiner.MAX), property);
+                      return _ -> {};
+                    }))
+        .hasMessageContaining("monotone channels 'low' and 'high' have the same property");
+  }
+
   @Test
   void rejectsSumCombiner() {
     assertThatThrownBy(
@@ -127,12 +166,14 @@ class MonotoneChannelTest {
                     ScriptedProgram.createJob().addEdge(1, 2)::runJob,
                     schema -> {
                       schema.addMonotoneChannel(
-                          "sums",
-                          ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.SUM),
-                          schema.addLongProperty("sum"));
+                          "sums", createOptions(Combiner.SUM), schema.addLongProperty("sum"));
                       return _ -> {};
                     }))
         .hasMessageContaining("channel 'sums' is monotone, so it needs");
+  }
+
+  private static ChannelOptions createOptions(Combiner combiner) {
+    return ChannelOptions.toNeighbors(Direction.OUT).withCombiner(combiner);
   }
 
   private void addRandomEdges(

@@ -122,6 +122,10 @@ public final class JavaCommands {
                 "--sun-misc-unsafe-memory-access=allow",
                 // Off-heap accesses are long in bytecode, and each must be inlined.
                 "-XX:-ClipInlining",
+                // Superstep 0 dominates a program's profile, so the compiler takes its other calls
+                // for rare.
+                "-XX:CompileCommand=quiet",
+                "-XX:CompileCommand=inline,org.lorvik.engine.compute.VertexCursor::*",
                 "-XX:+UseSerialGC",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",

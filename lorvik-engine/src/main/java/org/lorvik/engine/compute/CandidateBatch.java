@@ -47,14 +47,30 @@ public final class CandidateBatch {
     setLong(entries, 2 * CAPACITY, sum);
   }
 
-  void flushCandidates() {
+  /** Adds received messages. */
+  public void addMessages(MessageRun run) {
+    for (int start = 0; start < run.count(); start += MAX_APPEND_COUNT) {
+      int end = Math.min(run.count(), start + MAX_APPEND_COUNT);
+      long entry = appendCandidates(end - start);
+      for (int index = start; index < end; index++, entry += ENTRY_BYTES) {
+        setLong(entry, 0, getLong(run.keys(), index));
+        setLong(entry, 1, channel.toRank(getLong(run.values(), index)));
+      }
+    }
+  }
+
+  /** Offers the entries to the table. */
+  public void flushCandidates() {
     CompilationBarrier.runSeparately(flushLoop);
     count = 0;
   }
 
   private void offerCandidates() {
     long end = entries + (long) count * ENTRY_BYTES;
-    table.offerCandidates(entries, table.coversGraph() ? end : divertCandidates(end));
+    consumePrefetch(
+        table.offerCandidates(
+            entries,
+            table.coversGraph() ? count : (int) ((divertCandidates(end) - entries) / ENTRY_BYTES)));
   }
 
   private long divertCandidates(long end) {

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param changedImports the indexes of the imports that differ from those of two supersteps ago, or
  *     null if unknown
  * @param runs point-to-point messages keyed by dense global index, in delivery order
+ * @param candidates the other messages of a monotone channel, or null if there are none
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ChannelInput(
-    @Nullable LongConsumer imports, int @Nullable [] changedImports, List<MessageRun> runs) {
+    @Nullable LongConsumer imports,
+    int @Nullable [] changedImports,
+    List<MessageRun> runs,
+    @Nullable CandidateSource candidates) {
   boolean isEmpty() {
-    return imports == null && runs.isEmpty();
+    return imports == null && runs.isEmpty() && candidates == null;
   }
 }

@@ -15,7 +15,7 @@ abstract sealed class ChannelReader implements AutoCloseable
   final long absentBits;
   private final ScratchBuffer gatherScratch = new ScratchBuffer();
   private final ScratchBuffer receivedScratch = new ScratchBuffer();
-  private long receivedBits;
+  long receivedBits;
 
   ChannelReader(BoundChannel channel) {
     this.channel = channel;

@@ -15,12 +15,12 @@ final class ChannelWriter {
   private final Outbox outbox;
   // The JIT compiler does not inline the accessor while its return type is unloaded.
   private final @Nullable DoubleBinaryOperator sourceFunction;
+  private final @Nullable SenderSet senders;
   private final long values;
   private final long absentBits;
   private final boolean usesOnlyOutEdges;
   private final boolean needsPositiveValues;
   private long frontierSize;
-  private long valueDifferences;
   private long digest;
 
   ChannelWriter(BoundChannel channel, Outbox outbox) {
@@ -28,6 +28,7 @@ final class ChannelWriter {
     this.channel = channel;
     this.outbox = outbox;
     this.sourceFunction = channel.sourceFunction();
+    this.senders = channel.monotone() == null ? null : outbox.getSenders();
     this.values = outbox.getValuesAddress();
     this.absentBits = channel.spec().getAbsentBits();
     this.usesOnlyOutEdges =
@@ -52,8 +53,9 @@ final class ChannelWriter {
     }
     digest = Digests.addToHash(digest, bits + vertex);
 
-    if (values == 0 && channel.monotone() != null) {
-      addSender(vertex, outDegree, bits);
+    if (senders != null) {
+      senders.addSender(vertex, bits);
+      frontierSize += outDegree + 1L;
     } else if (values == 0
         || bits == absentBits
         || (needsPositiveValues && (bits <= 0 || bits > Integer.MAX_VALUE))
@@ -83,15 +85,11 @@ final class ChannelWriter {
   /** Completes the outbox and returns its digest. */
   long finishOutbox() {
     MonotoneChannel monotone = channel.monotone();
-    boolean mustPush = monotone != null && (valueDifferences != 0 || !monotone.hasReverseEdges());
+    boolean mustPush =
+        monotone != null
+            && (outbox.getSenders().getOtherSenders().getCount() > 0
+                || !monotone.hasReverseEdges());
     outbox.setFrontierSize(mustPush ? 0 : frontierSize);
     return digest;
-  }
-
-  private void addSender(int vertex, int outDegree, long bits) {
-    MessageList senders = outbox.getSenders();
-    senders.addMessage(vertex, bits);
-    valueDifferences |= bits ^ senders.getValue(0);
-    frontierSize += outDegree + 1L;
   }
 }

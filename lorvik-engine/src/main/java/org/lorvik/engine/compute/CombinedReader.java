@@ -10,12 +10,12 @@ import org.lorvik.engine.program.Reducer;
 /**
  * Reduces a channel's messages to one value per vertex: gathered ones, then point-to-point ones.
  */
-final class CombinedReader extends ChannelReader {
+sealed class CombinedReader extends ChannelReader permits MonotoneReader {
   private final Reducer reducer;
   // Adding 0.0 turns a sum's absent -0.0 into its identity. Adding -0.0 changes nothing.
   private final double zero;
   private final ScratchBuffer resultScratch = new ScratchBuffer();
-  private long results;
+  long results;
   // The first clearedLength results are absent, but for those of the listed vertices.
   private final int[] writtenVertices = new int[256];
   private int writtenCount;
@@ -27,11 +27,11 @@ final class CombinedReader extends ChannelReader {
     this.zero = reducer == Reducer.DOUBLE_SUM ? 0.0 : -0.0;
   }
 
-  long getCombinedLong(int vertex) {
+  final long getCombinedLong(int vertex) {
     return getLong(results, vertex);
   }
 
-  double getCombinedDouble(int vertex) {
+  final double getCombinedDouble(int vertex) {
     return NativeMemory.getDouble(results, vertex) + zero;
   }
 

@@ -1,12 +1,15 @@
 package org.lorvik.engine.compute;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ChannelSpec;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
@@ -16,6 +19,7 @@ import org.lorvik.engine.proto.EdgeDirection;
  * of which the smaller is the better for every type and combiner. See journal/monotone-channels.md.
  */
 public final class MonotoneChannel {
+  private final String name;
   private final int property;
   private final boolean isDouble;
   private final long maxMask;
@@ -26,6 +30,7 @@ public final class MonotoneChannel {
   MonotoneChannel(ChannelSpec spec, StoredGraph graph) {
     ChannelSpec.Monotone monotone = Objects.requireNonNull(spec.monotone());
     Reducer reducer = spec.reducer();
+    this.name = spec.name();
     this.property = monotone.property();
     this.isDouble = reducer == Reducer.DOUBLE_MIN || reducer == Reducer.DOUBLE_MAX;
     this.maxMask = reducer == Reducer.DOUBLE_MAX || reducer == Reducer.LONG_MAX ? -1 : 0;
@@ -67,9 +72,42 @@ public final class MonotoneChannel {
    * Returns the edge lists that lead from a receiver to its senders. None with an edge function.
    */
   public List<Adjacency> getReverseEdges(PartitionTopology topology) {
-    return reverseDirections.stream()
-        .map(direction -> topology.getEdges(direction, false))
-        .toList();
+    List<Adjacency> edgeLists = new ArrayList<>(2);
+    for (EdgeDirection direction : reverseDirections) {
+      edgeLists.add(topology.getEdges(direction, false));
+    }
+    return edgeLists;
+  }
+
+  int getProperty() {
+    return property;
+  }
+
+  boolean isBetter(long bits, long otherBits) {
+    return toRank(bits) < toRank(otherBits);
+  }
+
+  /**
+   * Describes a property that has the value {@code bits}, which is worse than {@code limitBits}.
+   */
+  JobFailedException describeViolation(
+      PartitionTopology topology,
+      int vertex,
+      int superstep,
+      long bits,
+      String limitName,
+      long limitBits) {
+    long id = NativeMemory.getLong(topology.getVertices().getIdsAddress(), vertex);
+    return new JobFailedException(
+        "in superstep %d, vertex %d has the value %s in the property of monotone channel '%s', which must not be %s than %s, %s"
+            .formatted(
+                superstep,
+                id,
+                formatValue(bits),
+                name,
+                maxMask == 0 ? "larger" : "smaller",
+                limitName,
+                formatValue(limitBits)));
   }
 
   boolean usesOnlyOutEdges() {
@@ -80,8 +118,8 @@ public final class MonotoneChannel {
     return !reverseDirections.isEmpty();
   }
 
-  /** Offers one message per edge of each sender in {@code partition}'s outbox to {@code batch}. */
-  public void pushValues(PartitionTopology topology, MessageList senders, CandidateBatch batch) {
+  /** Offers one message per edge of each of the {@code senders} to {@code batch}. */
+  public void pushValues(PartitionTopology topology, MessageRun senders, CandidateBatch batch) {
     PushKernel kernel =
         PushKernel.COPIES.get(edgeFunction == null ? Void.class : edgeFunction.getClass());
     for (EdgeDirection direction : directions) {
@@ -89,12 +127,24 @@ public final class MonotoneChannel {
       CompilationBarrier.runSeparately(
           () -> kernel.pushValues(this, edgeFunction, edges, senders, batch));
     }
-    batch.flushCandidates();
+  }
+
+  /** Sets the bit of each vertex that {@code senders} reach. The channel has no edge function. */
+  public void markTargets(PartitionTopology topology, MessageRun senders, long bitmap) {
+    for (EdgeDirection direction : directions) {
+      Adjacency edges = topology.getEdges(direction, false);
+      CompilationBarrier.runSeparately(
+          () -> edges.markTargets(senders.keys(), senders.count(), bitmap));
+    }
   }
 
   void loadEdges(PartitionTopology topology) {
     directions.forEach(direction -> topology.getEdges(direction, edgeFunction != null));
-    reverseDirections.forEach(direction -> topology.getEdges(direction, false));
+    reverseDirections.forEach(direction -> topology.getEdges(direction, false).getRowSearch());
+  }
+
+  private String formatValue(long bits) {
+    return isDouble ? Double.toString(Double.longBitsToDouble(bits)) : Long.toString(bits);
   }
 
   private static long flipNegative(long bits) {

@@ -22,19 +22,33 @@ public final class Outbox {
   private final PartitionTopology topology;
   private final long values;
   private final long absentBits;
-  private final MessageList senders;
+  private final SenderSet senders;
   private final MessageList localMessages;
   private final MessageList indexMessages;
   private final MessageList idMessages;
   private long frontierSize;
 
-  /** Creates an empty outbox. {@code values} is a column, or 0 for a channel without direction. */
-  Outbox(BoundChannel channel, PartitionTopology topology, long values, BufferPool pool) {
+  /**
+   * Creates an empty outbox.
+   *
+   * @param values a column, or 0 for a channel without a layout
+   * @param senderBits a bitmap of the vertices, or 0 for a channel that is not monotone
+   */
+  Outbox(
+      BoundChannel channel,
+      PartitionTopology topology,
+      long values,
+      long senderBits,
+      BufferPool pool) {
     this.channel = channel;
     this.topology = topology;
     this.values = values;
     this.absentBits = channel.spec().getAbsentBits();
-    this.senders = new MessageList(pool);
+    this.senders =
+        new SenderSet(
+            senderBits,
+            senderBits == 0 ? 0 : Math.ceilDiv(topology.getVertexCount(), Long.SIZE),
+            pool);
     this.localMessages = new MessageList(pool);
     this.indexMessages = new MessageList(pool);
     this.idMessages = new MessageList(pool);
@@ -53,7 +67,7 @@ public final class Outbox {
 
   public boolean isEmpty() {
     return frontierSize == 0
-        && senders.getCount() == 0
+        && senders.isEmpty()
         && localMessages.getCount() == 0
         && !hasRemoteMessages();
   }
@@ -62,8 +76,8 @@ public final class Outbox {
     return indexMessages.getCount() > 0 || idMessages.getCount() > 0;
   }
 
-  /** Returns the local vertex and the value of each sendToNeighbors call on a monotone channel. */
-  public MessageList getSenders() {
+  /** Returns the sendToNeighbors calls on a monotone channel. */
+  public SenderSet getSenders() {
     return senders;
   }
 
@@ -141,7 +155,7 @@ public final class Outbox {
   }
 
   List<MessageList> getLists() {
-    return List.of(senders, localMessages, indexMessages, idMessages);
+    return List.of(senders.getOtherSenders(), localMessages, indexMessages, idMessages);
   }
 
   /** Returns whether the column holds a value. */
@@ -162,7 +176,7 @@ public final class Outbox {
       NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
     }
     frontierSize = 0;
-    senders.clearMessages();
+    senders.clearSenders();
     localMessages.clearMessages();
     indexMessages.clearMessages();
     idMessages.clearMessages();

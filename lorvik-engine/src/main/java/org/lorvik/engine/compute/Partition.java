@@ -42,7 +42,10 @@ public final class Partition implements AutoCloseable {
         propertyCount
             + 2L * bytesPropertyCount
             + channels.stream().filter(channel -> channel.layoutKey() != null).count();
-    this.columns = NativeBuffer.allocate((columnCount * vertexCount + getWordCount()) * Long.BYTES);
+    long bitmapCount = 1 + channels.stream().filter(channel -> channel.monotone() != null).count();
+    this.columns =
+        NativeBuffer.allocate(
+            (columnCount * vertexCount + bitmapCount * getWordCount()) * Long.BYTES);
     this.activeBits = getColumnAddress((int) columnCount);
     this.modeHistories = new ModeHistory[channels.size()];
     this.outboxes = new Outbox[channels.size()];
@@ -53,9 +56,15 @@ public final class Partition implements AutoCloseable {
     for (; bytesColumns.size() < bytesPropertyCount; column += 2) {
       bytesColumns.add(new BytesColumn(getColumnAddress(column), vertexCount));
     }
+    long lastBitmap = activeBits;
     for (BoundChannel channel : channels) {
       long values = channel.layoutKey() == null ? 0 : getColumnAddress(column++);
-      outboxes[channel.index()] = new Outbox(channel, topology, values, pool);
+      long senderBits = 0;
+      if (channel.monotone() != null) {
+        lastBitmap += (long) getWordCount() * Long.BYTES;
+        senderBits = lastBitmap;
+      }
+      outboxes[channel.index()] = new Outbox(channel, topology, values, senderBits, pool);
     }
     activateAllVertices();
   }
@@ -88,13 +97,15 @@ public final class Partition implements AutoCloseable {
 
   /**
    * Packs the state for a checkpoint: each numeric property, the active bits, each bytes property,
-   * and for each channel the frontier size, the vertices' values and the message lists.
+   * and for each channel the frontier size, the vertices' values or the senders' bitmap, and the
+   * message lists.
    */
   public NativeBuffer encodeState(BufferPool pool) {
     long columnSize = ColumnCodec.getMaxEncodedSize(vertexCount);
     long maxSize = propertyCount * columnSize + ColumnCodec.getMaxEncodedSize(getWordCount());
     for (Outbox outbox : outboxes) {
-      maxSize += Long.BYTES + (outbox.hasValues() ? columnSize : 0);
+      maxSize +=
+          Long.BYTES + (outbox.hasValues() ? columnSize : outbox.getSenders().getMaxBitmapSize());
       for (MessageList list : outbox.getLists()) {
         maxSize += list.getMaxEncodedSize();
       }
@@ -117,6 +128,8 @@ public final class Partition implements AutoCloseable {
         long absentBits = channel.spec().getAbsentBits();
         target +=
             ColumnCodec.encodeColumn(outbox.getValuesAddress(), vertexCount, absentBits, target);
+      } else if (channel.monotone() != null) {
+        target += outbox.getSenders().encodeBitmap(target);
       }
       for (MessageList list : outbox.getLists()) {
         target += list.encodeMessages(target);
@@ -144,6 +157,8 @@ public final class Partition implements AutoCloseable {
         long absentBits = channel.spec().getAbsentBits();
         source +=
             ColumnCodec.decodeColumn(source, vertexCount, absentBits, outbox.getValuesAddress());
+      } else if (channel.monotone() != null) {
+        source += outbox.getSenders().decodeBitmap(source);
       }
       for (MessageList list : outbox.getLists()) {
         source += list.decodeMessages(source);
@@ -205,6 +220,11 @@ public final class Partition implements AutoCloseable {
 
   boolean hasHaltedVertex() {
     return activeVertexCount < vertexCount;
+  }
+
+  /** Returns whether this object's last superstep computed no vertex. */
+  boolean wasIdle() {
+    return computeCount > 0 && result.computedVertexCount() == 0;
   }
 
   void finishSuperstep(PartitionResult newResult) {

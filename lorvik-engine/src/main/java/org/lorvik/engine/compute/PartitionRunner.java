@@ -28,15 +28,7 @@ public final class PartitionRunner implements AutoCloseable {
     this.jobSeed = jobSeed;
     this.loop = VertexLoop.COPIES.get(instance.program().getClass());
     this.readers =
-        channels.stream()
-            .map(
-                channel ->
-                    channel.spec().isMode()
-                        ? new ModeReader(channel)
-                        : channel.spec().reducer() == null
-                            ? new UncombinedReader(channel)
-                            : new CombinedReader(channel))
-            .toArray(ChannelReader[]::new);
+        channels.stream().map(PartitionRunner::createReader).toArray(ChannelReader[]::new);
     this.bytesAccess = new BytesAccess(graph, instance.schema(), readers);
   }
 
@@ -54,6 +46,10 @@ public final class PartitionRunner implements AutoCloseable {
     for (ChannelInput input : inputs) {
       hasWork |= !input.isEmpty();
     }
+    if (!hasWork && partition.wasIdle()) {
+      partition.finishSuperstep(partition.getResult());
+      return;
+    }
     int computedVertexCount = 0;
     if (hasWork) {
       for (int channel = 0; channel < readers.length; channel++) {
@@ -69,6 +65,12 @@ public final class PartitionRunner implements AutoCloseable {
     if (computedVertexCount > 0) {
       computeVertices(partition, cursor);
     }
+    for (ChannelReader reader : readers) {
+      if (hasWork && reader instanceof MonotoneReader monotoneReader) {
+        CompilationBarrier.runSeparately(
+            () -> monotoneReader.closePartition(partition, cursor.getSuperstep()));
+      }
+    }
     partition.finishSuperstep(cursor.finishPartition(computedVertexCount));
   }
 
@@ -79,15 +81,20 @@ public final class PartitionRunner implements AutoCloseable {
     }
   }
 
+  private static ChannelReader createReader(BoundChannel channel) {
+    if (channel.monotone() != null) {
+      return new MonotoneReader(channel);
+    } else if (channel.spec().isMode()) {
+      return new ModeReader(channel);
+    }
+    return channel.spec().reducer() == null
+        ? new UncombinedReader(channel)
+        : new CombinedReader(channel);
+  }
+
   private void computeVertices(Partition partition, VertexCursor cursor) {
     try {
-      CompilationBarrier.runSeparately(
-          () ->
-              loop.computeVertices(
-                  instance.program(),
-                  cursor,
-                  partition.getActiveBitsAddress(),
-                  partition.getWordCount()));
+      CompilationBarrier.runSeparately(loop.createLoop(instance.program(), cursor, partition));
     } catch (JobFailedException | PartitionTopology.EdgeLoadException exception) {
       throw exception;
     } catch (Throwable throwable) {

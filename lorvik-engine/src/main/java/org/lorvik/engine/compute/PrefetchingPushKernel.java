@@ -1,40 +1,32 @@
 package org.lorvik.engine.compute;
 
+import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.Adjacency;
 
-/**
- * The template of every push kernel; see {@link ClassSpecializer}. Each row of a sparse frontier
- * misses the cache, so a loop without branches first touches a group of rows, whose misses overlap.
- */
+/** The template of every push kernel; see {@link ClassSpecializer}. */
 final class PrefetchingPushKernel implements PushKernel {
-  private static final int GROUP_LENGTH = 32;
 
   @Override
   public void pushValues(
       MonotoneChannel channel,
       @Nullable DoubleBinaryOperator edgeFunction,
       Adjacency edges,
-      MessageList senders,
+      MessageRun senders,
       CandidateBatch batch) {
-    for (int start = 0; start < senders.getCount(); start += GROUP_LENGTH) {
-      int end = Math.min(senders.getCount(), start + GROUP_LENGTH);
-      long sum = 0;
-      for (int index = start; index < end; index++) {
-        int vertex = (int) senders.getKey(index);
-        sum += edges.prefetchEdges(edges.getFirstEdge(vertex), edges.getFirstEdge(vertex + 1));
-      }
-      batch.consumePrefetch(sum);
+    for (int start = 0; start < senders.count(); start += Adjacency.PREFETCH_ROW_COUNT) {
+      int end = Math.min(senders.count(), start + Adjacency.PREFETCH_ROW_COUNT);
+      edges.prefetchRows(senders.keys(), start, end);
       for (int index = start; index < end; index++) {
         pushRow(
             channel,
             edgeFunction,
             edges,
-            (int) senders.getKey(index),
-            senders.getValue(index),
+            (int) getLong(senders.keys(), index),
+            getLong(senders.values(), index),
             batch);
       }
     }

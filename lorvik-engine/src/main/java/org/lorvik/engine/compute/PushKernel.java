@@ -20,6 +20,6 @@ interface PushKernel {
       MonotoneChannel channel,
       @Nullable DoubleBinaryOperator edgeFunction,
       Adjacency edges,
-      MessageList senders,
+      MessageRun senders,
       CandidateBatch batch);
 }

@@ -36,6 +36,8 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private final long outDegrees;
   private final long activeBits;
   private final long[] properties;
+  // By property, the channel that forbids worsening it in this superstep.
+  private final @Nullable MonotoneChannel[] monotoneChannels;
   private final ChannelReader[] readers;
   private final ChannelWriter[] writers;
   private final Reducer[] reducers;
@@ -67,10 +69,15 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     for (int property = 0; property < properties.length; property++) {
       properties[property] = partition.getColumnAddress(property);
     }
+    this.monotoneChannels = new MonotoneChannel[properties.length];
     this.readers = readers;
     this.writers = new ChannelWriter[readers.length];
     for (int channel = 0; channel < writers.length; channel++) {
       writers[channel] = new ChannelWriter(readers[channel].channel, partition.getOutbox(channel));
+      MonotoneChannel monotone = readers[channel].channel.monotone();
+      if (monotone != null && previous != null) {
+        monotoneChannels[monotone.getProperty()] = monotone;
+      }
     }
     this.reducers = schema.getAggregators().toArray(new Reducer[0]);
     this.contributions = schema.createAggregates();
@@ -128,11 +135,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public void setValue(DoubleProperty property, double value) {
+    checkImprovement(property.index(), doubleToRawLongBits(value));
     NativeMemory.setDouble(properties[property.index()], vertex, value);
   }
 
   @Override
   public void setValue(LongProperty property, long value) {
+    checkImprovement(property.index(), value);
     NativeMemory.setLong(properties[property.index()], vertex, value);
   }
 
@@ -249,6 +258,17 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   public void voteToHalt() {
     long bits = NativeMemory.getLong(activeBits, vertex >>> 6);
     NativeMemory.setLong(activeBits, vertex >>> 6, bits & ~(1L << vertex));
+  }
+
+  private void checkImprovement(int property, long bits) {
+    MonotoneChannel channel = monotoneChannels[property];
+    if (channel != null) {
+      long oldBits = NativeMemory.getLong(properties[property], vertex);
+      if (channel.isBetter(oldBits, bits)) {
+        throw channel.describeViolation(
+            topology, vertex, getSuperstep(), bits, "its previous value", oldBits);
+      }
+    }
   }
 
   private CombinedReader getCombinedReader(int channel) {

@@ -14,5 +14,6 @@ interface VertexLoop {
         }
       };
 
-  void computeVertices(VertexProgram program, VertexCursor cursor, long activeBits, int wordCount);
+  /** Returns the loop as an instance of this copy, so that no shared lambda inlines it. */
+  Runnable createLoop(VertexProgram program, VertexCursor cursor, Partition partition);
 }

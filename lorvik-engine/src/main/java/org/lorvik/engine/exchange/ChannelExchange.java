@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.CandidateSource;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.MessageRun;
 import org.lorvik.engine.log.LogSegment;
@@ -67,12 +68,17 @@ final class ChannelExchange implements AutoCloseable {
     }
   }
 
-  ChannelInput getInput(int partitionIndex, long denseChannels, List<MessageRun> runs) {
+  ChannelInput getInput(
+      int partitionIndex,
+      long denseChannels,
+      List<MessageRun> runs,
+      @Nullable CandidateSource candidates) {
     DenseInbox inbox = channel.isDense(denseChannels) ? denseInbox : null;
     return new ChannelInput(
         inbox == null ? null : target -> inbox.copyImports(partitionIndex, target),
         inbox == null ? null : inbox.findChangedImports(partitionIndex),
-        runs);
+        runs,
+        candidates);
   }
 
   @Override

@@ -4,16 +4,20 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
-import org.lorvik.engine.compute.CandidateTable;
 import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.compute.MessageRun;
 import org.lorvik.engine.compute.MonotoneChannel;
+import org.lorvik.engine.compute.MonotoneReader;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.compute.SenderSet;
 import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.RowSearch;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
 
 /**
  * The vertices of the whole graph that sent on a monotone channel in one superstep. A receiver that
@@ -48,49 +52,49 @@ final class FrontierBitmap implements AutoCloseable {
     }
   }
 
-  /** Fills {@code entries} with the list of a partition whose {@code senders} have one value. */
-  static void encodeSenders(PartitionTopology topology, MessageList senders, MessageList entries) {
-    entries.addMessage(~topology.getPartition(), senders.getValue(0));
-    long word = 0;
-    long bits = 0;
-    for (int index = 0; index < senders.getCount(); index++) {
-      long vertex = topology.getFirstVertexIndex() + senders.getKey(index);
-      if (vertex >>> 6 != word && bits != 0) {
-        entries.addMessage(word, bits);
-        bits = 0;
+  /** Adds the list of a partition whose {@code senders} have one value to {@code entries}. */
+  static void encodeSenders(PartitionTopology topology, SenderSet senders, MessageList entries) {
+    entries.addMessage(~topology.getPartition(), senders.getCommonValue());
+    long firstIndex = topology.getFirstVertexIndex();
+    int shift = (int) firstIndex & (Long.SIZE - 1);
+    long carry = 0;
+    for (int word = 0; word <= senders.getWordCount(); word++) {
+      long localBits = word < senders.getWordCount() ? senders.getWord(word) : 0;
+      long bits = localBits << shift | carry;
+      carry = localBits >>> 1 >>> (Long.SIZE - 1 - shift);
+      if (bits != 0) {
+        entries.addMessage((firstIndex >>> 6) + word, bits);
       }
-      word = vertex >>> 6;
-      bits |= 1L << vertex;
     }
-    entries.addMessage(word, bits);
   }
 
-  /** Adds the best message for each vertex of {@code partition} that it may improve. */
-  void pullMessages(Partition partition, MessageList messages) {
+  /** Offers the best message for each vertex of {@code partition} that it may improve. */
+  void pullMessages(Partition partition, MonotoneReader reader, ScratchBuffer scratch) {
     PartitionTopology topology = partition.getTopology();
-    long bounds = channel.getBoundsAddress(partition);
     List<Adjacency> edgeLists = channel.getReverseEdges(topology);
-    Adjacency firstEdges = edgeLists.getFirst();
-    Adjacency lastEdges = edgeLists.getLast();
-    boolean hasTwoLists = edgeLists.size() > 1;
-    int vertexCount = topology.getVertexCount();
-    for (int start = 0; start < vertexCount; start += Long.SIZE) {
-      // Most vertices have their final value, or no edges. One mask skips them without branches.
-      long candidates = 0;
-      for (int vertex = start; vertex < Math.min(vertexCount, start + Long.SIZE); vertex++) {
-        int degree = firstEdges.getDegree(vertex) | lastEdges.getDegree(vertex);
-        long canImprove =
-            CandidateTable.maskLess(bestRank, channel.toRank(getLong(bounds, vertex)));
-        candidates |= (canImprove & (-degree >>> 31)) << vertex;
-      }
-      for (; candidates != 0; candidates &= candidates - 1) {
-        int vertex = start + Long.numberOfTrailingZeros(candidates);
-        long rank = searchRow(firstEdges, vertex);
-        if (hasTwoLists && rank != bestRank) {
-          rank = Math.min(rank, searchRow(lastEdges, vertex));
-        }
-        if (rank != Long.MAX_VALUE) {
-          messages.addMessage(topology.getFirstVertexIndex() + vertex, channel.toBits(rank));
+    int wordCount = Math.ceilDiv(topology.getVertexCount(), Long.SIZE);
+    long candidates = scratch.reserveLongs(2L * wordCount + 2 * Long.SIZE);
+    long found = candidates + (long) wordCount * Long.BYTES;
+    reader.findImprovable(bestRank, candidates);
+    NativeMemory.fillLongs(found, wordCount, 0);
+    for (Adjacency edges : edgeLists) {
+      RowSearch search = edges.getRowSearch();
+      CompilationBarrier.runSeparately(
+          () ->
+              search.findRows(
+                  candidates,
+                  found,
+                  wordCount,
+                  words.getAddress(),
+                  found + (long) wordCount * Long.BYTES));
+    }
+    for (int word = 0; word < wordCount; word++) {
+      if (bestRank == worstRank) {
+        reader.acceptRank(word, getLong(found, word), bestRank);
+      } else {
+        for (long bits = getLong(found, word); bits != 0; bits &= bits - 1) {
+          int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+          edgeLists.forEach(edges -> reader.offerRank(vertex, searchMixedRow(edges, vertex)));
         }
       }
     }
@@ -101,18 +105,10 @@ final class FrontierBitmap implements AutoCloseable {
     words.close();
   }
 
-  private long searchRow(Adjacency edges, int vertex) {
-    int end = edges.getFirstEdge(vertex + 1);
-    int edge = edges.findMarkedEdge(edges.getFirstEdge(vertex), end, words.getAddress());
-    if (edge == end) {
-      return Long.MAX_VALUE;
-    }
-    return bestRank == worstRank ? bestRank : searchMixedRow(edges, edge, end);
-  }
-
-  private long searchMixedRow(Adjacency edges, int markedEdge, int end) {
+  private long searchMixedRow(Adjacency edges, int vertex) {
     long rank = Long.MAX_VALUE;
-    for (int edge = markedEdge;
+    int end = edges.getFirstEdge(vertex + 1);
+    for (int edge = edges.findMarkedEdge(edges.getFirstEdge(vertex), end, words.getAddress());
         edge != end && rank != bestRank;
         edge = edges.findMarkedEdge(edge + 1, end, words.getAddress())) {
       int partition =

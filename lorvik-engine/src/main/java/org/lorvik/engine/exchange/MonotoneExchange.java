@@ -1,25 +1,31 @@
 package org.lorvik.engine.exchange;
 
-import static org.lorvik.engine.memory.NativeMemory.getLong;
-
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.CandidateBatch;
+import org.lorvik.engine.compute.CandidateSource;
 import org.lorvik.engine.compute.CandidateTable;
 import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.compute.MessageRun;
 import org.lorvik.engine.compute.MonotoneChannel;
+import org.lorvik.engine.compute.MonotoneReader;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.compute.SenderSet;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -29,25 +35,36 @@ import org.lorvik.engine.proto.ShardAssignment;
  * along its edges into the shard's {@link CandidateTable}, or joins the {@link FrontierBitmap}.
  * Each way delivers the same improving messages, so the choice may depend on the placement.
  */
-final class MonotoneExchange implements AutoCloseable {
+final class MonotoneExchange implements CandidateSource, AutoCloseable {
   // A table or a bitmap of the whole graph pays only in a shard with enough edges for its size.
   private static final int MAX_TABLE_VERTICES_PER_EDGE = 2;
   private static final int MAX_BITMAP_VERTICES_PER_EDGE = 8;
+  // Target bitmaps are cleared and scanned whole, which few edges do not repay.
+  private static final int MAX_MARKED_VERTICES_PER_EDGE = 64;
   // Placement does not count the table's remote part, so it must fit in the unplanned memory.
   private static final int MIN_MEMORY_PER_TABLE = 12;
-  private static final int SLICE_LENGTH = 1 << 17;
+  private static final int SLICE_LENGTH = 1 << 16;
+  // Partitions that share a list and a log chunk, since each alone has too few senders.
+  private static final int GROUP_LENGTH = 8;
+
+  private record Slice(long start, long end) {}
 
   private final ExchangeContext context;
   private final int channelIndex;
   private final MonotoneChannel channel;
-  private final long firstIndex;
-  private final long endIndex;
+  private final int firstPartition;
   private final boolean canBroadcast;
   private final CandidateTable table;
-  // A list per slice of a table that covers the graph, and otherwise per source partition.
+  // The vertices of other shards in the table.
+  private final List<Slice> slices;
+  // A list per slice of a table that covers the graph, and otherwise per group of source
+  // partitions.
   private final MessageStream candidates;
   private final MessageStream frontier;
+  private final MessageStream targets;
+  private final SparseInbox targetInbox;
   private @Nullable FrontierBitmap receivedFrontier;
+  private boolean hasReceivedTargets;
   private boolean hasUnconsumedEncoding;
 
   MonotoneExchange(ExchangeContext context, BoundChannel boundChannel, ShardAssignment shard) {
@@ -55,8 +72,9 @@ final class MonotoneExchange implements AutoCloseable {
     this.channelIndex = boundChannel.index();
     this.channel = Objects.requireNonNull(boundChannel.monotone());
     int endPartition = shard.getFirstPartition() + shard.getPartitionCount();
-    this.firstIndex = context.getFirstKeys(KeySpace.INDEX)[shard.getFirstPartition()];
-    this.endIndex = context.getFirstKeys(KeySpace.INDEX)[endPartition];
+    this.firstPartition = shard.getFirstPartition();
+    long firstIndex = context.getFirstKeys(KeySpace.INDEX)[shard.getFirstPartition()];
+    long endIndex = context.getFirstKeys(KeySpace.INDEX)[endPartition];
     SectionTable edges = context.graph.getAdjacencyTable(EdgeDirection.OUT);
     long edgeCount =
         IntStream.range(shard.getFirstPartition(), endPartition)
@@ -68,14 +86,22 @@ final class MonotoneExchange implements AutoCloseable {
                 <= Math.min(Integer.MAX_VALUE - Long.SIZE, MAX_TABLE_VERTICES_PER_EDGE * edgeCount)
             && vertexCount * Long.BYTES <= NativeAllocator.getLimitBytes() / MIN_MEMORY_PER_TABLE;
     this.canBroadcast = vertexCount <= MAX_BITMAP_VERTICES_PER_EDGE * edgeCount;
+    int groupCount = Math.ceilDiv(shard.getPartitionCount(), GROUP_LENGTH);
+    this.slices =
+        coversGraph
+            ? Stream.concat(splitRange(0, firstIndex), splitRange(endIndex, vertexCount)).toList()
+            : List.of();
     this.candidates =
+        new MessageStream(
+            context, channelIndex, Part.Type.CANDIDATES, coversGraph ? slices.size() : groupCount);
+    this.frontier = new MessageStream(context, channelIndex, Part.Type.FRONTIER, groupCount);
+    this.targets =
         new MessageStream(
             context,
             channelIndex,
-            Part.Type.CANDIDATES,
-            coversGraph ? getSliceCount() : shard.getPartitionCount());
-    this.frontier =
-        new MessageStream(context, channelIndex, Part.Type.FRONTIER, shard.getPartitionCount());
+            Part.Type.TARGETS,
+            coversGraph ? TargetBitmaps.getListCount(context) : 0);
+    this.targetInbox = new SparseInbox(context, KeySpace.INDEX, shard);
     this.table =
         coversGraph
             ? new CandidateTable(channel, 0, (int) vertexCount, true)
@@ -84,7 +110,7 @@ final class MonotoneExchange implements AutoCloseable {
   }
 
   List<MessageStream> getStreams() {
-    return List.of(candidates, frontier);
+    return List.of(candidates, frontier, targets);
   }
 
   /** Forgets what was sent, because the receivers have returned to a checkpoint. */
@@ -106,42 +132,89 @@ final class MonotoneExchange implements AutoCloseable {
       table.clearRanks();
     }
     hasUnconsumedEncoding = true;
+    table.markDrained();
     boolean isBroadcast = canBroadcast && (denseChannels >>> channelIndex & 1) != 0;
-    context.executor.runLoop(
-        indexes.length,
-        (threadIndex, position) ->
-            encodePartition(
-                threadIndex,
-                indexes[position],
-                partitions[indexes[position]],
-                isBroadcast,
-                segment));
-    if (table.coversGraph()) {
-      context.executor.runLoop(getSliceCount(), (_, slice) -> drainSlice(slice, segment));
+    if (!isBroadcast && shouldMarkTargets(partitions, indexes)) {
+      markTargets(partitions, indexes, segment);
+      return;
     }
+    context.executor.runLoop(
+        Math.ceilDiv(indexes.length, GROUP_LENGTH),
+        (threadIndex, group) -> {
+          List<Partition> members = new ArrayList<>(GROUP_LENGTH);
+          int end = Math.min(indexes.length, (group + 1) * GROUP_LENGTH);
+          for (int position = group * GROUP_LENGTH; position < end; position++) {
+            members.add(partitions[indexes[position]]);
+          }
+          encodeGroup(threadIndex, group, members, isBroadcast, segment);
+        });
+    int[] changedSlices =
+        IntStream.range(0, slices.size())
+            .filter(
+                index -> table.mayHaveChanges(slices.get(index).start(), slices.get(index).end()))
+            .toArray();
+    context.executor.runLoop(
+        changedSlices.length,
+        (threadIndex, position) -> drainSlice(threadIndex, changedSlices[position], segment));
   }
 
-  /** Starts a superstep, given the FRONTIER parts of its input. */
-  void receiveFrontier(List<Part> parts) {
+  /** Starts a superstep, given its input by part type. */
+  void receiveParts(Function<Part.Type, List<Part>> parts) {
+    List<Part> candidateParts = parts.apply(Part.Type.CANDIDATES);
+    List<Part> frontierParts = parts.apply(Part.Type.FRONTIER);
+    List<Part> targetParts = parts.apply(Part.Type.TARGETS);
+    hasReceivedTargets = !targetParts.isEmpty();
+    targetInbox.receiveParts(targetParts);
     hasUnconsumedEncoding = false;
     closeFrontier();
-    receivedFrontier = parts.isEmpty() ? null : new FrontierBitmap(context, channel, parts);
+    receivedFrontier =
+        frontierParts.isEmpty() ? null : new FrontierBitmap(context, channel, frontierParts);
+    context.executor.runLoop(
+        candidateParts.size(),
+        (threadIndex, index) -> {
+          CandidateBatch batch =
+              new CandidateBatch(
+                  channel, table, new MessageList(context.pool), context.scratches[threadIndex]);
+          batch.addMessages(
+              MessageList.decodeRun(
+                  candidateParts.get(index).data(), context.secondScratches[threadIndex]));
+          batch.flushCandidates();
+        });
   }
 
-  /**
-   * Collects the messages that improve {@code partition}, from this shard and from {@code runs}.
-   */
-  void collectMessages(Partition partition, List<MessageRun> runs, MessageList messages) {
-    long start = partition.getTopology().getFirstVertexIndex();
-    table.drainMessages(start, start + partition.getTopology().getVertexCount(), messages);
+  /** Returns false only if {@link #offerCandidates} would offer nothing. */
+  boolean mayHaveCandidates(PartitionTopology topology) {
+    long start = topology.getFirstVertexIndex();
+    return receivedFrontier != null
+        || hasReceivedTargets
+        || table.mayHaveChanges(start, start + topology.getVertexCount());
+  }
+
+  @Override
+  public void offerCandidates(Partition partition, MonotoneReader reader, ScratchBuffer scratch) {
     FrontierBitmap bitmap = receivedFrontier;
     if (bitmap != null) {
-      CompilationBarrier.runSeparately(() -> bitmap.pullMessages(partition, messages));
+      CompilationBarrier.runSeparately(() -> bitmap.pullMessages(partition, reader, scratch));
     }
-    runs.forEach(messages::addRun);
-    if (messages.getCount() > 0) {
-      CompilationBarrier.runSeparately(() -> retainImprovements(partition, messages));
+    if (hasReceivedTargets) {
+      int partitionIndex = partition.getTopology().getPartition() - firstPartition;
+      List<MessageRun> runs = new ArrayList<>();
+      targetInbox.addRun(partitionIndex, partition.getTopology(), runs);
+      for (MessageRun run : runs) {
+        CompilationBarrier.runSeparately(
+            () ->
+                TargetBitmaps.offerMessages(
+                    run, partition.getTopology(), channel, reader, scratch));
+      }
     }
+    long start = partition.getTopology().getFirstVertexIndex();
+    reader.offerMessages(
+        table.drainMessages(start, start + partition.getTopology().getVertexCount(), scratch));
+  }
+
+  /** Frees a partition's input. */
+  void clearInput(int partitionIndex) {
+    targetInbox.clearPartition(partitionIndex);
   }
 
   @Override
@@ -150,64 +223,83 @@ final class MonotoneExchange implements AutoCloseable {
     table.close();
   }
 
-  private void encodePartition(
+  private boolean shouldMarkTargets(Partition[] partitions, int[] indexes) {
+    long value = getSenders(partitions[indexes[0]]).getCommonValue();
+    long frontierSize = 0;
+    for (int index : indexes) {
+      Outbox outbox = partitions[index].getOutbox(channelIndex);
+      if (outbox.getFrontierSize() == 0 || outbox.getSenders().getCommonValue() != value) {
+        return false;
+      }
+      frontierSize += outbox.getFrontierSize();
+    }
+    return table.coversGraph()
+        && context.graph.getVertexCount() <= MAX_MARKED_VERTICES_PER_EDGE * frontierSize;
+  }
+
+  private void markTargets(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
+    try (TargetBitmaps bitmaps = new TargetBitmaps(context)) {
+      context.executor.runLoop(
+          indexes.length,
+          (threadIndex, position) -> {
+            Partition partition = partitions[indexes[position]];
+            channel.markTargets(
+                partition.getTopology(),
+                getSenders(partition).listSenders(context.scratches[threadIndex]).getFirst(),
+                bitmaps.getBitmap(threadIndex));
+          });
+      bitmaps.addLists(getSenders(partitions[indexes[0]]).getCommonValue(), targets, segment);
+    }
+  }
+
+  private SenderSet getSenders(Partition partition) {
+    return partition.getOutbox(channelIndex).getSenders();
+  }
+
+  private void encodeGroup(
       int threadIndex,
-      int partitionIndex,
-      Partition partition,
+      int group,
+      List<Partition> members,
       boolean isBroadcast,
       @Nullable LogSegment segment) {
-    Outbox outbox = partition.getOutbox(channelIndex);
-    PartitionTopology topology = partition.getTopology();
-    if (isBroadcast && outbox.getFrontierSize() > 0) {
-      MessageList entries = frontier.getOwnList(partitionIndex);
-      FrontierBitmap.encodeSenders(topology, outbox.getSenders(), entries);
-      frontier.addList(partitionIndex, entries, segment);
-      return;
-    }
     // This list stays empty if the table covers the graph.
-    int listIndex = table.coversGraph() ? 0 : partitionIndex;
-    MessageList others = candidates.getOwnList(listIndex);
-    channel.pushValues(
-        topology,
-        outbox.getSenders(),
-        new CandidateBatch(channel, table, others, context.scratches[threadIndex]));
+    MessageList others =
+        table.coversGraph() ? new MessageList(context.pool) : candidates.getOwnList(group);
+    CandidateBatch batch =
+        new CandidateBatch(channel, table, others, context.scratches[threadIndex]);
+    for (Partition partition : members) {
+      Outbox outbox = partition.getOutbox(channelIndex);
+      if (isBroadcast && outbox.getFrontierSize() > 0) {
+        FrontierBitmap.encodeSenders(
+            partition.getTopology(), outbox.getSenders(), frontier.getOwnList(group));
+      } else {
+        for (MessageRun senders :
+            outbox.getSenders().listSenders(context.secondScratches[threadIndex])) {
+          channel.pushValues(partition.getTopology(), senders, batch);
+        }
+      }
+    }
+    batch.flushCandidates();
+    if (isBroadcast) {
+      frontier.addList(group, frontier.getOwnList(group), segment);
+    }
     if (others.getCount() > 0) {
       context.sorters[threadIndex].sortMessages(
           others, (left, right) -> channel.toRank(left) <= channel.toRank(right) ? left : right);
-      candidates.addList(listIndex, others, segment);
+      candidates.addList(group, others, segment);
     }
   }
 
-  /** Sends the improved candidates of a slice's vertices, other than this shard's. */
-  private void drainSlice(int slice, @Nullable LogSegment segment) {
-    long start = (long) slice * SLICE_LENGTH;
-    long end = Math.min(start + SLICE_LENGTH, context.graph.getVertexCount());
-    MessageList list = candidates.getOwnList(slice);
-    if (start < firstIndex) {
-      table.drainMessages(start, Math.min(end, firstIndex), list);
-    }
-    if (end > endIndex) {
-      table.drainMessages(Math.max(start, endIndex), end, list);
-    }
-    candidates.addList(slice, list, segment);
+  private void drainSlice(int threadIndex, int index, @Nullable LogSegment segment) {
+    Slice slice = slices.get(index);
+    MessageList list = candidates.getOwnList(index);
+    list.addRun(table.drainMessages(slice.start(), slice.end(), context.scratches[threadIndex]));
+    candidates.addList(index, list, segment);
   }
 
-  private void retainImprovements(Partition partition, MessageList messages) {
-    long bounds = channel.getBoundsAddress(partition);
-    long start = partition.getTopology().getFirstVertexIndex();
-    int count = 0;
-    for (int index = 0; index < messages.getCount(); index++) {
-      long key = messages.getKey(index);
-      int vertex = (int) (key - start);
-      long rank = channel.toRank(messages.getValue(index));
-      messages.setMessage(count, key, channel.toBits(rank));
-      count += rank < channel.toRank(getLong(bounds, vertex)) ? 1 : 0;
-    }
-    messages.setCount(count);
-  }
-
-  private int getSliceCount() {
-    return (int) (context.graph.getVertexCount() / SLICE_LENGTH) + 1;
+  private static Stream<Slice> splitRange(long start, long end) {
+    return LongStream.iterate(start, index -> index < end, index -> index + SLICE_LENGTH)
+        .mapToObj(index -> new Slice(index, Math.min(end, index + SLICE_LENGTH)));
   }
 
   private void closeFrontier() {

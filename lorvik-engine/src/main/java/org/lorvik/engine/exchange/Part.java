@@ -40,7 +40,9 @@ record Part(Type type, int channel, int offset, int count, long data) {
     /**
      * The vertices that sent on a monotone channel, in the same form; see {@link FrontierBitmap}.
      */
-    FRONTIER;
+    FRONTIER,
+    /** The vertices that get one common value on a monotone channel; see {@link TargetBitmaps}. */
+    TARGETS;
 
     boolean hasSlotValues() {
       return this == PLAIN_VALUES || this == VALUES || this == DIFFERENCES;

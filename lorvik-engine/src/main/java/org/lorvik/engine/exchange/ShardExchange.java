@@ -147,7 +147,8 @@ public final class ShardExchange implements AutoCloseable {
               .getInput(
                   partitionIndex,
                   denseChannels,
-                  sparseExchanges.get(channel).collectRuns(partitionIndex, partition));
+                  sparseExchanges.get(channel).collectRuns(partitionIndex, partition),
+                  sparseExchanges.get(channel).findCandidates(partition));
     }
     return inputs;
   }

@@ -1,13 +1,13 @@
 package org.lorvik.engine.exchange;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.CandidateSource;
 import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MessageList;
 import org.lorvik.engine.compute.MessageRun;
@@ -75,7 +75,7 @@ final class SparseExchange implements AutoCloseable {
     if (monotone != null) {
       monotone.encodeOutboxes(
           partitions,
-          selectPartitions(partitions, outbox -> outbox.getSenders().getCount() > 0),
+          selectPartitions(partitions, outbox -> !outbox.getSenders().isEmpty()),
           denseChannels,
           segment);
     }
@@ -95,10 +95,10 @@ final class SparseExchange implements AutoCloseable {
 
   /** Distributes this channel's share of {@code parts}, which are in source partition order. */
   void receiveParts(List<Part> parts) {
-    indexInbox.receiveParts(selectParts(parts, Part.Type.INDEX_MESSAGES, Part.Type.CANDIDATES));
+    indexInbox.receiveParts(selectParts(parts, Part.Type.INDEX_MESSAGES));
     idInbox.receiveParts(selectParts(parts, Part.Type.ID_MESSAGES));
     if (monotone != null) {
-      monotone.receiveFrontier(selectParts(parts, Part.Type.FRONTIER));
+      monotone.receiveParts(type -> selectParts(parts, type));
     }
   }
 
@@ -110,18 +110,25 @@ final class SparseExchange implements AutoCloseable {
     partition.getOutbox(channel.index()).getLocalMessages().addViewTo(runs);
     indexInbox.addRun(partitionIndex, partition.getTopology(), runs);
     idInbox.addRun(partitionIndex, partition.getTopology(), runs);
-    if (monotone != null) {
-      monotone.collectMessages(partition, runs, localList);
-      runs.clear();
-      localList.addViewTo(runs);
-    }
     return runs;
+  }
+
+  /**
+   * Returns the source of a partition's other messages on a monotone channel, if it may have any.
+   */
+  @Nullable CandidateSource findCandidates(Partition partition) {
+    return monotone != null && monotone.mayHaveCandidates(partition.getTopology())
+        ? monotone
+        : null;
   }
 
   void clearInput(int partitionIndex) {
     localLists[partitionIndex].clearMessages();
     indexInbox.clearPartition(partitionIndex);
     idInbox.clearPartition(partitionIndex);
+    if (monotone != null) {
+      monotone.clearInput(partitionIndex);
+    }
   }
 
   /** Drops undelivered input and the history of what was sent. */
@@ -173,10 +180,9 @@ final class SparseExchange implements AutoCloseable {
         .toArray();
   }
 
-  private List<Part> selectParts(List<Part> parts, Part.Type... types) {
+  private List<Part> selectParts(List<Part> parts, Part.Type type) {
     return parts.stream()
-        .filter(
-            part -> part.channel() == channel.index() && Arrays.asList(types).contains(part.type()))
+        .filter(part -> part.channel() == channel.index() && part.type() == type)
         .toList();
   }
 }

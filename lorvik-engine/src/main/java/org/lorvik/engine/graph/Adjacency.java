@@ -1,6 +1,8 @@
 package org.lorvik.engine.graph;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
 
@@ -11,12 +13,21 @@ import org.lorvik.engine.proto.SectionKind;
  * bits per edge, least significant first. WEIGHTS holds one double per edge.
  */
 public final class Adjacency implements AutoCloseable {
+  /** The rows that fit in the cache between their prefetch and their use. */
+  public static final int PREFETCH_ROW_COUNT = 64;
+
   private final OwnedBuffers buffers;
   private final long offsetsAddress;
   private final long targetsAddress;
   private final long weightsAddress;
   private final int targetBitCount;
   private final long targetMask;
+  private final int vertexCount;
+  private @Nullable RowSearch rowSearch;
+
+  // Keeps the compiler from removing the loads of a prefetch.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   Adjacency(
       OwnedBuffers buffers,
@@ -31,7 +42,7 @@ public final class Adjacency implements AutoCloseable {
     weightsAddress = withWeights ? buffers.loadPayload(table, SectionKind.WEIGHTS, partition) : 0;
     targetBitCount = getTargetBitCount(graphVertexCount);
     targetMask = (1L << targetBitCount) - 1;
-    int vertexCount = table.getElementCount(SectionKind.DEGREES, partition);
+    vertexCount = table.getElementCount(SectionKind.DEGREES, partition);
     for (int vertex = 0, offset = 0; vertex <= vertexCount; vertex++) {
       int degree = NativeMemory.getInt(offsetsAddress, vertex);
       NativeMemory.setInt(offsetsAddress, vertex, offset);
@@ -56,23 +67,32 @@ public final class Adjacency implements AutoCloseable {
   /** Returns the dense global index of the edge's other endpoint. */
   public long getTarget(int edge) {
     long bitOffset = (long) edge * targetBitCount;
-    long word = NativeMemory.getLongAtOffset(targetsAddress, bitOffset >>> 3);
+    long word = NativeMemory.getLong(targetsAddress + (bitOffset >>> 3), 0);
     return (word >>> (bitOffset & 7)) & targetMask;
   }
 
   /**
-   * Reads the first and last bytes of edges {@code [start, end)}, which brings them to the cache.
+   * Brings the rows of {@code vertices[start, end)} to the cache. Each row of a sparse frontier
+   * misses it, and these loops have no unpredictable branch, so their misses overlap.
    */
-  public long prefetchEdges(int start, int end) {
-    long sum = getTarget(start) + getTarget(Math.max(start, end - 1));
-    if (weightsAddress != 0) {
-      int last = Math.max(start, end - 1);
-      sum +=
-          NativeMemory.getLong(weightsAddress, start)
-              + NativeMemory.getLong(weightsAddress, last)
-              + NativeMemory.getLong(weightsAddress, (start + last) >>> 1);
+  public void prefetchRows(long vertices, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      sum += getFirstEdge((int) NativeMemory.getLong(vertices, index));
     }
-    return sum;
+    for (int index = start; index < end; index++) {
+      int vertex = (int) NativeMemory.getLong(vertices, index);
+      int first = getFirstEdge(vertex);
+      int last = Math.max(first, getFirstEdge(vertex + 1) - 1);
+      sum += getTarget(first) + getTarget(last);
+      if (weightsAddress != 0) {
+        sum +=
+            NativeMemory.getLong(weightsAddress, first)
+                + NativeMemory.getLong(weightsAddress, last)
+                + NativeMemory.getLong(weightsAddress, (first + last) >>> 1);
+      }
+    }
+    prefetchSum = sum;
   }
 
   /**
@@ -87,13 +107,49 @@ public final class Adjacency implements AutoCloseable {
     int edge = start;
     // Most rows are short, and a loop that the compiler cannot count has no set-up cost.
     for (long offset = (long) start * step; offset != endOffset; offset += step, edge++) {
-      long target = (NativeMemory.getLongAtOffset(targets, offset >>> 3) >>> (offset & 7)) & mask;
+      long target = (NativeMemory.getLong(targets + (offset >>> 3), 0) >>> (offset & 7)) & mask;
       int word = (int) (target >>> 6);
       if ((NativeMemory.getLong(bitmap, word) >>> target & 1) != 0) {
         break;
       }
     }
     return edge;
+  }
+
+  /** Sets the bit of each target of the {@code count} vertices in the int64 array. */
+  public void markTargets(long vertices, int count, long bitmap) {
+    for (int start = 0; start < count; start += PREFETCH_ROW_COUNT) {
+      int end = Math.min(count, start + PREFETCH_ROW_COUNT);
+      prefetchRows(vertices, start, end);
+      for (int index = start; index < end; index++) {
+        int vertex = (int) NativeMemory.getLong(vertices, index);
+        markRow(getFirstEdge(vertex), getFirstEdge(vertex + 1), bitmap);
+      }
+    }
+  }
+
+  private void markRow(int start, int end, long bitmap) {
+    long targets = targetsAddress;
+    long mask = targetMask;
+    int step = targetBitCount;
+    long endOffset = (long) end * step;
+    for (long offset = (long) start * step; offset != endOffset; offset += step) {
+      long target = (NativeMemory.getLong(targets + (offset >>> 3), 0) >>> (offset & 7)) & mask;
+      int word = (int) (target >>> 6);
+      NativeMemory.setLong(bitmap, word, NativeMemory.getLong(bitmap, word) | 1L << target);
+    }
+  }
+
+  /** Returns the search of these rows, which the first call builds. */
+  public RowSearch getRowSearch() {
+    if (rowSearch == null) {
+      rowSearch =
+          new RowSearch(
+              this,
+              targetBitCount,
+              buffers.addBuffer(NativeBuffer.allocate((long) vertexCount * Long.BYTES)));
+    }
+    return rowSearch;
   }
 
   /** Returns the edge's weight, or 1 if no weights were loaded. */

@@ -209,8 +209,9 @@ public final class ProgramSchema implements Schema {
     for (ChannelSpec channel : channels) {
       ChannelSpec.Monotone monotone = channel.monotone();
       if (monotone != null) {
-        // The shard's part of the candidate table.
-        columnCount++;
+        // The shard's part of the candidate table, and the heads of each reverse edge list. No
+        // checkpoint copies them, so each count stands for two.
+        columnCount += monotone.edges().getDirection() == EdgeDirection.BOTH ? 2 : 1;
         // Without an edge function, receivers also read the reverse edges.
         edgeLists.add(
             monotone.edges().getWeighted()
@@ -276,6 +277,15 @@ public final class ProgramSchema implements Schema {
                 + name
                 + "' is monotone, so it needs a direction and a MIN or MAX combiner, and cannot be"
                 + " always dense");
+      }
+      for (ChannelSpec other : channels) {
+        if (other.monotone() != null
+            && other.monotone().property() == monotoneProperty
+            && other.reducer() != reducer) {
+          throw new IllegalArgumentException(
+              "monotone channels '%s' and '%s' have the same property, so they need the same combiner"
+                  .formatted(other.name(), name));
+        }
       }
       monotone = new ChannelSpec.Monotone(monotoneProperty, key);
       key = null;

@@ -244,8 +244,11 @@ final class Shard implements AutoCloseable {
     }
     for (int index = 0; index < partitions.length; index++) {
       Partition partition = partitions[index];
-      for (long bits : partition.getResult().aggregates()) {
-        report.addAggregates(bits);
+      // An idle partition has only identities, which change no aggregate.
+      if (partition.getResult().computedVertexCount() > 0) {
+        for (long bits : partition.getResult().aggregates()) {
+          report.addAggregates(bits);
+        }
       }
       report
           .setDigest(report.getDigest() + partition.getResult().digest())

@@ -1,0 +1,127 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.Objects;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+/** Delivers the best message of a monotone channel to each vertex whose property it improves. */
+public final class MonotoneReader extends CombinedReader {
+  private final MonotoneChannel monotone;
+  private final ScratchBuffer messageScratch = new ScratchBuffer();
+  private final ScratchBuffer sourceScratch = new ScratchBuffer();
+  // Between partitions, this many results are absent.
+  private int clearedCount;
+  private int capacity;
+  private int vertexCount;
+  private long firstIndex;
+  private long bounds;
+
+  MonotoneReader(BoundChannel channel) {
+    super(channel);
+    this.monotone = Objects.requireNonNull(channel.monotone());
+  }
+
+  /** Keeps {@code rank} if it improves the vertex's property and its earlier messages. */
+  public void offerRank(int vertex, long rank) {
+    long best = getLong(hasPointToPointMessage(vertex) ? results : bounds, vertex);
+    if (rank < monotone.toRank(best)) {
+      setLong(results, vertex, monotone.toBits(rank));
+      markReceived(vertex);
+    }
+  }
+
+  /** Offers messages that are keyed by dense global index. */
+  public void offerMessages(MessageRun run) {
+    for (int index = 0; index < run.count(); index++) {
+      offerRank(
+          (int) (getLong(run.keys(), index) - firstIndex),
+          monotone.toRank(getLong(run.values(), index)));
+    }
+  }
+
+  /** Offers {@code rank} to the vertices of a bitmap word. */
+  public void offerWord(int word, long vertexBits, long rank) {
+    long received = getLong(receivedBits, word);
+    for (long bits = vertexBits & received; bits != 0; bits &= bits - 1) {
+      offerRank(word * Long.SIZE + Long.numberOfTrailingZeros(bits), rank);
+    }
+    acceptRank(word, selectImprovable(word, vertexBits & ~received, rank), rank);
+  }
+
+  /** Writes a bitmap of the vertices whose property {@code rank} improves. */
+  public void findImprovable(long rank, long bitmap) {
+    for (int start = 0; start < vertexCount; start += Long.SIZE) {
+      long vertexBits = -1L >>> -Math.min(Long.SIZE, vertexCount - start);
+      setLong(bitmap, start >>> 6, selectImprovable(start >>> 6, vertexBits, rank));
+    }
+  }
+
+  /** Returns the vertices of a bitmap word whose property {@code rank} improves. */
+  private long selectImprovable(int word, long vertexBits, long rank) {
+    long block = bounds + (long) word * Long.SIZE * Long.BYTES;
+    long improvable = 0;
+    for (long bits = vertexBits; bits != 0; bits &= bits - 1) {
+      long bound = monotone.toRank(getLong(block, Long.numberOfTrailingZeros(bits)));
+      improvable |= CandidateTable.maskLess(rank, bound) & bits & -bits;
+    }
+    return improvable;
+  }
+
+  /**
+   * Delivers {@code rank} to the vertices of a bitmap word, as their first and improving message.
+   */
+  public void acceptRank(int word, long vertexBits, long rank) {
+    long message = monotone.toBits(rank);
+    long block = results + (long) word * Long.SIZE * Long.BYTES;
+    for (long bits = vertexBits; bits != 0; bits &= bits - 1) {
+      setLong(block, Long.numberOfTrailingZeros(bits), message);
+    }
+    setLong(receivedBits, word, getLong(receivedBits, word) | vertexBits);
+  }
+
+  @Override
+  void readInput(Partition partition, ChannelInput input, long values) {
+    vertexCount = partition.getTopology().getVertexCount();
+    if (vertexCount > clearedCount) {
+      clearedCount = 0;
+      results = messageScratch.reserveLongs(vertexCount);
+      NativeMemory.fillLongs(results, vertexCount, absentBits);
+      capacity = vertexCount;
+    }
+    clearedCount = 0;
+    firstIndex = partition.getTopology().getFirstVertexIndex();
+    bounds = monotone.getBoundsAddress(partition);
+    if (input.candidates() != null) {
+      input.candidates().offerCandidates(partition, this, sourceScratch);
+    }
+    input.runs().forEach(this::offerMessages);
+  }
+
+  /** Removes the messages, and fails the job if a vertex's property is still worse than its own. */
+  void closePartition(Partition partition, int superstep) {
+    int wordCount = partition.getWordCount();
+    for (int word = 0; word < wordCount; word++) {
+      for (long bits = getLong(receivedBits, word); bits != 0; bits &= bits - 1) {
+        int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        long message = getLong(results, vertex);
+        long bound = getLong(bounds, vertex);
+        if (message != bound && monotone.isBetter(message, bound)) {
+          throw monotone.describeViolation(
+              partition.getTopology(), vertex, superstep, bound, "its message", message);
+        }
+        setLong(results, vertex, absentBits);
+      }
+    }
+    clearedCount = capacity;
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    messageScratch.close();
+    sourceScratch.close();
+  }
+}
