@@ -20,7 +20,6 @@ import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.WriteOutput;
-import org.lorvik.engine.shard.LoadedPartitions;
 import org.lorvik.engine.shard.LogSink;
 import org.lorvik.engine.shard.ShardSet;
 
@@ -133,7 +132,7 @@ final class InProcessCluster implements AutoCloseable {
   private void loadShard(int worker) throws IOException {
     ShardSet shards = workers.get(worker);
     List<ShardAssignment> ownShards = List.of(configuration.getShards(worker));
-    shards.configureShards(configuration.build(), ownShards, new LoadedPartitions(ownShards));
+    shards.configureShards(configuration.build(), ownShards, Map.of());
     subscriptions.forEach(byShard -> closeBuffers(getBuffers(byShard, worker)));
     shards.sendSubscriptions(
         worker,

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.ImportSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.VertexTable;
@@ -21,48 +22,64 @@ public final class PartitionTopology implements AutoCloseable {
   private final StoredGraph graph;
   private final int partition;
   private final long firstVertexIndex;
-  private final VertexTable vertices;
+  private final int vertexCount;
+  private final Map<LayoutKey, ImportSection> imports = new HashMap<>();
   private final Map<LayoutKey, PartitionLayout> layouts = new HashMap<>();
   // Indexed by direction and by whether the weights are loaded.
   private final @Nullable Adjacency[] edgeLists = new Adjacency[4];
-
-  // The constructor's caller retries its reads.
+  private @Nullable VertexTable vertices;
+  // The caller of loadSections retries its reads.
   private ReadRetryPolicy retryPolicy = ReadRetryPolicy.NONE;
 
-  /**
-   * Loads the vertices, and the layouts and edge lists that {@code channels} are known to need.
-   *
-   * @param laterRetryPolicy applies to the edge lists that are read during a superstep
-   */
-  public PartitionTopology(
-      StoredGraph graph,
-      int partition,
-      long firstVertexIndex,
-      List<BoundChannel> channels,
-      ReadRetryPolicy laterRetryPolicy)
+  /** Loads only the imports of {@code channels}, which suffice to subscribe. */
+  public PartitionTopology(StoredGraph graph, int partition, List<BoundChannel> channels)
       throws IOException {
     this.graph = graph;
     this.partition = partition;
-    this.firstVertexIndex = firstVertexIndex;
-    this.vertices = graph.loadVertices(partition);
+    this.firstVertexIndex = graph.getFirstVertexIndexes()[partition];
+    this.vertexCount = (int) (graph.getFirstVertexIndexes()[partition + 1] - firstVertexIndex);
     try {
       for (BoundChannel channel : channels) {
         LayoutKey key = channel.layoutKey();
-        if (key != null && !layouts.containsKey(key)) {
-          layouts.put(key, graph.loadLayout(partition, key));
-        }
-        if (channel.monotone() != null) {
-          channel.monotone().loadEdges(this);
-        }
-        if (key != null && !channel.spec().alwaysDense()) {
-          channel.getEdgeDirections().forEach(edges -> getEdges(edges, key.getWeighted()));
+        if (key != null && !imports.containsKey(key)) {
+          imports.put(key, graph.loadImports(partition, key));
         }
       }
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
     }
+  }
+
+  /**
+   * Loads the vertices, and the layouts and edge lists that {@code channels} are known to need,
+   * unless an earlier call has. Only {@link #decodeImports} may run concurrently.
+   *
+   * @param laterRetryPolicy applies to the edge lists that are read during a superstep
+   */
+  public void loadSections(List<BoundChannel> channels, ReadRetryPolicy laterRetryPolicy)
+      throws IOException {
+    if (vertices == null) {
+      vertices = graph.loadVertices(partition);
+    }
+    for (BoundChannel channel : channels) {
+      LayoutKey key = channel.layoutKey();
+      if (key != null && !layouts.containsKey(key)) {
+        layouts.put(key, graph.loadLayout(partition, key));
+      }
+      if (channel.monotone() != null) {
+        channel.monotone().loadEdges(this);
+      }
+      if (key != null && !channel.spec().alwaysDense()) {
+        channel.getEdgeDirections().forEach(edges -> getEdges(edges, key.getWeighted()));
+      }
+    }
     retryPolicy = laterRetryPolicy;
+  }
+
+  /** Returns the ascending global slots that this partition reads in a layout. */
+  public long[] decodeImports(LayoutKey key) {
+    return Objects.requireNonNull(imports.get(key)).decodeSlots();
   }
 
   public int getPartition() {
@@ -74,7 +91,7 @@ public final class PartitionTopology implements AutoCloseable {
   }
 
   public int getVertexCount() {
-    return vertices.getVertexCount();
+    return vertexCount;
   }
 
   public boolean containsIndex(long vertexIndex) {
@@ -82,7 +99,7 @@ public final class PartitionTopology implements AutoCloseable {
   }
 
   public VertexTable getVertices() {
-    return vertices;
+    return Objects.requireNonNull(vertices);
   }
 
   public PartitionLayout getLayout(LayoutKey key) {
@@ -91,10 +108,11 @@ public final class PartitionTopology implements AutoCloseable {
 
   /** Returns the dense global index of a vertex that a message names. */
   public long findVertexIndex(long id) {
+    long ids = getVertices().getIdsAddress();
     int low = 0;
     for (int high = getVertexCount(); low < high; ) {
       int middle = (low + high) >>> 1;
-      long middleId = NativeMemory.getLong(vertices.getIdsAddress(), middle);
+      long middleId = NativeMemory.getLong(ids, middle);
       if (middleId == id) {
         return firstVertexIndex + middle;
       } else if (middleId < id) {
@@ -127,7 +145,10 @@ public final class PartitionTopology implements AutoCloseable {
 
   @Override
   public void close() {
-    vertices.close();
+    if (vertices != null) {
+      vertices.close();
+    }
+    imports.values().forEach(ImportSection::close);
     layouts.values().forEach(PartitionLayout::close);
     for (Adjacency edges : edgeLists) {
       if (edges != null) {

@@ -40,11 +40,13 @@ final class EpochBarrier {
   private final Map<Long, String> storageErrors = new LinkedHashMap<>();
   // The owners whose superstep waits for storage.
   private final Set<Long> blockedOwners = new HashSet<>();
+  // The owners that have synced, but still read an adopted shard.
+  private final Set<Long> loadingOwners = new HashSet<>();
   private final OutputManifest.Builder output = OutputManifest.newBuilder();
   private boolean isSynced;
   private boolean isRecovering;
   private boolean isHeld;
-  private long syncedNanos;
+  private long loadedNanos;
   private int outputRoundCount;
   private int recoveryTarget;
   private int nextSuperstep;
@@ -83,7 +85,11 @@ final class EpochBarrier {
   /** Returns why no superstep can run, or "". */
   String getPauseReason() {
     if (storageErrors.isEmpty()
-        || (isSynced && outputRoundCount == 0 && !isHeld && blockedOwners.isEmpty())) {
+        || (isSynced
+            && outputRoundCount == 0
+            && !isHeld
+            && blockedOwners.isEmpty()
+            && loadingOwners.isEmpty())) {
       return isHeld && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
           : "";
@@ -109,6 +115,10 @@ final class EpochBarrier {
       if (isNormalSuperstep(message.getSuperstepDone().getReports(0).getSuperstep())) {
         owners.addMeasurements(worker, message.getSuperstepDone());
       }
+    } else if (message.hasLoaded()) {
+      loadingOwners.remove(incarnation);
+      storageErrors.remove(incarnation);
+      loadedNanos = job.context.scheduler.getMonotonicNanos();
     } else if (message.hasPreloaded()) {
       moves.confirmPreload(incarnation);
     } else if (message.hasCheckpointWritten()) {
@@ -118,6 +128,9 @@ final class EpochBarrier {
       blockedOwners.remove(incarnation);
       storageErrors.remove(incarnation);
       addProgress(message.getSynced());
+      if (message.getSynced().getIsLoading()) {
+        loadingOwners.add(incarnation);
+      }
       TopValues.mergeOutput(output, message.getOutputWritten(), job.getRun().getTopCount());
     }
   }
@@ -138,7 +151,7 @@ final class EpochBarrier {
       finishSync();
     }
     completeSupersteps();
-    if (isRecovering && progress.getMinSuperstep() >= recoveryTarget) {
+    if (isRecovering && loadingOwners.isEmpty() && progress.getMinSuperstep() >= recoveryTarget) {
       completeRecovery();
     }
     records.checkLimit();
@@ -173,11 +186,11 @@ final class EpochBarrier {
 
   private void finishSync() {
     isSynced = true;
-    syncedNanos = job.context.scheduler.getMonotonicNanos();
+    loadedNanos = job.context.scheduler.getMonotonicNanos();
     records.adoptRecords(handedRecords);
     records.markLoaded();
     if (records.getCount() == 0) {
-      job.speeds.setLoadMillis((syncedNanos - startNanos) / 1e6);
+      job.speeds.setLoadMillis((loadedNanos - startNanos) / 1e6);
     }
     recoveryTarget = Math.max(progress.getMaxSuperstep(), records.getCount() - 1);
   }
@@ -207,8 +220,8 @@ final class EpochBarrier {
             .setCompleteRecovery(
                 RecoveryCompleted.newBuilder()
                     .setEpoch(owners.getEpoch())
-                    .setReloadMs((syncedNanos - startNanos) / 1e6)
-                    .setRedoMs((now - syncedNanos) / 1e6)),
+                    .setReloadMs((loadedNanos - startNanos) / 1e6)
+                    .setRedoMs((now - loadedNanos) / 1e6)),
         () -> {});
   }
 

@@ -65,8 +65,7 @@ final class DenseInbox implements AutoCloseable {
   }
 
   /** Computes the union of the partitions' imports. */
-  void buildIndex() {
-    ParallelExecutor executor = context.executor;
+  void buildIndex(ParallelExecutor executor) {
     SlotWindow[] windows = new SlotWindow[executor.getThreadCount()];
     Arrays.setAll(windows, _ -> new SlotWindow(windowBits));
     executor.runLoop(

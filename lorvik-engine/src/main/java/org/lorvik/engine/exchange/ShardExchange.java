@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
+import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.log.LogSegment;
@@ -23,7 +24,10 @@ public final class ShardExchange implements AutoCloseable {
   private final List<DenseInbox> denseInboxes = new ArrayList<>();
   private ShardAssignment shard;
 
-  /** Creates an exchange that needs {@link #addPartition} and {@link #buildInboxes} next. */
+  /**
+   * Creates an exchange that needs {@link #addPartition} and {@link #buildInboxes} next. All three
+   * may run beside a superstep, so they use neither the context's executor nor its scratch space.
+   */
   public ShardExchange(ExchangeContext context, ShardAssignment shard) {
     this.context = context;
     this.shard = shard;
@@ -48,9 +52,7 @@ public final class ShardExchange implements AutoCloseable {
     Map<LayoutKey, long[]> imports = new HashMap<>();
     for (DenseInbox inbox : denseInboxes) {
       inbox.addPartition(
-          partitionIndex,
-          imports.computeIfAbsent(
-              inbox.getLayoutKey(), key -> topology.getLayout(key).readImports()));
+          partitionIndex, imports.computeIfAbsent(inbox.getLayoutKey(), topology::decodeImports));
     }
   }
 
@@ -61,8 +63,8 @@ public final class ShardExchange implements AutoCloseable {
     sparseExchanges.forEach(SparseExchange::resetState);
   }
 
-  public void buildInboxes() {
-    denseInboxes.forEach(DenseInbox::buildIndex);
+  public void buildInboxes(ParallelExecutor executor) {
+    denseInboxes.forEach(inbox -> inbox.buildIndex(executor));
   }
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */

@@ -1,10 +1,8 @@
 package org.lorvik.engine.graph;
 
 import java.io.IOException;
-import java.lang.foreign.ValueLayout;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.SectionKind;
@@ -16,8 +14,8 @@ import org.lorvik.engine.proto.SectionKind;
  * the imports follow in order. A row's entries ascend, with ties ordered by weight bits.
  *
  * <p>EXPORTS holds the direct count, the direct vertices and the rows of the partials, which a
- * counted layout precedes with their count and targets. IMPORTS holds delta-coded global slots.
- * ROWS holds one row per vertex.
+ * counted layout precedes with their count and targets. IMPORTS is an {@link ImportSection}. ROWS
+ * holds one row per vertex.
  */
 public final class PartitionLayout implements AutoCloseable {
   private final OwnedBuffers buffers;
@@ -29,7 +27,6 @@ public final class PartitionLayout implements AutoCloseable {
   private final @Nullable PlainRows countedRows;
   private final @Nullable SlicedRows slicedRows;
   private final @Nullable PlainRows plainRows;
-  private final NativeBuffer importsSection;
 
   PartitionLayout(OwnedBuffers buffers, SectionTable table, int partition, LayoutKey key)
       throws IOException {
@@ -50,7 +47,6 @@ public final class PartitionLayout implements AutoCloseable {
                 false)
             : null;
     importCount = table.getElementCount(SectionKind.IMPORTS, partition);
-    importsSection = buffers.addBuffer(table.loadSection(SectionKind.IMPORTS, partition));
     long rowsAddress = buffers.loadPayload(table, SectionKind.ROWS, partition);
     slicedRows = key.getCombined() ? new SlicedRows(rowsAddress, key.getWeighted()) : null;
     plainRows = key.getCombined() ? null : new PlainRows(rowsAddress, key.getWeighted());
@@ -86,13 +82,6 @@ public final class PartitionLayout implements AutoCloseable {
 
   public int getImportCount() {
     return importCount;
-  }
-
-  /** Returns the ascending global slots that this partition reads. Thread-safe. */
-  public long[] readImports() {
-    try (NativeBuffer imports = DeltaCoding.decodeValues(importsSection, importCount)) {
-      return imports.getSegment().toArray(ValueLayout.JAVA_LONG_UNALIGNED);
-    }
   }
 
   public SlicedRows getSlicedRows() {

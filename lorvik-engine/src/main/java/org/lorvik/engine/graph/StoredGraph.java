@@ -177,6 +177,10 @@ public final class StoredGraph {
                 buffers, table, partition, getVertexCount(), withWeights && isWeighted()));
   }
 
+  public ImportSection loadImports(int partition, LayoutKey key) throws IOException {
+    return new ImportSection(getLayoutTable(key), partition);
+  }
+
   public PartitionLayout loadLayout(int partition, LayoutKey key) throws IOException {
     return OwnedBuffers.runLoader(
         buffers -> new PartitionLayout(buffers, getLayoutTable(key), partition, normalizeKey(key)));

@@ -1,17 +1,14 @@
 package org.lorvik.engine.shard;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
@@ -28,10 +25,8 @@ final class Shard implements AutoCloseable {
   private final JobContext context;
 
   private final LogSink logSink;
-  private final PartitionTopology[] topologies;
+  private final ShardPartitions contents;
   private final Partition[] partitions;
-  // What each partition had computed in the shard that it came from.
-  private final int[] inheritedComputeCounts;
   private final ShardExchange exchange;
   private ShardAssignment assignment;
   private ShardSender sender;
@@ -40,28 +35,27 @@ final class Shard implements AutoCloseable {
   private int completedSuperstep;
   private boolean hasSentEarly;
 
-  /** Loads the partitions and restores {@code checkpoint}, or the initial state without one. */
+  /** Takes {@code contents}, which were restored from {@code checkpoint}, and {@code exchange}. */
   Shard(
       JobContext context,
       ShardAssignment assignment,
       @Nullable CheckpointManifest checkpoint,
-      LoadedPartitions loaded,
+      ShardPartitions contents,
+      ShardExchange exchange,
       LogSink logSink) {
     this.context = context;
     this.assignment = assignment;
     this.logSink = logSink;
-    this.topologies = new PartitionTopology[assignment.getPartitionCount()];
-    this.partitions = new Partition[topologies.length];
-    this.inheritedComputeCounts = new int[topologies.length];
-    this.exchange = new ShardExchange(context.exchange, assignment);
+    this.contents = contents;
+    this.partitions = contents.partitions;
     this.sender = new ShardSender(context, assignment.getId(), exchange, partitions, logSink);
-    try {
-      restoreState(checkpoint, loaded);
-      exchange.buildInboxes();
-    } catch (RuntimeException exception) {
-      close();
-      throw exception;
-    }
+    this.exchange = exchange;
+    this.completedSuperstep = getRestoredSuperstep(checkpoint);
+  }
+
+  /** Returns the superstep of {@code checkpoint}, or -1 for the initial state. */
+  static int getRestoredSuperstep(@Nullable CheckpointManifest checkpoint) {
+    return checkpoint == null ? -1 : checkpoint.getSuperstep();
   }
 
   boolean hasSameRange(ShardAssignment other) {
@@ -76,16 +70,14 @@ final class Shard implements AutoCloseable {
     assignment = newAssignment;
     exchange.setShard(newAssignment);
     reports.clear();
-    restoreState(checkpoint, new LoadedPartitions(List.of()));
+    completedSuperstep = getRestoredSuperstep(checkpoint);
+    contents.discardStates();
+    contents.readPartitions(checkpoint, () -> false);
   }
 
-  /** Closes this shard, but leaves its partitions to {@code loaded}. */
-  void retireShard(LoadedPartitions loaded) {
-    for (Partition partition : partitions) {
-      loaded.addPartition(partition, completedSuperstep);
-    }
-    Arrays.fill(partitions, null);
-    Arrays.fill(topologies, null);
+  /** Closes this shard, but leaves its partitions to {@code retired}. */
+  void retireShard(RetiredPartitions retired) {
+    contents.retirePartitions(retired, completedSuperstep);
     close();
   }
 
@@ -184,49 +176,7 @@ final class Shard implements AutoCloseable {
   public void close() {
     sender.close();
     exchange.close();
-    for (int index = 0; index < partitions.length; index++) {
-      if (partitions[index] != null) {
-        partitions[index].close();
-      }
-      if (topologies[index] != null) {
-        topologies[index].close();
-      }
-    }
-  }
-
-  private void restoreState(@Nullable CheckpointManifest checkpoint, LoadedPartitions loaded) {
-    completedSuperstep = checkpoint == null ? -1 : checkpoint.getSuperstep();
-    CheckpointReader reader = context.openCheckpoint(checkpoint);
-    context.runStorageLoop(
-        context.getStateLocation(checkpoint),
-        partitions.length,
-        (_, index) -> loadPartition(index, reader, loaded));
-  }
-
-  private void loadPartition(int index, @Nullable CheckpointReader reader, LoadedPartitions loaded)
-      throws IOException {
-    if (topologies[index] == null) {
-      int id = assignment.getFirstPartition() + index;
-      LoadedPartitions.Entry entry = loaded.takeEntry(id);
-      if (entry == null) {
-        topologies[index] = context.loadTopology(id);
-      } else {
-        partitions[index] = entry.partition();
-        topologies[index] = entry.partition().getTopology();
-      }
-      exchange.addPartition(index, topologies[index]);
-      if (entry != null && entry.superstep() == completedSuperstep) {
-        inheritedComputeCounts[index] = entry.partition().getComputeCount();
-        return;
-      }
-    }
-    inheritedComputeCounts[index] = 0;
-    Partition previous = partitions[index];
-    partitions[index] = null;
-    if (previous != null) {
-      previous.close();
-    }
-    partitions[index] = context.restorePartition(topologies[index], reader);
+    contents.close();
   }
 
   private void checkSuperstep(int expectedSuperstep) {
@@ -255,7 +205,7 @@ final class Shard implements AutoCloseable {
           .setComputedVertexCount(
               report.getComputedVertexCount() + partition.getResult().computedVertexCount())
           .setHasActiveVertex(report.getHasActiveVertex() || partition.hasActiveVertex())
-          .addComputeCounts(partition.getComputeCount() - inheritedComputeCounts[index]);
+          .addComputeCounts(contents.getComputeCount(index));
     }
     for (int channel = 0; channel < context.channels.size(); channel++) {
       long frontierSize = 0;

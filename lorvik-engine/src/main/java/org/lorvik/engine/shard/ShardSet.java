@@ -53,7 +53,8 @@ public final class ShardSet implements AutoCloseable {
   private volatile IntPredicate isAnnounced = _ -> true;
   // Shards whose superstep was cancelled, which left only their topology usable.
   private final Set<Integer> interruptedIds = new HashSet<>();
-  // The shard that is loading or computing.
+  private Map<Integer, ShardLoad> backgroundLoads = Map.of();
+  // The shard that is computing.
   private volatile @Nullable Integer unfinishedId;
   private volatile @Nullable JobContext context;
   private @Nullable RuntimeException permanentFailure;
@@ -88,33 +89,36 @@ public final class ShardSet implements AutoCloseable {
         ownShards.stream().map(ShardAssignment::getId).collect(Collectors.toSet())::contains;
   }
 
-  /** Reads new shards' partitions ahead of {@link #configureShards}, beside any other operation. */
-  public void readPartitions(
-      Configure configuration,
-      List<ShardAssignment> newShards,
-      LoadedPartitions loaded,
-      BooleanSupplier isObsolete) {
+  /** Returns a load that has run no step, or null before the first configuration. Thread-safe. */
+  public @Nullable ShardLoad createLoad(ShardAssignment assignment, BooleanSupplier isObsolete) {
     JobContext current = context;
-    if (current != null) {
-      current.readPartitions(newShards, getCheckpoint(configuration), loaded, isObsolete);
-    }
+    return current == null ? null : new ShardLoad(current, assignment, isObsolete);
   }
 
   /**
-   * Keeps or loads {@code ownShards}, drops all others, and returns their progress. Empties {@code
-   * loaded}.
+   * Keeps or loads {@code ownShards}, drops all others, and returns their progress.
+   *
+   * @param loads by shard id, the loads that run in the background. Those shards can only subscribe
+   *     until {@link #finishLoad}. The caller closes the loads.
    */
   public List<ShardReport> configureShards(
-      Configure configuration, List<ShardAssignment> ownShards, LoadedPartitions loaded)
+      Configure configuration, List<ShardAssignment> ownShards, Map<Integer, ShardLoad> loads)
       throws IOException {
-    try (loaded) {
-      replaceShards(configuration, ownShards, loaded);
+    backgroundLoads = loads;
+    try (RetiredPartitions retired = new RetiredPartitions(ownShards)) {
+      replaceShards(configuration, ownShards, retired);
     }
     return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
   }
 
+  /** Completes a background load whose steps have ended, unless its shard exists already. */
+  public void finishLoad(int shardId, Configure configuration) {
+    shards.computeIfAbsent(
+        shardId, id -> getBackgroundLoad(id).finishShard(getCheckpoint(configuration), logSink));
+  }
+
   private void replaceShards(
-      Configure configuration, List<ShardAssignment> ownShards, LoadedPartitions loaded)
+      Configure configuration, List<ShardAssignment> ownShards, RetiredPartitions retired)
       throws IOException {
     if (permanentFailure != null) {
       throw permanentFailure;
@@ -144,7 +148,7 @@ public final class ShardSet implements AutoCloseable {
         shard.close();
       } else if (successor == null) {
         shards.remove(id);
-        shard.retireShard(loaded);
+        shard.retireShard(retired);
       } else if (successor.getId() != id) {
         shards.remove(id);
         rollBackShard(shard, successor, checkpoint);
@@ -154,17 +158,24 @@ public final class ShardSet implements AutoCloseable {
       releaseLog(checkpoint.getSuperstep());
     }
     for (ShardAssignment assignment : ownShards) {
-      if (!shards.containsKey(assignment.getId())) {
-        ShardLimits.checkShard(context.graph, context.channels, assignment);
-        unfinishedId = assignment.getId();
-        shards.put(assignment.getId(), new Shard(context, assignment, checkpoint, loaded, logSink));
-        unfinishedId = null;
+      int id = assignment.getId();
+      if (backgroundLoads.containsKey(id)) {
+        getBackgroundLoad(id).buildExchange();
+      } else if (!shards.containsKey(id)) {
+        try (ShardLoad load = new ShardLoad(context, assignment, () -> !isAnnounced.test(id))) {
+          load.takePartitions(retired, checkpoint);
+          shards.put(id, load.finishShard(checkpoint, logSink));
+        }
       }
     }
   }
 
   public void sendSubscriptions(int shardId, List<ShardAssignment> sources, PayloadSink sink) {
-    getShard(shardId).sendSubscriptions(sources, sink);
+    if (shards.containsKey(shardId)) {
+      getShard(shardId).sendSubscriptions(sources, sink);
+    } else {
+      getBackgroundLoad(shardId).getExchange().sendSubscriptions(sources, sink);
+    }
   }
 
   /** Sends a shard's outboxes of {@code superstep}, from memory or from its log. */
@@ -248,8 +259,13 @@ public final class ShardSet implements AutoCloseable {
     }
   }
 
-  private static @Nullable CheckpointManifest getCheckpoint(Configure configuration) {
+  /** Returns what new shards restore, or null if they start from the input. */
+  public static @Nullable CheckpointManifest getCheckpoint(Configure configuration) {
     return configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
+  }
+
+  private ShardLoad getBackgroundLoad(int id) {
+    return Objects.requireNonNull(backgroundLoads.get(id));
   }
 
   private Shard getShard(int id) {

@@ -1,22 +1,16 @@
 package org.lorvik.engine.worker;
 
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
-import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
-import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.TakeCheckpoint;
@@ -24,7 +18,7 @@ import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
-import org.lorvik.engine.shard.LoadedPartitions;
+import org.lorvik.engine.shard.ShardLoad;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,16 +35,13 @@ final class WorkerEpoch {
   private final EpochPeers peers;
   private final EpochReceiver receiver;
   private final Queue<CoordinatorMessage> commands = new ArrayDeque<>();
-  // Unfinished supersteps in order. There are several only in a redo.
-  private final Queue<SuperstepRun> runs = new ArrayDeque<>();
+  private final EpochSteps steps;
+  private final SuperstepQueue supersteps;
   private final Round subscriptionRound;
   // The result of the load, until it is reported.
   private @Nullable List<ShardReport> loadedReports;
-  private @Nullable SuperstepRun lastRun;
-  private long runStartMillis;
-  private long busyNanos;
-  private boolean isBusy;
-  private boolean isClosed;
+  private boolean isConfigured;
+  private boolean isLoadAnnounced;
 
   WorkerEpoch(WorkerJob job, long number, Configure configuration) {
     this.job = job;
@@ -58,6 +49,9 @@ final class WorkerEpoch {
     this.configuration = configuration;
     this.peers = new EpochPeers(job.channel, number, configuration);
     this.receiver = new EpochReceiver(peers, job.resources.pool(), this::reportMemoryLimit);
+    this.steps = new EpochSteps(job, number, this::advanceCommands);
+    this.supersteps =
+        new SuperstepQueue(job, peers, receiver, steps, configuration.getRun().getMinSuperstepMs());
     this.subscriptionRound =
         peers.planRound(Frame.SUBSCRIPTION_ROUND, peers.getShards(), peers.getShards());
   }
@@ -70,14 +64,10 @@ final class WorkerEpoch {
     return peers;
   }
 
-  /**
-   * Loads the new shards, exchanges the missing subscriptions, and reports each shard's progress.
-   */
-  void loadShards(LoadedPartitions loaded) {
-    if (isClosed) {
-      loaded.close();
-      return;
-    }
+  /** Loads the new shards that have no background load, and sends the missing subscriptions. */
+  private void configureShards() {
+    isConfigured = true;
+    Map<Integer, ShardLoad> loads = job.loader.getLoadsByShardId();
     receiver.relayRound(subscriptionRound);
     Map<Integer, List<ShardAssignment>> missingExporters = new LinkedHashMap<>();
     for (ShardAssignment shard : peers.getOwnShards()) {
@@ -88,10 +78,10 @@ final class WorkerEpoch {
                   exporter -> !job.subscriptions.isAcknowledged(exporter.getId(), shard.getId()))
               .toList());
     }
-    runStep(
+    steps.runStep(
         () -> {
           List<ShardReport> reports =
-              job.shards.configureShards(configuration, peers.getOwnShards(), loaded);
+              job.shards.configureShards(configuration, peers.getOwnShards(), loads);
           try (RoundOutput output =
               new RoundOutput(peers, job.resources.pool(), subscriptionRound)) {
             missingExporters.forEach(
@@ -115,7 +105,7 @@ final class WorkerEpoch {
   }
 
   void reportMemoryLimit(String message) {
-    sendMessage(
+    steps.sendMessage(
         WorkerMessage.newBuilder()
             .setFailure(
                 Failure.newBuilder().setKind(Failure.Kind.MEMORY_LIMIT).setMessage(message)));
@@ -123,46 +113,59 @@ final class WorkerEpoch {
 
   void reportBlockedSuperstep(Failure failure) {
     LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, number, failure.getMessage());
-    sendMessage(
+    steps.sendMessage(
         WorkerMessage.newBuilder().setFailure(failure.toBuilder().setBlocksSuperstep(true)));
   }
 
   void reportUnreachablePeer(long peerIncarnation) {
     if (peers.isOwner(peerIncarnation)) {
-      sendMessage(WorkerMessage.newBuilder().setPeerUnreachable(peerIncarnation));
+      steps.sendMessage(WorkerMessage.newBuilder().setPeerUnreachable(peerIncarnation));
     }
   }
 
   void closeEpoch() {
-    isClosed = true;
+    steps.markClosed();
     receiver.close();
   }
 
   /** Starts the next step if it is ready. */
   void advanceCommands() {
-    if (isBusy || isClosed) {
+    if (!steps.canStartStep()) {
+      return;
+    }
+    if (!isConfigured) {
+      if (job.loader.canSubscribe()) {
+        configureShards();
+      }
       return;
     }
     if (loadedReports != null && receiver.hasWholeInput(subscriptionRound)) {
       job.subscriptions.addSubscriptions(receiver.takeInput(subscriptionRound));
-      sendMessage(
+      isLoadAnnounced = !job.loader.isIdle();
+      steps.sendMessage(
           WorkerMessage.newBuilder()
               .setSynced(
-                  createProgress(loadedReports)
+                  steps
+                      .createProgress(loadedReports)
+                      .setIsLoading(isLoadAnnounced)
                       .addAllUncommittedRecords(job.getUncommittedRecords())));
       loadedReports = null;
     }
     while (!commands.isEmpty() && commands.element().hasRunSuperstep()) {
       // No superstep starts before every owner has synced, and so has stored its subscriptions.
       job.subscriptions.markAcknowledged(peers.getOwnShards(), peers.getShardIds());
-      SuperstepRun run = new SuperstepRun(job, peers, commands.remove().getRunSuperstep(), lastRun);
-      lastRun = run;
-      runs.add(run);
-      receiver.relayRound(run.getRound());
+      supersteps.addSuperstep(commands.remove().getRunSuperstep());
     }
-    if (!runs.isEmpty()) {
-      advanceSupersteps();
-    } else if (!commands.isEmpty()) {
+    ShardAssignment loadedShard = job.loader.findEndedLoad();
+    if (loadedShard != null) {
+      finishLoad(loadedShard);
+      return;
+    }
+    supersteps.advanceSupersteps();
+    if (steps.canStartStep()
+        && supersteps.isEmpty()
+        && job.loader.isIdle()
+        && !commands.isEmpty()) {
       CoordinatorMessage command = commands.remove();
       if (command.hasTakeCheckpoint()) {
         takeCheckpoint(command.getTakeCheckpoint());
@@ -172,59 +175,27 @@ final class WorkerEpoch {
     }
   }
 
-  private void advanceSupersteps() {
-    SuperstepRun first = runs.element();
-    if (first.markStarted()) {
-      runStartMillis = job.channel.scheduler.getMonotonicMillis();
-      busyNanos = 0;
-    }
-    if (first.isDelivered() && first.getOwnTargets().isEmpty()) {
-      runs.remove();
-      advanceCommands();
-    } else if (first.isDelivered() && first.hasWholeInput(receiver)) {
-      runs.remove();
-      long endMillis = runStartMillis + configuration.getRun().getMinSuperstepMs();
-      runStep(first.prepareCompute(receiver), reports -> reportSuperstep(reports, endMillis));
-    } else {
-      startNextDelivery();
-    }
+  private void finishLoad(ShardAssignment shard) {
+    steps.runStep(
+        () -> {
+          job.shards.finishLoad(shard.getId(), configuration);
+          return true;
+        },
+        _ -> {
+          job.loader.removeLoad(shard);
+          reportEndOfLoad();
+        });
   }
 
-  /** While a redo waits for input, the shards that take no part in it deliver later supersteps. */
-  private void startNextDelivery() {
-    Set<ShardAssignment> redoingShards = new HashSet<>();
-    for (SuperstepRun run : runs) {
-      List<ShardAssignment> readyShards = run.selectUndeliveredShards(redoingShards);
-      if (!readyShards.isEmpty()) {
-        if (!job.logWriter.isBacklogged()) {
-          runStep(run.prepareDelivery(readyShards), _ -> {});
-        }
-        return;
-      }
-      redoingShards.addAll(run.getOwnTargets());
-    }
-  }
-
-  private void reportSuperstep(List<ShardReport> reports, long endMillis) {
-    long remainingMillis = endMillis - job.channel.scheduler.getMonotonicMillis();
-    isBusy = remainingMillis > 0;
-    if (isBusy) {
-      job.channel.scheduler.scheduleCallback(
-          remainingMillis,
-          () -> {
-            reportSuperstep(reports, endMillis);
-            advanceCommands();
-          });
-    } else {
-      job.lastBusyMillis = busyNanos / 1e6;
-      sendMessage(
-          WorkerMessage.newBuilder()
-              .setSuperstepDone(createProgress(reports).setBusyMs(job.lastBusyMillis)));
+  private void reportEndOfLoad() {
+    if (isLoadAnnounced && job.loader.isIdle()) {
+      isLoadAnnounced = false;
+      steps.sendMessage(WorkerMessage.newBuilder().setLoaded(true));
     }
   }
 
   private void takeCheckpoint(TakeCheckpoint request) {
-    runStep(
+    steps.runStep(
         () -> job.shards.takeSnapshots(request.getSuperstep()),
         snapshots -> uploadCheckpoint(request, snapshots, 1));
   }
@@ -232,7 +203,7 @@ final class WorkerEpoch {
   private void uploadCheckpoint(
       TakeCheckpoint request, List<ShardSnapshot> snapshots, int attemptCount) {
     Runnable freeSnapshots = () -> snapshots.forEach(ShardSnapshot::close);
-    if (isClosed) {
+    if (steps.isClosed()) {
       freeSnapshots.run();
       return;
     }
@@ -243,73 +214,19 @@ final class WorkerEpoch {
                 .addAllBlocks(ShardSnapshot.writeFile(snapshots, job.resources.storage(), request)),
         manifest -> {
           freeSnapshots.run();
-          sendMessage(WorkerMessage.newBuilder().setCheckpointWritten(manifest));
+          steps.sendMessage(WorkerMessage.newBuilder().setCheckpointWritten(manifest));
         },
         throwable -> {
           Runnable retry = () -> uploadCheckpoint(request, snapshots, attemptCount + 1);
-          if (!scheduleRetry(throwable, attemptCount, retry)) {
+          if (!steps.scheduleRetry(throwable, attemptCount, retry)) {
             freeSnapshots.run();
           }
         });
   }
 
   private void writeOutput(WriteOutput command) {
-    runStep(
+    steps.runStep(
         () -> job.shards.writeOutput(command),
-        staged -> sendMessage(WorkerMessage.newBuilder().setOutputWritten(staged)));
-  }
-
-  /** Runs {@code work} on the shards, with retries. No other step starts until it has succeeded. */
-  private <T> void runStep(Callable<T> work, Consumer<T> onSuccess) {
-    isBusy = true;
-    runAttempt(work, onSuccess, 1);
-  }
-
-  private <T> void runAttempt(Callable<T> work, Consumer<T> onSuccess, int attemptCount) {
-    long startNanos = job.channel.scheduler.getMonotonicNanos();
-    job.runOnShards(
-        work,
-        result -> {
-          busyNanos += job.channel.scheduler.getMonotonicNanos() - startNanos;
-          isBusy = false;
-          onSuccess.accept(result);
-          advanceCommands();
-        },
-        throwable ->
-            scheduleRetry(
-                throwable,
-                attemptCount,
-                () -> {
-                  if (!isClosed) {
-                    runAttempt(work, onSuccess, attemptCount + 1);
-                  }
-                }));
-  }
-
-  /** Reports a failure where the coordinator must know, and returns whether a retry follows. */
-  private boolean scheduleRetry(Throwable throwable, int attemptCount, Runnable retry) {
-    if (isClosed) {
-      return false;
-    }
-    Failure failure = Failures.classifyFailure(throwable);
-    LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, number, failure.getMessage());
-    boolean shouldRetry = Failures.shouldRetry(failure, attemptCount);
-    if (!shouldRetry || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
-      sendMessage(WorkerMessage.newBuilder().setFailure(failure));
-    }
-    if (shouldRetry) {
-      job.channel.scheduler.scheduleCallback(Failures.getRetryDelayMillis(attemptCount), retry);
-    }
-    return shouldRetry;
-  }
-
-  private Progress.Builder createProgress(List<ShardReport> reports) {
-    return Progress.newBuilder().addAllReports(reports).setLogPressure(job.logWriter.getPressure());
-  }
-
-  private void sendMessage(WorkerMessage.Builder message) {
-    if (!isClosed) {
-      job.channel.sendMessage(message.setEpoch(number));
-    }
+        staged -> steps.sendMessage(WorkerMessage.newBuilder().setOutputWritten(staged)));
   }
 }

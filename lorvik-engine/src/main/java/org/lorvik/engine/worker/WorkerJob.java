@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunSuperstep;
@@ -19,7 +19,6 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
-import org.lorvik.engine.shard.LoadedPartitions;
 import org.lorvik.engine.shard.ShardSet;
 
 /** What a worker keeps of one job across epochs: shards, log, subscriptions and recent records. */
@@ -28,6 +27,7 @@ final class WorkerJob {
   final WorkerResources resources;
   final LogWriter logWriter;
   final SubscriptionTable subscriptions = new SubscriptionTable();
+  final ShardLoader loader = new ShardLoader(this);
   // Used only on the compute lane.
   final ShardSet shards;
   double lastBusyMillis;
@@ -136,6 +136,7 @@ final class WorkerJob {
                 WorkerJob::rethrowFailure));
     closeEpoch();
     retainSubscriptions(new BitSet());
+    loader.retainLoads(List.of());
     runCleanup(shards::close);
   }
 
@@ -146,38 +147,20 @@ final class WorkerJob {
     List<ShardAssignment> oldShards = announcedShards;
     announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
-    gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
-    loadShards(newEpoch, message.getConfigure(), oldShards);
-  }
-
-  /**
-   * Starts to read adopted partitions at once, although a superstep may occupy the compute lane.
-   */
-  private void loadShards(
-      WorkerEpoch newEpoch, Configure configuration, List<ShardAssignment> oldShards) {
-    LoadedPartitions loaded = new LoadedPartitions(announcedShards);
-    List<ShardAssignment> newShards =
-        announcedShards.stream().filter(shard -> !oldShards.contains(shard)).toList();
     // Dropped shards must first free their memory, or hand over their partitions.
-    if (oldShards.isEmpty() || newShards.isEmpty() || !announcedShards.containsAll(oldShards)) {
-      newEpoch.loadShards(loaded);
-      return;
+    if (!oldShards.isEmpty() && announcedShards.containsAll(oldShards)) {
+      announcedShards.stream()
+          .filter(shard -> !oldShards.contains(shard))
+          .forEach(shard -> loader.startLoad(shard, message.getConfigure()));
     }
-    channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
-        () -> {
-          shards.readPartitions(
-              configuration, newShards, loaded, newEpoch.getPeers()::hasEpochEnded);
-          return true;
-        },
-        _ -> newEpoch.loadShards(loaded),
-        // The load reads what is missing, with retries and reports.
-        _ -> newEpoch.loadShards(loaded));
+    gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
+    newEpoch.advanceCommands();
   }
 
   private void announceShards(List<ShardAssignment> ownShards) {
     announcedShards = ownShards;
     shards.announceShards(ownShards);
+    loader.retainLoads(ownShards);
   }
 
   /** Answers after a failure too: the move then loads the shards, with retries and reports. */
@@ -193,9 +176,7 @@ final class WorkerJob {
     WorkerMessage.Builder answer =
         WorkerMessage.newBuilder().setEpoch(message.getEpoch()).setPreloaded(true);
     runOnShards(
-        () ->
-            shards.configureShards(
-                message.getPreload(), placeholders, new LoadedPartitions(placeholders)),
+        () -> shards.configureShards(message.getPreload(), placeholders, Map.of()),
         _ -> channel.sendMessage(answer),
         _ -> channel.sendMessage(answer));
   }
@@ -225,7 +206,7 @@ final class WorkerJob {
     }
   }
 
-  private void advanceEpoch() {
+  void advanceEpoch() {
     if (epoch != null) {
       epoch.advanceCommands();
     }
@@ -244,7 +225,7 @@ final class WorkerJob {
     runCleanup(() -> unused.forEach(NativeBuffer::close));
   }
 
-  private void runCleanup(Runnable cleanup) {
+  void runCleanup(Runnable cleanup) {
     runOnShards(
         () -> {
           cleanup.run();

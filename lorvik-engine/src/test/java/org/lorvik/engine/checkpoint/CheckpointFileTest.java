@@ -15,7 +15,6 @@ import net.jqwik.api.Property;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
-import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
@@ -136,9 +135,7 @@ class CheckpointFileTest {
   private Partition[] createPartitions() throws IOException {
     Partition[] partitions = new Partition[graph.getPartitionCount()];
     for (int index = 0; index < partitions.length; index++) {
-      PartitionTopology topology =
-          new PartitionTopology(
-              graph, index, graph.getFirstVertexIndexes()[index], List.of(), ReadRetryPolicy.NONE);
+      PartitionTopology topology = new PartitionTopology(graph, index, List.of());
       partitions[index] = new Partition(topology, schema, List.of(), pool);
     }
     return partitions;

@@ -58,7 +58,7 @@ class ExportVectorTest {
             LongStream.range(0, slotCount).filter(_ -> random.nextInt(meanGap) == 0).toArray();
         inbox.addPartition(target, imports[target]);
       }
-      inbox.buildIndex();
+      inbox.buildIndex(context.executor);
       for (int superstep = 0; superstep < 4; superstep++) {
         long[] expected = random.longs(slotCount).map(bits -> bits >> random.nextInt(64)).toArray();
         values.getSegment().copyFrom(MemorySegment.ofArray(expected));

@@ -63,7 +63,7 @@ class LargeSlotTest {
                 .toArray();
         inbox.addPartition(target, imports[target]);
       }
-      inbox.buildIndex();
+      inbox.buildIndex(context.executor);
 
       List<NativeBuffer> payloads = new ArrayList<>();
       for (int source : sources) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.ImportSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.PlainRows;
 import org.lorvik.engine.graph.SlicedRows;
@@ -121,8 +122,9 @@ final class GraphDecoder {
     Set<Long> importedSlots = new TreeSet<>();
     List<Edge> edges = new ArrayList<>();
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
-      try (PartitionLayout layout = graph.loadLayout(partition, key)) {
-        long[] imports = layout.readImports();
+      try (PartitionLayout layout = graph.loadLayout(partition, key);
+          ImportSection importSection = graph.loadImports(partition, key)) {
+        long[] imports = importSection.decodeSlots();
         assertThat(imports).isSorted().doesNotHaveDuplicates().hasSize(layout.getImportCount());
         int vertexCount = getVertexCount(partition);
         Map<List<Long>, Integer> directCounts = new HashMap<>();

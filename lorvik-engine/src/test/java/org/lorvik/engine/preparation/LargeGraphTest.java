@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.graph.ImportSection;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.EdgeDirection;
@@ -89,8 +89,8 @@ class LargeGraphTest {
   }
 
   private static long[] readImports(StoredGraph graph, int partition) throws IOException {
-    try (PartitionLayout layout = graph.loadLayout(partition, KEY)) {
-      return layout.readImports();
+    try (ImportSection imports = graph.loadImports(partition, KEY)) {
+      return imports.decodeSlots();
     }
   }
 

@@ -1,24 +1,21 @@
 package org.lorvik.engine.shard;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/**
- * Partitions that new shards take instead of reading them: those of dropped shards, and those read
- * ahead. Thread-safe.
- */
-public final class LoadedPartitions implements AutoCloseable {
+/** The partitions of dropped shards, which new shards take instead of reading them. */
+final class RetiredPartitions implements AutoCloseable {
   /** A partition, which owns its topology here, and the last superstep that it completed. */
   record Entry(Partition partition, int superstep) {}
 
   private final List<ShardAssignment> successors;
-  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<Integer, Entry> entries = new HashMap<>();
 
-  public LoadedPartitions(List<ShardAssignment> successors) {
+  RetiredPartitions(List<ShardAssignment> successors) {
     this.successors = successors;
   }
 
@@ -30,10 +27,7 @@ public final class LoadedPartitions implements AutoCloseable {
             shard ->
                 id >= shard.getFirstPartition()
                     && id < shard.getFirstPartition() + shard.getPartitionCount())) {
-      Entry replaced = entries.put(id, new Entry(partition, superstep));
-      if (replaced != null) {
-        freePartition(replaced.partition());
-      }
+      entries.put(id, new Entry(partition, superstep));
     } else {
       freePartition(partition);
     }

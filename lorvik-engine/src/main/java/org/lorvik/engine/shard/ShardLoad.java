@@ -1,0 +1,91 @@
+package org.lorvik.engine.shard;
+
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.exchange.ShardExchange;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * The steps that load a new shard, which may run beside any operation of the {@link ShardSet}.
+ * After {@link #readImports}, {@link #buildExchange} and {@link #readPartitions} may run
+ * concurrently. A repeated step does only what is missing.
+ */
+public final class ShardLoad implements AutoCloseable {
+  private final JobContext context;
+  private final ShardAssignment assignment;
+  private final BooleanSupplier isCancelled;
+  private final ShardPartitions partitions;
+  private @Nullable ShardExchange exchange;
+  private boolean hasImports;
+  private boolean isFinished;
+
+  ShardLoad(JobContext context, ShardAssignment assignment, BooleanSupplier isCancelled) {
+    this.context = context;
+    this.assignment = assignment;
+    this.isCancelled = isCancelled;
+    this.partitions = new ShardPartitions(context, assignment);
+  }
+
+  public void readImports() {
+    if (!hasImports) {
+      ShardLimits.checkShard(context.graph, context.channels, assignment);
+      partitions.readImports(isCancelled);
+      hasImports = true;
+    }
+  }
+
+  /** Builds the inboxes, after which the shard can subscribe. */
+  public void buildExchange() {
+    if (exchange != null) {
+      return;
+    }
+    readImports();
+    ShardExchange created = new ShardExchange(context.exchange, assignment);
+    try (ParallelExecutor threads = ParallelExecutor.create(context.executor.getThreadCount())) {
+      threads.runLoop(
+          assignment.getPartitionCount(),
+          (_, index) -> created.addPartition(index, partitions.topologies[index]));
+      created.buildInboxes(threads);
+    } catch (RuntimeException exception) {
+      created.close();
+      throw exception;
+    }
+    exchange = created;
+  }
+
+  /** Reads the rest of the topology, and {@code checkpoint} or else the initial state. */
+  public void readPartitions(@Nullable CheckpointManifest checkpoint) {
+    partitions.readPartitions(checkpoint, isCancelled);
+  }
+
+  /** Frees what no shard has taken. No step may be running. */
+  @Override
+  public void close() {
+    if (!isFinished) {
+      partitions.close();
+      if (exchange != null) {
+        exchange.close();
+      }
+    }
+  }
+
+  /** Takes partitions instead of reading them, with their states if those are the checkpoint's. */
+  void takePartitions(RetiredPartitions retired, @Nullable CheckpointManifest checkpoint) {
+    partitions.takePartitions(retired, Shard.getRestoredSuperstep(checkpoint));
+  }
+
+  ShardExchange getExchange() {
+    return Objects.requireNonNull(exchange);
+  }
+
+  /** Runs the missing steps, and passes their results to a new shard. */
+  Shard finishShard(@Nullable CheckpointManifest checkpoint, LogSink logSink) {
+    buildExchange();
+    readPartitions(checkpoint);
+    isFinished = true;
+    return new Shard(context, assignment, checkpoint, partitions, getExchange(), logSink);
+  }
+}

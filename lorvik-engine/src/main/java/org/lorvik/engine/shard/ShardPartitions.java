@@ -1,0 +1,130 @@
+package org.lorvik.engine.shard;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.CheckpointReader;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * One shard's partitions and their reading from storage. Every read uses threads of its own, so a
+ * superstep of another shard may run meanwhile, and a repeated call reads only what is missing.
+ */
+final class ShardPartitions implements AutoCloseable {
+  final PartitionTopology[] topologies;
+  final Partition[] partitions;
+  // What each partition had computed in the shard that it came from.
+  private final int[] inheritedComputeCounts;
+  private final JobContext context;
+  private final int firstPartition;
+
+  ShardPartitions(JobContext context, ShardAssignment assignment) {
+    this.context = context;
+    this.firstPartition = assignment.getFirstPartition();
+    this.topologies = new PartitionTopology[assignment.getPartitionCount()];
+    this.partitions = new Partition[topologies.length];
+    this.inheritedComputeCounts = new int[topologies.length];
+  }
+
+  /** Returns the number of supersteps that a partition has executed in this shard. */
+  int getComputeCount(int index) {
+    return partitions[index].getComputeCount() - inheritedComputeCounts[index];
+  }
+
+  /** Takes this shard's topologies from {@code retired}, and the states of {@code superstep}. */
+  void takePartitions(RetiredPartitions retired, int superstep) {
+    for (int index = 0; index < partitions.length; index++) {
+      RetiredPartitions.Entry entry = retired.takeEntry(firstPartition + index);
+      if (entry != null) {
+        freePartition(index);
+        topologies[index] = entry.partition().getTopology();
+        partitions[index] = entry.partition();
+        inheritedComputeCounts[index] = entry.partition().getComputeCount();
+        if (entry.superstep() != superstep) {
+          discardState(index);
+        }
+      }
+    }
+  }
+
+  /** Moves every partition to {@code retired}. They have completed {@code superstep}. */
+  void retirePartitions(RetiredPartitions retired, int superstep) {
+    for (Partition partition : partitions) {
+      retired.addPartition(partition, superstep);
+    }
+    Arrays.fill(partitions, null);
+    Arrays.fill(topologies, null);
+  }
+
+  void readImports(BooleanSupplier isCancelled) {
+    context.runReadLoop(
+        partitions.length,
+        isCancelled,
+        (_, index) -> {
+          if (topologies[index] == null) {
+            topologies[index] =
+                new PartitionTopology(context.graph, firstPartition + index, context.channels);
+          }
+        });
+  }
+
+  /** Reads the rest of the topologies, and {@code checkpoint} or else the initial state. */
+  void readPartitions(@Nullable CheckpointManifest checkpoint, BooleanSupplier isCancelled) {
+    CheckpointReader reader =
+        checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
+    context.runReadLoop(
+        partitions.length,
+        isCancelled,
+        (_, index) -> {
+          if (partitions[index] == null) {
+            topologies[index].loadSections(context.channels, context.retryPolicy);
+            partitions[index] = restorePartition(topologies[index], reader);
+          }
+        });
+  }
+
+  /** Frees the partitions' states, and keeps their topologies. */
+  void discardStates() {
+    IntStream.range(0, partitions.length).forEach(this::discardState);
+  }
+
+  @Override
+  public void close() {
+    IntStream.range(0, partitions.length).forEach(this::freePartition);
+  }
+
+  private Partition restorePartition(PartitionTopology topology, @Nullable CheckpointReader reader)
+      throws IOException {
+    Partition partition = new Partition(topology, context.schema, context.channels, context.pool);
+    try {
+      if (reader != null) {
+        reader.restorePartition(partition);
+      }
+      return partition;
+    } catch (IOException | RuntimeException exception) {
+      partition.close();
+      throw exception;
+    }
+  }
+
+  private void discardState(int index) {
+    inheritedComputeCounts[index] = 0;
+    if (partitions[index] != null) {
+      partitions[index].close();
+      partitions[index] = null;
+    }
+  }
+
+  private void freePartition(int index) {
+    discardState(index);
+    if (topologies[index] != null) {
+      topologies[index].close();
+      topologies[index] = null;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.lorvik.engine.worker;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.RunSuperstep;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.WorkerMessage;
+
+/** One epoch's unfinished supersteps in order. There are several only in a redo. */
+final class SuperstepQueue {
+  private final WorkerJob job;
+  private final EpochPeers peers;
+  private final EpochReceiver receiver;
+  private final EpochSteps steps;
+  private final long minSuperstepMillis;
+  private final Queue<SuperstepRun> runs = new ArrayDeque<>();
+  private @Nullable SuperstepRun lastRun;
+  private long runStartMillis;
+  private long startBusyNanos;
+
+  SuperstepQueue(
+      WorkerJob job,
+      EpochPeers peers,
+      EpochReceiver receiver,
+      EpochSteps steps,
+      long minSuperstepMillis) {
+    this.job = job;
+    this.peers = peers;
+    this.receiver = receiver;
+    this.steps = steps;
+    this.minSuperstepMillis = minSuperstepMillis;
+  }
+
+  void addSuperstep(RunSuperstep command) {
+    SuperstepRun run = new SuperstepRun(job, peers, command, lastRun);
+    lastRun = run;
+    runs.add(run);
+    receiver.relayRound(run.getRound());
+  }
+
+  boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  /** Starts the next delivery or computation if it is ready. */
+  void advanceSupersteps() {
+    SuperstepRun first = runs.peek();
+    if (first == null) {
+      return;
+    }
+    if (first.markStarted()) {
+      runStartMillis = job.channel.scheduler.getMonotonicMillis();
+      startBusyNanos = steps.getBusyNanos();
+    }
+    if (first.isDelivered() && first.getOwnTargets().isEmpty()) {
+      runs.remove();
+      advanceSupersteps();
+    } else if (first.isDelivered() && first.hasWholeInput(receiver) && job.loader.isIdle()) {
+      runs.remove();
+      long endMillis = runStartMillis + minSuperstepMillis;
+      steps.runStep(
+          first.prepareCompute(receiver),
+          reports -> steps.delayAction(endMillis, () -> reportSuperstep(reports)));
+    } else {
+      startNextDelivery();
+    }
+  }
+
+  /**
+   * While a redo waits for its load or input, the shards that take no part in it deliver later
+   * supersteps.
+   */
+  private void startNextDelivery() {
+    Set<ShardAssignment> redoingShards = new HashSet<>(job.loader.getShards());
+    for (SuperstepRun run : runs) {
+      List<ShardAssignment> readyShards = run.selectUndeliveredShards(redoingShards);
+      if (!readyShards.isEmpty()) {
+        if (!job.logWriter.isBacklogged()) {
+          steps.runStep(run.prepareDelivery(readyShards), _ -> {});
+        }
+        return;
+      }
+      redoingShards.addAll(run.getOwnTargets());
+    }
+  }
+
+  private void reportSuperstep(List<ShardReport> reports) {
+    job.lastBusyMillis = (steps.getBusyNanos() - startBusyNanos) / 1e6;
+    steps.sendMessage(
+        WorkerMessage.newBuilder()
+            .setSuperstepDone(steps.createProgress(reports).setBusyMs(job.lastBusyMillis)));
+  }
+}
