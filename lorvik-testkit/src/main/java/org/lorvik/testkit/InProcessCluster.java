@@ -155,10 +155,13 @@ final class InProcessCluster implements AutoCloseable {
                 (_, target, _, payload) -> getBuffers(inputs, target.getId()).add(payload));
         workers.get(worker).deliverOutboxes(worker, previous.getSuperstep(), delivery);
       }
-      return targets.stream()
-          .map(ShardAssignment::getId)
-          .map(id -> workers.get(id).computeSuperstep(id, previous, getBuffers(inputs, id), null))
-          .toList();
+      List<ShardReport> reports = new ArrayList<>();
+      for (ShardAssignment target : targets) {
+        int id = target.getId();
+        workers.get(id).startSuperstep(id, previous, getBuffers(inputs, id), null);
+        reports.addAll(workers.get(id).continueSupersteps(List.of(id), () -> false));
+      }
+      return reports;
     } finally {
       inputs.values().forEach(InProcessCluster::closeBuffers);
     }

@@ -172,11 +172,12 @@ final class EpochBarrier {
 
   /** Excludes redo, and the first supersteps after a load, which are not representative. */
   private boolean isNormalSuperstep(int superstep) {
-    return superstep > recoveryTarget + 2;
+    return isSynced && superstep > recoveryTarget + 2;
   }
 
   private void addProgress(Progress report) {
     report.getReportsList().forEach(progress::addReport);
+    progress.addSuspendedSupersteps(report.getSuspendedSuperstepsMap());
     report.getReportsList().forEach(job.computeCounts::addReport);
     report
         .getUncommittedRecordsList()
@@ -231,7 +232,7 @@ final class EpochBarrier {
     if (nextSuperstep == lastSuperstep
         && nextSuperstep == minSuperstep + 1
         && !records.hasHalted()
-        && progress.getMaxSuperstep() == minSuperstep) {
+        && progress.isAtBarrier()) {
       // Every shard waits at the same superstep, which is the only time to take a checkpoint.
       isHeld = !checkpoints.passBarrier(minSuperstep);
       if (isHeld) {

@@ -23,6 +23,8 @@ final class ShardProgress {
   private final int checkpointSuperstep;
   private final Map<Integer, ShardReport> lastReports = new HashMap<>();
   private final Map<Integer, Tally> tallies = new HashMap<>();
+  private final Map<Integer, Integer> suspendedSupersteps = new HashMap<>();
+  private int maxSuspendedSuperstep = -1;
   private int minSuperstep;
   private int maxSuperstep;
 
@@ -42,6 +44,17 @@ final class ShardProgress {
       tally.digest += report.getDigest();
       maxSuperstep = Math.max(maxSuperstep, report.getSuperstep());
     }
+  }
+
+  /** Adds, by shard id, the supersteps that started in an earlier epoch and need no input. */
+  void addSuspendedSupersteps(Map<Integer, Integer> supersteps) {
+    suspendedSupersteps.putAll(supersteps);
+    maxSuspendedSuperstep = supersteps.values().stream().reduce(maxSuspendedSuperstep, Math::max);
+  }
+
+  /** Returns whether every shard waits after the same superstep. */
+  boolean isAtBarrier() {
+    return Math.max(maxSuperstep, maxSuspendedSuperstep) == minSuperstep;
   }
 
   /** Returns the last superstep that {@link #takeCompletedTally} has passed. */
@@ -69,9 +82,12 @@ final class ShardProgress {
         .toList();
   }
 
-  /** Returns the bit set of the shards that have not completed {@code superstep}. */
+  /** Returns the bit set of the shards that need the input of {@code superstep}. */
   ByteString selectTargets(int superstep) {
-    return selectShards(shard -> getCompletedSuperstep(shard.getId()) < superstep);
+    return selectShards(
+        shard ->
+            getCompletedSuperstep(shard.getId()) < superstep
+                && suspendedSupersteps.getOrDefault(shard.getId(), -1) < superstep);
   }
 
   /** Returns the bit set of the shards that are known to have sent nothing in {@code superstep}. */

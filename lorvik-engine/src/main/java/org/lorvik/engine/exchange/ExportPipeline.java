@@ -63,6 +63,10 @@ public final class ExportPipeline implements AutoCloseable {
     }
   }
 
+  public ExportRequest getRequest() {
+    return request;
+  }
+
   /** Returns whether the delivery has started. If not, nothing was sent or logged. */
   public boolean hasStarted() {
     return emptyExports.get() == 0;

@@ -21,7 +21,8 @@ final class RangeSender implements AutoCloseable {
       int endSlot) {
     this.context = context;
     this.batch = batch;
-    this.writers = new SlotWriter[subscribers.size()];
+    // The subscriptions of an abandoned delivery may have been freed while it was suspended.
+    this.writers = new SlotWriter[batch.isAbandoned() ? 0 : subscribers.size()];
     for (int index = 0; index < writers.length; index++) {
       Subscriber subscriber = subscribers.get(index);
       writers[index] =
@@ -31,9 +32,12 @@ final class RangeSender implements AutoCloseable {
 
   /** Returns whether a subscriber still needs a slot below {@code slot} as {@code type}. */
   boolean needsSlotBelow(Part.Type type, int slot) {
+    if (batch.isAbandoned()) {
+      return false;
+    }
     for (SlotWriter writer : writers) {
       if (writer.getType() == type && writer.needsSlotBelow(slot)) {
-        return !batch.isAbandoned();
+        return true;
       }
     }
     return false;

@@ -36,7 +36,6 @@ final class JobContext implements AutoCloseable {
   final PartitionRunner[] runners;
   final ExchangeContext exchange;
   private final BooleanSupplier hasJobEnded;
-  private final BooleanSupplier isCancelled;
 
   JobContext(
       Configure configuration,
@@ -45,15 +44,13 @@ final class JobContext implements AutoCloseable {
       ParallelExecutor executor,
       LongSupplier clock,
       ReadRetryPolicy retryPolicy,
-      BooleanSupplier hasJobEnded,
-      BooleanSupplier isShardObsolete)
+      BooleanSupplier hasJobEnded)
       throws IOException {
     this.storage = storage;
     this.pool = pool;
     this.executor = executor;
     this.clock = clock;
     this.retryPolicy = retryPolicy;
-    this.isCancelled = () -> hasJobEnded.getAsBoolean() || isShardObsolete.getAsBoolean();
     this.hasJobEnded = hasJobEnded;
     this.readConcurrency =
         GraphDescriptor.parseFrom(configuration.getGraphDescriptor()).getManifestsList().stream()
@@ -77,14 +74,14 @@ final class JobContext implements AutoCloseable {
     this.exchange = new ExchangeContext(graph, channels, pool, executor);
   }
 
-  /** Runs a parallel loop that stops early once the job has ended or its shard is obsolete. */
+  /** Runs a parallel loop that stops early once the job has ended. */
   void runLoop(int count, ParallelExecutor.LoopBody body) {
-    runLoop(executor, count, isCancelled, body);
+    runLoop(executor, count, hasJobEnded, body);
   }
 
   /** Runs a loop that mostly waits for {@code location}. It must ignore its thread index. */
   void runStorageLoop(String location, int count, ParallelExecutor.LoopBody body) {
-    runOnNewThreads(storage.getRequestConcurrency(location), count, isCancelled, body);
+    runOnNewThreads(storage.getRequestConcurrency(location), count, hasJobEnded, body);
   }
 
   /** Like {@link #runStorageLoop} for the graph and checkpoints, and beside any other loop. */

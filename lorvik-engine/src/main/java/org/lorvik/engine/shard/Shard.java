@@ -1,13 +1,14 @@
 package org.lorvik.engine.shard;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
-import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
@@ -20,7 +21,6 @@ import org.lorvik.engine.proto.SuperstepRecord;
 
 /** A contiguous run of partitions that were loaded together and that advance together. */
 final class Shard implements AutoCloseable {
-  private static final int MIN_MEASURED_MICROS = 5000;
 
   private final JobContext context;
 
@@ -33,6 +33,7 @@ final class Shard implements AutoCloseable {
   // The supersteps after the checkpoint. All but the last have only their digest.
   private final NavigableMap<Integer, ShardReport> reports = new TreeMap<>();
   private int completedSuperstep;
+  private @Nullable StartedSuperstep started;
   private boolean hasSentEarly;
 
   /** Takes {@code contents}, which were restored from {@code checkpoint}, and {@code exchange}. */
@@ -65,6 +66,7 @@ final class Shard implements AutoCloseable {
 
   /** Becomes a new shard with the same range, without loading the topology again. */
   void rollBack(ShardAssignment newAssignment, @Nullable CheckpointManifest checkpoint) {
+    closeStartedSuperstep();
     sender.close();
     sender = new ShardSender(context, newAssignment.getId(), exchange, partitions, logSink);
     assignment = newAssignment;
@@ -77,7 +79,8 @@ final class Shard implements AutoCloseable {
 
   /** Closes this shard, but leaves its partitions to {@code retired}. */
   void retireShard(RetiredPartitions retired) {
-    contents.retirePartitions(retired, completedSuperstep);
+    // The states of a suspended shard match no checkpoint.
+    contents.retirePartitions(retired, started == null ? completedSuperstep : Integer.MIN_VALUE);
     close();
   }
 
@@ -95,7 +98,7 @@ final class Shard implements AutoCloseable {
 
   /** Sends the outboxes of {@code superstep}: the current ones, or older ones from the log. */
   void deliverOutboxes(int superstep, Delivery delivery) {
-    if (superstep < completedSuperstep) {
+    if (superstep < completedSuperstep || (superstep == completedSuperstep && started != null)) {
       sender.replayOutboxes(superstep, delivery);
     } else {
       checkSuperstep(superstep);
@@ -104,40 +107,35 @@ final class Shard implements AutoCloseable {
   }
 
   /**
-   * Runs the superstep after {@code previous}, whose outboxes this shard has delivered.
+   * Starts the superstep after {@code previous}, whose outboxes this shard has delivered.
    *
    * @param payloads the whole input in source partition order. The caller closes what remains.
    * @param nextDelivery where the new outboxes go, if that is known; see {@link #hasSentEarly}
    */
-  ShardReport computeSuperstep(
+  void startSuperstep(
       @Nullable SuperstepRecord previous,
       List<NativeBuffer> payloads,
       @Nullable Delivery nextDelivery) {
     checkSuperstep(previous == null ? -1 : previous.getSuperstep());
-    long denseChannels = previous == null ? 0 : previous.getDenseChannels();
-    ShardReport.Builder traffic =
-        ShardReport.newBuilder()
-            .setNetworkBytes(sender.getNetworkBytes())
-            .setLogBytes(sender.getLogBytes());
-    exchange.receivePayloads(payloads);
-    int[] computeMicros = new int[partitions.length];
-    ParallelExecutor.LoopBody computePartition =
-        (threadIndex, index) -> {
-          long startNanos = context.clock.getAsLong();
-          context.runners[threadIndex].runSuperstep(
-              partitions[index],
-              previous,
-              exchange.getInputs(index, partitions[index], denseChannels));
-          exchange.clearInputs(index);
-          computeMicros[index] =
-              Math.clamp((context.clock.getAsLong() - startNanos) / 1000, 0, Integer.MAX_VALUE);
-        };
-    if (nextDelivery != null && context.exchange.canSendEarly()) {
-      hasSentEarly = sender.computeAndSend(completedSuperstep + 1, nextDelivery, computePartition);
-    } else {
-      hasSentEarly = false;
-      context.runLoop(partitions.length, computePartition);
+    started =
+        new StartedSuperstep(
+            context, exchange, sender, partitions, previous, payloads, nextDelivery);
+  }
+
+  /** Returns the superstep that has started and not completed, if there is one. */
+  OptionalInt getStartedSuperstep() {
+    return started == null ? OptionalInt.empty() : OptionalInt.of(completedSuperstep + 1);
+  }
+
+  /** Computes the started superstep. Returns null if {@code shouldSuspend} stopped it early. */
+  @Nullable ShardReport continueSuperstep(BooleanSupplier shouldSuspend) {
+    StartedSuperstep current = Objects.requireNonNull(started);
+    ShardReport.Builder measurements = current.computePartitions(shouldSuspend);
+    if (measurements == null) {
+      return null;
     }
+    hasSentEarly = current.hasSentEarly();
+    closeStartedSuperstep();
     reports.computeIfPresent(
         completedSuperstep,
         (superstep, report) ->
@@ -147,7 +145,7 @@ final class Shard implements AutoCloseable {
                 .setDigest(report.getDigest())
                 .build());
     completedSuperstep++;
-    ShardReport report = buildReport(traffic, computeMicros);
+    ShardReport report = buildReport(measurements);
     reports.put(completedSuperstep, report);
     return report;
   }
@@ -174,9 +172,17 @@ final class Shard implements AutoCloseable {
 
   @Override
   public void close() {
+    closeStartedSuperstep();
     sender.close();
     exchange.close();
     contents.close();
+  }
+
+  private void closeStartedSuperstep() {
+    if (started != null) {
+      started.close();
+      started = null;
+    }
   }
 
   private void checkSuperstep(int expectedSuperstep) {
@@ -187,11 +193,8 @@ final class Shard implements AutoCloseable {
     }
   }
 
-  private ShardReport buildReport(ShardReport.Builder report, int[] computeMicros) {
+  private ShardReport buildReport(ShardReport.Builder report) {
     report.setShard(assignment.getId()).setSuperstep(completedSuperstep);
-    if (Arrays.stream(computeMicros).asLongStream().sum() >= MIN_MEASURED_MICROS) {
-      Arrays.stream(computeMicros).forEach(report::addComputeMicros);
-    }
     for (int index = 0; index < partitions.length; index++) {
       Partition partition = partitions[index];
       // An idle partition has only identities, which change no aggregate.

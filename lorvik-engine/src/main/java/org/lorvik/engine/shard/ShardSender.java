@@ -2,7 +2,6 @@ package org.lorvik.engine.shard;
 
 import java.util.List;
 import java.util.Map;
-import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportPipeline;
@@ -61,23 +60,17 @@ final class ShardSender implements AutoCloseable {
     }
   }
 
-  /**
-   * Runs {@code computePartition} for every partition, and sends the resulting outboxes of {@code
-   * superstep} meanwhile. Returns false if it sent nothing, as their encoding is still unknown.
-   */
-  boolean computeAndSend(
-      int superstep, Delivery delivery, ParallelExecutor.LoopBody computePartition) {
-    ExportRequest request = createRequest(superstep, delivery);
-    try (ExportPipeline pipeline = exchange.openPipeline(request)) {
-      context.runLoop(
-          partitions.length,
-          (threadIndex, _) -> pipeline.runNextPartition(threadIndex, computePartition));
-      if (pipeline.hasStarted()) {
-        finishRequest(request, exchange.finishPipeline(pipeline));
-      } else {
-        log.removeSegment(superstep, logSink::releaseSegment);
-      }
-      return pipeline.hasStarted();
+  /** Prepares to send the outboxes of {@code superstep} while they are computed. */
+  ExportPipeline openPipeline(int superstep, Delivery delivery) {
+    return exchange.openPipeline(createRequest(superstep, delivery));
+  }
+
+  /** Ends the delivery of {@code pipeline}, if it has started, after the last partition. */
+  void finishPipeline(ExportPipeline pipeline) {
+    if (pipeline.hasStarted()) {
+      finishRequest(pipeline.getRequest(), exchange.finishPipeline(pipeline));
+    } else {
+      log.removeSegment(pipeline.getRequest().superstep(), logSink::releaseSegment);
     }
   }
 

@@ -2,13 +2,12 @@ package org.lorvik.engine.shard;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -51,11 +50,7 @@ public final class ShardSet implements AutoCloseable {
   private final BooleanSupplier isCancelled;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
   private volatile IntPredicate isAnnounced = _ -> true;
-  // Shards whose superstep was cancelled, which left only their topology usable.
-  private final Set<Integer> interruptedIds = new HashSet<>();
   private Map<Integer, ShardLoad> backgroundLoads = Map.of();
-  // The shard that is computing.
-  private volatile @Nullable Integer unfinishedId;
   private volatile @Nullable JobContext context;
   private @Nullable RuntimeException permanentFailure;
 
@@ -81,8 +76,7 @@ public final class ShardSet implements AutoCloseable {
   }
 
   /**
-   * Names the shards of a coming configuration, which cancels the load or superstep of any other.
-   * Thread-safe.
+   * Names the shards of a coming configuration, which cancels the load of any other. Thread-safe.
    */
   public void announceShards(List<ShardAssignment> ownShards) {
     isAnnounced =
@@ -125,28 +119,15 @@ public final class ShardSet implements AutoCloseable {
     }
     if (context == null) {
       context =
-          new JobContext(
-              configuration,
-              storage,
-              pool,
-              executor,
-              clock,
-              retryPolicy,
-              isCancelled,
-              this::isShardObsolete);
+          new JobContext(configuration, storage, pool, executor, clock, retryPolicy, isCancelled);
     }
     CheckpointManifest checkpoint = getCheckpoint(configuration);
-
-    unfinishedId = null;
 
     for (int id : List.copyOf(shards.keySet())) {
       Shard shard = getShard(id);
       ShardAssignment successor =
           ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
-      if (successor == null && interruptedIds.contains(id)) {
-        shards.remove(id);
-        shard.close();
-      } else if (successor == null) {
+      if (successor == null) {
         shards.remove(id);
         shard.retireShard(retired);
       } else if (successor.getId() != id) {
@@ -188,20 +169,43 @@ public final class ShardSet implements AutoCloseable {
   }
 
   /**
-   * Runs a shard's next superstep on its whole input, given in source partition order.
+   * Starts a shard's next superstep on its whole input, given in source partition order.
    *
    * @param nextDelivery where the new outboxes go, if that is known; see {@link #hasSentEarly}
    */
-  public ShardReport computeSuperstep(
+  public void startSuperstep(
       int shardId,
       @Nullable SuperstepRecord previous,
       List<NativeBuffer> payloads,
       @Nullable Delivery nextDelivery) {
-    unfinishedId = shardId;
-    ShardReport report =
-        runIrreversible(() -> getShard(shardId).computeSuperstep(previous, payloads, nextDelivery));
-    unfinishedId = null;
-    return report;
+    runIrreversible(
+        () -> {
+          getShard(shardId).startSuperstep(previous, payloads, nextDelivery);
+          return true;
+        });
+  }
+
+  /**
+   * Computes the started supersteps of {@code shardIds} in order, until {@code shouldSuspend} is
+   * true, and returns the reports of those that completed.
+   */
+  public List<ShardReport> continueSupersteps(
+      Collection<Integer> shardIds, BooleanSupplier shouldSuspend) {
+    return runIrreversible(
+        () ->
+            shardIds.stream()
+                .map(id -> getShard(id).continueSuperstep(shouldSuspend))
+                .takeWhile(Objects::nonNull)
+                .toList());
+  }
+
+  /** Returns, by shard id, each superstep that has started and not completed. */
+  public Map<Integer, Integer> getStartedSupersteps() {
+    Map<Integer, Integer> supersteps = new HashMap<>();
+    shards.forEach(
+        (id, shard) ->
+            shard.getStartedSuperstep().ifPresent(superstep -> supersteps.put(id, superstep)));
+    return supersteps;
   }
 
   /** Returns whether a shard's last superstep has made its {@code nextDelivery}. */
@@ -272,20 +276,11 @@ public final class ShardSet implements AutoCloseable {
     return Objects.requireNonNull(shards.get(id));
   }
 
-  private boolean isShardObsolete() {
-    Integer id = unfinishedId;
-    return id != null && !isAnnounced.test(id);
-  }
-
   private <T> T runIrreversible(Supplier<T> operation) {
     if (permanentFailure == null) {
       try {
         return operation.get();
       } catch (RuntimeException | Error throwable) {
-        if (throwable instanceof CancellationException && isShardObsolete()) {
-          interruptedIds.add(Objects.requireNonNull(unfinishedId));
-          throw throwable;
-        }
         Failure failure = Failures.classifyFailure(throwable);
         boolean keepsKind =
             failure.getKind() == Failure.Kind.JOB_FAILED

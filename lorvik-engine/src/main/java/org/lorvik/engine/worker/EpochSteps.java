@@ -70,7 +70,7 @@ final class EpochSteps {
 
   private <T> void runAttempt(Callable<T> work, Consumer<T> onSuccess, int attemptCount) {
     long startNanos = job.channel.scheduler.getMonotonicNanos();
-    job.runOnShards(
+    job.runStep(
         work,
         result -> {
           busyNanos += job.channel.scheduler.getMonotonicNanos() - startNanos;

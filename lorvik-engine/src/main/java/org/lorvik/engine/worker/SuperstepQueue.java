@@ -17,6 +17,7 @@ final class SuperstepQueue {
   private final EpochPeers peers;
   private final EpochReceiver receiver;
   private final EpochSteps steps;
+  private final SuspendedSupersteps suspended;
   private final long minSuperstepMillis;
   private final Queue<SuperstepRun> runs = new ArrayDeque<>();
   private @Nullable SuperstepRun lastRun;
@@ -28,11 +29,13 @@ final class SuperstepQueue {
       EpochPeers peers,
       EpochReceiver receiver,
       EpochSteps steps,
+      SuspendedSupersteps suspended,
       long minSuperstepMillis) {
     this.job = job;
     this.peers = peers;
     this.receiver = receiver;
     this.steps = steps;
+    this.suspended = suspended;
     this.minSuperstepMillis = minSuperstepMillis;
   }
 
@@ -78,7 +81,11 @@ final class SuperstepQueue {
   private void startNextDelivery() {
     Set<ShardAssignment> redoingShards = new HashSet<>(job.loader.getShards());
     for (SuperstepRun run : runs) {
-      List<ShardAssignment> readyShards = run.selectUndeliveredShards(redoingShards);
+      List<ShardAssignment> readyShards =
+          run.selectUndeliveredShards(
+              shard ->
+                  !redoingShards.contains(shard)
+                      && suspended.canDeliver(shard, run.getRound().number()));
       if (!readyShards.isEmpty()) {
         if (!job.logWriter.isBacklogged()) {
           steps.runStep(run.prepareDelivery(readyShards), _ -> {});

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -93,8 +93,8 @@ final class SuperstepRun {
     return undeliveredShards.isEmpty();
   }
 
-  List<ShardAssignment> selectUndeliveredShards(Set<ShardAssignment> excludedShards) {
-    return undeliveredShards.stream().filter(shard -> !excludedShards.contains(shard)).toList();
+  List<ShardAssignment> selectUndeliveredShards(Predicate<ShardAssignment> isReady) {
+    return undeliveredShards.stream().filter(isReady).toList();
   }
 
   List<ShardAssignment> getOwnTargets() {
@@ -153,22 +153,21 @@ final class SuperstepRun {
       }
     }
     return () -> {
-      List<ShardReport> reports = new ArrayList<>();
       try (nextOutput) {
-        for (ShardAssignment shard : getOwnTargets()) {
-          int id = shard.getId();
-          reports.add(
-              job.shards.computeSuperstep(
-                  id, previous, requireNonNull(inputs.get(id)), nextDeliveries.get(id)));
-          if (job.shards.hasSentEarly(id)) {
-            earlySenders.add(shard);
-          }
-        }
+        inputs.forEach(
+            (id, input) -> job.shards.startSuperstep(id, previous, input, nextDeliveries.get(id)));
+        // Only the first step of a later epoch can be waiting.
+        List<ShardReport> reports =
+            job.shards.continueSupersteps(inputs.keySet(), job::hasWaitingStep);
+        getOwnTargets().stream()
+            .limit(reports.size())
+            .filter(shard -> job.shards.hasSentEarly(shard.getId()))
+            .forEach(earlySenders::add);
         nextOutput.sendBundles(earlySenders);
+        return reports;
       } finally {
         inputs.values().forEach(input -> input.forEach(NativeBuffer::close));
       }
-      return reports;
     };
   }
 

@@ -1,6 +1,8 @@
 package org.lorvik.engine.worker;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.TakeCheckpoint;
@@ -36,6 +39,7 @@ final class WorkerEpoch {
   private final EpochReceiver receiver;
   private final Queue<CoordinatorMessage> commands = new ArrayDeque<>();
   private final EpochSteps steps;
+  private final SuspendedSupersteps suspended;
   private final SuperstepQueue supersteps;
   private final Round subscriptionRound;
   // The result of the load, until it is reported.
@@ -50,8 +54,10 @@ final class WorkerEpoch {
     this.peers = new EpochPeers(job.channel, number, configuration);
     this.receiver = new EpochReceiver(peers, job.resources.pool(), this::reportMemoryLimit);
     this.steps = new EpochSteps(job, number, this::advanceCommands);
+    this.suspended = new SuspendedSupersteps(job, steps, this::reportResumedSupersteps);
     this.supersteps =
-        new SuperstepQueue(job, peers, receiver, steps, configuration.getRun().getMinSuperstepMs());
+        new SuperstepQueue(
+            job, peers, receiver, steps, suspended, configuration.getRun().getMinSuperstepMs());
     this.subscriptionRound =
         peers.planRound(Frame.SUBSCRIPTION_ROUND, peers.getShards(), peers.getShards());
   }
@@ -78,6 +84,7 @@ final class WorkerEpoch {
                   exporter -> !job.subscriptions.isAcknowledged(exporter.getId(), shard.getId()))
               .toList());
     }
+    Map<Integer, Integer> startedSupersteps = new HashMap<>();
     steps.runStep(
         () -> {
           List<ShardReport> reports =
@@ -88,9 +95,13 @@ final class WorkerEpoch {
                 (id, exporters) -> job.shards.sendSubscriptions(id, exporters, output));
             output.sendBundles(peers.getOwnShards());
           }
+          startedSupersteps.putAll(job.shards.getStartedSupersteps());
           return reports;
         },
-        reports -> loadedReports = reports);
+        reports -> {
+          loadedReports = new ArrayList<>(reports);
+          suspended.getSupersteps().putAll(startedSupersteps);
+        });
   }
 
   void enqueueCommand(CoordinatorMessage command) {
@@ -130,6 +141,11 @@ final class WorkerEpoch {
 
   /** Starts the next step if it is ready. */
   void advanceCommands() {
+    startNextStep();
+    suspended.resumeIfIdle();
+  }
+
+  private void startNextStep() {
     if (!steps.canStartStep()) {
       return;
     }
@@ -142,13 +158,13 @@ final class WorkerEpoch {
     if (loadedReports != null && receiver.hasWholeInput(subscriptionRound)) {
       job.subscriptions.addSubscriptions(receiver.takeInput(subscriptionRound));
       isLoadAnnounced = !job.loader.isIdle();
-      steps.sendMessage(
-          WorkerMessage.newBuilder()
-              .setSynced(
-                  steps
-                      .createProgress(loadedReports)
-                      .setIsLoading(isLoadAnnounced)
-                      .addAllUncommittedRecords(job.getUncommittedRecords())));
+      Progress.Builder progress =
+          steps
+              .createProgress(loadedReports)
+              .setIsLoading(isLoadAnnounced)
+              .putAllSuspendedSupersteps(suspended.getSupersteps())
+              .addAllUncommittedRecords(job.getUncommittedRecords());
+      steps.sendMessage(WorkerMessage.newBuilder().setSynced(progress));
       loadedReports = null;
     }
     while (!commands.isEmpty() && commands.element().hasRunSuperstep()) {
@@ -172,6 +188,14 @@ final class WorkerEpoch {
       } else {
         writeOutput(command.getWriteOutput());
       }
+    }
+  }
+
+  private void reportResumedSupersteps(List<ShardReport> reports) {
+    if (loadedReports == null) {
+      steps.sendMessage(WorkerMessage.newBuilder().setSuperstepDone(steps.createProgress(reports)));
+    } else {
+      loadedReports.addAll(reports);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
@@ -34,6 +35,7 @@ final class WorkerJob {
   private final FrameGate gate;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
+  private final AtomicInteger waitingStepCount = new AtomicInteger();
   private List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
 
@@ -118,6 +120,23 @@ final class WorkerJob {
           logWriter.submitRequests();
           onFailure.accept(throwable);
         });
+  }
+
+  /** Like {@link #runOnShards}, but suspends a superstep that is computing. */
+  <T> void runStep(Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    waitingStepCount.incrementAndGet();
+    runOnShards(
+        () -> {
+          waitingStepCount.decrementAndGet();
+          return work.call();
+        },
+        onSuccess,
+        onFailure);
+  }
+
+  /** Thread-safe. */
+  boolean hasWaitingStep() {
+    return waitingStepCount.get() > 0;
   }
 
   /** Frees the job's memory and files, and calls back once none of its work is left. */
