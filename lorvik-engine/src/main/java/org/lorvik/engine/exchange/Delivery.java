@@ -12,6 +12,7 @@ import org.lorvik.engine.proto.ShardAssignment;
  * Where one shard's outboxes of one superstep go.
  *
  * @param subscriptions by shard id, the subscription of each target that reads a slot
+ * @param retainedRanges by shard id, what each target already has of this delivery
  * @param isOnSameHost whether a target is reached without a network, so that packing costs more
  *     than it saves
  */
@@ -19,12 +20,23 @@ public record Delivery(
     long denseChannels,
     List<ShardAssignment> targets,
     Map<Integer, List<NativeBuffer>> subscriptions,
+    Map<Integer, List<InboxRange>> retainedRanges,
     Predicate<ShardAssignment> isOnSameHost,
     PayloadSink sink) {
 
   private static final Comparator<Part> SLOT_ORDER = Comparator.comparingInt(Part::offset);
 
-  /** Returns the parts of a subscription on one channel, in slot order. */
+  /** Creates a delivery whose targets have nothing of it yet. */
+  public Delivery(
+      long denseChannels,
+      List<ShardAssignment> targets,
+      Map<Integer, List<NativeBuffer>> subscriptions,
+      Predicate<ShardAssignment> isOnSameHost,
+      PayloadSink sink) {
+    this(denseChannels, targets, subscriptions, Map.of(), isOnSameHost, sink);
+  }
+
+  /** Returns the slots that {@code target} still needs on one channel, in slot order. */
   List<Part> getSubscription(ShardAssignment target, int channel) {
     List<NativeBuffer> payloads = subscriptions.getOrDefault(target.getId(), List.of());
     List<Part> parts = new ArrayList<>(payloads.size());
@@ -35,6 +47,14 @@ public record Delivery(
       }
     }
     parts.sort(SLOT_ORDER);
-    return parts;
+    List<InboxRange> ranges = retainedRanges.get(target.getId());
+    return ranges == null
+        ? parts
+        : InboxRange.subtractRanges(
+            parts,
+            ranges.stream()
+                .filter(range -> range.channel() == channel)
+                .sorted(Comparator.comparingInt(InboxRange::offset))
+                .toList());
   }
 }

@@ -25,6 +25,8 @@ record Part(Type type, int channel, int offset, int count, long data) {
 
     /** The low 32 bits of each subscribed slot, ascending. */
     SLOTS,
+    /** The {@link InboxRange}s that a subscriber has retained from earlier epochs. */
+    RETAINED_RANGES,
     /** One int64 per subscribed slot. */
     PLAIN_VALUES,
     /** The same, as a {@code DifferenceCodec} column. */

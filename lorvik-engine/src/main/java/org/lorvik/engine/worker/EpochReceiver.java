@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.BufferPool;
@@ -90,6 +91,11 @@ final class EpochReceiver implements AutoCloseable {
         Comparator.comparingLong(
             entry -> (long) peers.getShardIndex(entry.sourceShard()) << 32 | entry.partIndex()));
     return entries;
+  }
+
+  /** Removes the input of every round, and passes each round's entries to {@code action}. */
+  void drainInputs(BiConsumer<Integer, List<BundleEntry>> action) {
+    ownInputs.byRound.forEach((round, input) -> action.accept(round, input.takeEntries()));
   }
 
   @Override

@@ -115,6 +115,7 @@ final class SuperstepRun {
           shard.getId(),
           createDelivery(
               shard,
+              superstep,
               previous == null ? 0 : previous.getDenseChannels(),
               participants.ownSenders().contains(shard) ? participants.targets() : List.of(),
               output));
@@ -139,7 +140,10 @@ final class SuperstepRun {
     for (ShardAssignment target : getOwnTargets()) {
       inputs.put(target.getId(), new ArrayList<>());
     }
-    for (BundleEntry part : receiver.takeInput(round)) {
+    List<BundleEntry> parts = receiver.takeInput(round);
+    // The order of slot values does not matter.
+    parts.addAll(job.retainedParts.takeParts(superstep));
+    for (BundleEntry part : parts) {
       requireNonNull(inputs.get(part.targetShard())).add(requireNonNull(part.payload()));
     }
     RoundOutput nextOutput =
@@ -149,7 +153,8 @@ final class SuperstepRun {
         && !job.logWriter.isBacklogged()) {
       for (ShardAssignment shard : getOwnTargets()) {
         nextDeliveries.put(
-            shard.getId(), createDelivery(shard, ALL_CHANNELS, participants.targets(), nextOutput));
+            shard.getId(),
+            createDelivery(shard, superstep + 1, ALL_CHANNELS, participants.targets(), nextOutput));
       }
     }
     return () -> {
@@ -173,6 +178,7 @@ final class SuperstepRun {
 
   private Delivery createDelivery(
       ShardAssignment source,
+      int roundNumber,
       long denseChannels,
       List<ShardAssignment> targets,
       RoundOutput output) {
@@ -180,6 +186,7 @@ final class SuperstepRun {
         denseChannels,
         targets,
         job.subscriptions.getSubscriptions(source.getId()),
+        job.retainedParts.getListedRanges(source.getId(), roundNumber),
         peers::isOnSameHost,
         output);
   }

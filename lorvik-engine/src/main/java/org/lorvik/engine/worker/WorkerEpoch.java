@@ -7,8 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -74,6 +76,8 @@ final class WorkerEpoch {
   private void configureShards() {
     isConfigured = true;
     Map<Integer, ShardLoad> loads = job.loader.getLoadsByShardId();
+    Consumer<PayloadSink> sendListing =
+        job.retainedParts.prepareListing(peers, job.resources.pool());
     receiver.relayRound(subscriptionRound);
     Map<Integer, List<ShardAssignment>> missingExporters = new LinkedHashMap<>();
     for (ShardAssignment shard : peers.getOwnShards()) {
@@ -93,6 +97,7 @@ final class WorkerEpoch {
               new RoundOutput(peers, job.resources.pool(), subscriptionRound)) {
             missingExporters.forEach(
                 (id, exporters) -> job.shards.sendSubscriptions(id, exporters, output));
+            sendListing.accept(output);
             output.sendBundles(peers.getOwnShards());
           }
           startedSupersteps.putAll(job.shards.getStartedSupersteps());
@@ -136,6 +141,7 @@ final class WorkerEpoch {
 
   void closeEpoch() {
     steps.markClosed();
+    receiver.drainInputs(job.retainedParts::addParts);
     receiver.close();
   }
 
@@ -156,7 +162,9 @@ final class WorkerEpoch {
       return;
     }
     if (loadedReports != null && receiver.hasWholeInput(subscriptionRound)) {
-      job.subscriptions.addSubscriptions(receiver.takeInput(subscriptionRound));
+      List<BundleEntry> entries = receiver.takeInput(subscriptionRound);
+      entries.removeIf(job.retainedParts::readListing);
+      job.subscriptions.addSubscriptions(entries);
       isLoadAnnounced = !job.loader.isIdle();
       Progress.Builder progress =
           steps

@@ -28,6 +28,7 @@ final class WorkerJob {
   final WorkerResources resources;
   final LogWriter logWriter;
   final SubscriptionTable subscriptions = new SubscriptionTable();
+  final RetainedParts retainedParts = new RetainedParts();
   final ShardLoader loader = new ShardLoader(this);
   // Used only on the compute lane.
   final ShardSet shards;
@@ -239,6 +240,7 @@ final class WorkerJob {
   }
 
   private void retainSubscriptions(BitSet shardIds) {
+    retainedParts.retainShards(shardIds);
     // A delivery of the previous epoch may still be reading them.
     List<NativeBuffer> unused = subscriptions.retainShards(shardIds);
     runCleanup(() -> unused.forEach(NativeBuffer::close));

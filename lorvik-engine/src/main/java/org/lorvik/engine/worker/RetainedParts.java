@@ -1,0 +1,111 @@
+package org.lorvik.engine.worker;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.lorvik.engine.exchange.InboxRange;
+import org.lorvik.engine.exchange.PayloadSink;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * The slot values that shards received in an earlier epoch and have not consumed. They stay valid
+ * while both shards exist, so a receiver lists them with its subscriptions and their sender skips
+ * them. An interrupted exchange thus continues (journal/recovery-path.md).
+ */
+final class RetainedParts {
+  private record ReceivedPart(BundleEntry entry, NativeBuffer payload, InboxRange range) {}
+
+  private record ShardPair(int source, int target) {}
+
+  private record SourceRound(int source, int round) {}
+
+  private final List<ReceivedPart> parts = new ArrayList<>();
+  // What the targets of this worker's shards have listed in the current epoch, by target.
+  private final Map<SourceRound, Map<Integer, List<InboxRange>>> listedRanges = new HashMap<>();
+
+  /** Takes the input of an ending epoch's round, and frees all but its slot values. */
+  void addParts(int round, List<BundleEntry> entries) {
+    for (BundleEntry entry : entries) {
+      NativeBuffer payload = entry.payload();
+      if (payload != null) {
+        InboxRange range = InboxRange.findFilledRange(round, payload);
+        if (range == null) {
+          payload.close();
+        } else {
+          parts.add(new ReceivedPart(entry, payload, range));
+        }
+      }
+    }
+  }
+
+  /** Starts an epoch with {@code shardIds}, and frees the parts from or to any other shard. */
+  void retainShards(BitSet shardIds) {
+    listedRanges.clear();
+    BundleEntry.closeEntries(
+        removeParts(
+            part ->
+                !shardIds.get(part.entry.sourceShard())
+                    || !shardIds.get(part.entry.targetShard())));
+  }
+
+  /** Removes the parts of {@code round}. The caller closes their payloads. */
+  List<BundleEntry> takeParts(int round) {
+    return removeParts(part -> part.range.round() == round);
+  }
+
+  /** Returns the work that lists the parts to their senders, after the subscriptions. */
+  Consumer<PayloadSink> prepareListing(EpochPeers peers, BufferPool pool) {
+    Map<ShardPair, List<InboxRange>> rangesByPair = new LinkedHashMap<>();
+    for (ReceivedPart part : parts) {
+      ShardPair pair = new ShardPair(part.entry.sourceShard(), part.entry.targetShard());
+      rangesByPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(part.range);
+    }
+    return sink ->
+        rangesByPair.forEach(
+            (pair, ranges) -> {
+              ShardAssignment source = peers.getShards().get(peers.getShardIndex(pair.source));
+              for (int start = 0; start < ranges.size(); start += InboxRange.MAX_ENCODED_COUNT) {
+                int end = Math.min(ranges.size(), start + InboxRange.MAX_ENCODED_COUNT);
+                NativeBuffer payload = InboxRange.encodeRanges(ranges.subList(start, end), pool);
+                // The subscriptions' part indexes count up from 0.
+                sink.sendPayload(pair.target, source, Integer.MAX_VALUE - start, payload);
+              }
+            });
+  }
+
+  /** Reads and frees an entry of the subscription round if it is a listing, and returns whether. */
+  boolean readListing(BundleEntry entry) {
+    NativeBuffer payload = Objects.requireNonNull(entry.payload());
+    List<InboxRange> ranges = InboxRange.decodeRanges(payload);
+    for (InboxRange range : ranges) {
+      listedRanges
+          .computeIfAbsent(
+              new SourceRound(entry.targetShard(), range.round()), _ -> new HashMap<>())
+          .computeIfAbsent(entry.sourceShard(), _ -> new ArrayList<>())
+          .add(range);
+    }
+    if (!ranges.isEmpty()) {
+      payload.close();
+    }
+    return !ranges.isEmpty();
+  }
+
+  /** Returns, by target, what an own shard need not send in {@code round}. */
+  Map<Integer, List<InboxRange>> getListedRanges(int sourceShard, int round) {
+    return listedRanges.getOrDefault(new SourceRound(sourceShard, round), Map.of());
+  }
+
+  private List<BundleEntry> removeParts(Predicate<ReceivedPart> isRemoved) {
+    List<BundleEntry> entries = new ArrayList<>();
+    parts.removeIf(part -> isRemoved.test(part) && entries.add(part.entry));
+    return entries;
+  }
+}
