@@ -19,7 +19,6 @@ final class LocalJobRunner implements AutoCloseable {
   private static final int COORDINATOR_COUNT = 3;
   private static final int WORKER_COUNT = 5;
   private static final int PARTITION_COUNT = 40;
-  private static final int MIN_JOB_MILLIS = 1800;
 
   /** The options of the commands that start local clusters. */
   static final class Options {
@@ -39,6 +38,13 @@ final class LocalJobRunner implements AutoCloseable {
 
     @Option(names = "--threads", description = "Compute threads per worker.")
     private int threadCount = 1;
+
+    @Option(
+        names = "--min-job-ms",
+        description =
+            "Stretches the supersteps. With 0 and a large graph, faults interrupt computing"
+                + " workers.")
+    private int minJobMillis = 1800;
 
     @Option(names = "--tls", description = "Encrypt every connection.")
     private boolean usesTls;
@@ -98,7 +104,7 @@ final class LocalJobRunner implements AutoCloseable {
     RandomGenerator random = new SplittableRandom(seed);
     Path file = historyDirectory.resolve("seed-" + seed + ".jsonl");
     try (JobRecorder job =
-        workload.startRandomJob(cluster.getClient(), seed, random, MIN_JOB_MILLIS)) {
+        workload.startRandomJob(cluster.getClient(), seed, random, options.minJobMillis)) {
       try {
         new RandomFaults(cluster, job, random, sparedIds)
             .applyFaults(random.nextInt(minFaultCount, maxFaultCount + 1));
