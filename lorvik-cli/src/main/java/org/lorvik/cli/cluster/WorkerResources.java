@@ -11,6 +11,8 @@ public record WorkerResources(int threadCount, long memoryBytes, long logBudgetB
   // What a busy worker's JVM and its kernel state take besides the off-heap memory.
   private static final long JVM_BYTES = 56 << 20;
   private static final long MIN_MEMORY_BYTES = 16 << 20;
+  // For the Java heap, the operating system and its page cache, and a storage server.
+  private static final long MACHINE_RESERVE_BYTES = 3L << 30;
 
   public static final WorkerResources DEFAULTS = new WorkerResources(0, 0, 0);
 
@@ -33,10 +35,10 @@ public record WorkerResources(int threadCount, long memoryBytes, long logBudgetB
         Math.max(1, diskBytes / 2 / workerCount));
   }
 
-  /** Shares 80% of the memory, or less if the JVMs would then raise the total above 90%. */
+  /** Shares 80% of the memory. It shares less, down to half, to leave the machine's reserve, and less if the JVMs would raise the total above 90%. */
   static long computeMemoryShare(long machineBytes, int workerCount) {
-    long shareBytes = machineBytes / workerCount;
+    long sharedBytes = Math.clamp(machineBytes - MACHINE_RESERVE_BYTES, machineBytes / 2, machineBytes / 5 * 4);
     return Math.max(
-        MIN_MEMORY_BYTES, Math.min(shareBytes / 5 * 4, shareBytes / 10 * 9 - JVM_BYTES));
+        MIN_MEMORY_BYTES, Math.min(sharedBytes / workerCount, machineBytes / workerCount / 10 * 9 - JVM_BYTES));
   }
 }

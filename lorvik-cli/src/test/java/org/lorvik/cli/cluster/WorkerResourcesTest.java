@@ -7,8 +7,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerResourcesTest {
   @ParameterizedTest
-  @CsvSource({"128, 4, 26214", "128, 1000, 61", "4, 100, 16"})
-  void leavesMemoryForTheJvms(long machineGib, int workerCount, long expectedMib) {
+  @CsvSource({"128, 4, 26214", "128, 1000, 61", "4, 100, 16", "8, 1, 5120", "4, 1, 2048"})
+  void leavesMemoryForTheJvmsAndTheMachine(long machineGib, int workerCount, long expectedMib) {
     assertThat(WorkerResources.computeMemoryShare(machineGib << 30, workerCount) >> 20)
         .isEqualTo(expectedMib);
   }

@@ -22,7 +22,8 @@ public final class NativeMemory {
   private static final long ORIGIN = 1L << 61;
   private static final MemorySegment ALL =
       MemorySegment.ofAddress(-ORIGIN).reinterpret(Long.MAX_VALUE);
-  private static final long MAX_BUFFER_BYTES = 1 << 30;
+  // A bulk operation has no safepoint, so a collection stops every thread until it ends.
+  private static final long MAX_BULK_BYTES = 4 << 20;
 
   private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
 
@@ -87,7 +88,20 @@ public final class NativeMemory {
   }
 
   public static void copyBytes(long source, long target, long byteCount) {
-    MemorySegment.copy(ALL, getOffset(source), ALL, getOffset(target), byteCount);
+    if (byteCount > MAX_BULK_BYTES) {
+      copyInSteps(source, target, byteCount);
+    } else {
+      MemorySegment.copy(ALL, getOffset(source), ALL, getOffset(target), byteCount);
+    }
+  }
+
+  private static void copyInSteps(long source, long target, long byteCount) {
+    for (long copiedBytes = 0; copiedBytes < byteCount; copiedBytes += MAX_BULK_BYTES) {
+      long length = Math.min(MAX_BULK_BYTES, byteCount - copiedBytes);
+      // The ranges may overlap.
+      long offset = target < source ? copiedBytes : byteCount - copiedBytes - length;
+      MemorySegment.copy(ALL, getOffset(source + offset), ALL, getOffset(target + offset), length);
+    }
   }
 
   /** Sets {@code count} longs from {@code address} to {@code value}. */
@@ -100,8 +114,8 @@ public final class NativeMemory {
   /** Returns the CRC32C of the bytes. */
   public static int computeChecksum(MemorySegment bytes) {
     CRC32C checksum = new CRC32C();
-    for (long offset = 0; offset < bytes.byteSize(); offset += MAX_BUFFER_BYTES) {
-      long length = Math.min(MAX_BUFFER_BYTES, bytes.byteSize() - offset);
+    for (long offset = 0; offset < bytes.byteSize(); offset += MAX_BULK_BYTES) {
+      long length = Math.min(MAX_BULK_BYTES, bytes.byteSize() - offset);
       checksum.update(bytes.asSlice(offset, length).asByteBuffer());
     }
     return (int) checksum.getValue();

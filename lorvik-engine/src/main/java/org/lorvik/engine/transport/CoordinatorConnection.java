@@ -24,6 +24,7 @@ final class CoordinatorConnection {
   private final List<InetSocketAddress> members;
   private final Executor eventThread;
   private final WorkerEvents events;
+  private final HeartbeatRepeater heartbeats;
 
   /** The connection that the state machine knows of. Confined to the event thread. */
   private @Nullable Channel currentChannel;
@@ -40,7 +41,8 @@ final class CoordinatorConnection {
       Executor eventThread,
       WorkerEvents events) {
     this.transport = transport;
-    this.eventLoop = transport.selectEventLoop();
+    this.eventLoop = transport.getControlEventLoop();
+this.heartbeats = new HeartbeatRepeater(transport::getHeartbeatTimeoutMillis);
     this.members = members;
     this.eventThread = eventThread;
     this.events = events;
@@ -54,6 +56,9 @@ final class CoordinatorConnection {
     if (currentChannel != null) {
       MessageCodec.sendMessage(currentChannel, message.toByteArray());
     }
+if (message.hasHeartbeat()) {
+heartbeats.recordHeartbeat(message);
+}
   }
 
   /** Closes the current connection, which starts an attempt on the next member. */
@@ -77,6 +82,7 @@ final class CoordinatorConnection {
         eventLoop,
         members.get(memberIndex),
         Transport.Protocol.CONTROL,
+        Math.min(timeoutMillis, transport.getNetworkTimeoutMillis()),
         timeoutMillis,
         this::onAuthenticated,
         this::scheduleNextAttempt);
@@ -85,6 +91,7 @@ final class CoordinatorConnection {
   @SuppressWarnings("ReferenceEquality")
   private void onAuthenticated(Channel channel) {
     attemptsSinceHandshake = 0;
+heartbeats.startRepeating(channel);
     eventThread.execute(
         () -> {
           currentChannel = channel;

@@ -1,4 +1,5 @@
 package org.lorvik.engine.transport;
+import java.util.Set;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -28,6 +29,7 @@ final class PeerConnections {
   private final Transport transport;
   private final LongConsumer onPeerUnreachable;
   private final Map<Long, Connection> connectionsByIncarnation = new ConcurrentHashMap<>();
+  private final Set<Long> unreachableIncarnations = ConcurrentHashMap.newKeySet();
   private volatile long minEpoch = Long.MIN_VALUE;
 
   PeerConnections(Transport transport, LongConsumer onPeerUnreachable) {
@@ -123,18 +125,28 @@ final class PeerConnections {
             eventLoop,
             InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
             Transport.Protocol.FRAMES,
+            getConnectTimeoutMillis(),
             transport.getHandshakeTimeoutMillis(),
             authenticatedChannel -> {
+unreachableIncarnations.remove(peer.getIncarnation());
               channel = authenticatedChannel;
               authenticatedChannel.config().setWriteBufferWaterMark(WRITE_LIMITS);
               Transport.addHandler(authenticatedChannel, this);
               writeFrames(authenticatedChannel);
             },
             () -> {
+unreachableIncarnations.add(peer.getIncarnation());
               closeConnection();
               onPeerUnreachable.accept(peer.getIncarnation());
             });
       }
+    }
+
+    /** A link that has already failed once is not idle, so it gets the shorter timeout. */
+    private int getConnectTimeoutMillis() {
+      return unreachableIncarnations.contains(peer.getIncarnation())
+          ? transport.getNetworkTimeoutMillis()
+          : transport.getHandshakeTimeoutMillis();
     }
 
     /** Writes queued frames with one system call, without copying their payloads. */

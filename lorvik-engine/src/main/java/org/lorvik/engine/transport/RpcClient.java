@@ -69,6 +69,7 @@ public final class RpcClient {
         address,
         Transport.Protocol.RPC,
         Transport.NETWORK_TIMEOUT_MILLIS,
+        Transport.NETWORK_TIMEOUT_MILLIS,
         channel -> {
           MessageCodec.receiveMessages(channel, this::receiveReply);
           newConnection.complete(channel);

@@ -1,4 +1,7 @@
 package org.lorvik.engine.transport;
+import java.net.SocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -52,18 +55,21 @@ public final class Transport implements AutoCloseable {
   private static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 1, 1, 8192, 5, 32, 8, false);
 
+  /** Runs what must not block an I/O thread: name resolution and logging. */
+  private static final Executor BLOCKING_EXECUTOR =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("network-blocking", true));
+
+  private static final HostResolvers RESOLVERS = new HostResolvers(BLOCKING_EXECUTOR);
+
   private final ClusterSecret secret;
   private final EventLoopGroup eventLoops;
+  private final EventLoopGroup controlEventLoops = createEventLoops("control", 1);
   private volatile int networkTimeoutMillis = NETWORK_TIMEOUT_MILLIS;
   private volatile long nextWarningNanos = System.nanoTime();
 
   public Transport(ClusterSecret secret, int threadCount) {
     this.secret = secret;
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("network", true),
-            USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops = createEventLoops("network", threadCount);
   }
 
   /** A peer that may delay its heartbeats that long may also be that slow to read and answer. */
@@ -85,7 +91,7 @@ public final class Transport implements AutoCloseable {
                 USES_EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
-                createInitializer(
+                createInitializer(protocol,
                     channel ->
                         new Handshake(
                             secret,
@@ -110,6 +116,7 @@ public final class Transport implements AutoCloseable {
       EventLoop eventLoop,
       InetSocketAddress address,
       Protocol protocol,
+      int connectTimeoutMillis,
       int handshakeTimeoutMillis,
       Consumer<Channel> onAuthenticated,
       Runnable onClosed) {
@@ -117,8 +124,8 @@ public final class Transport implements AutoCloseable {
         connectSocket(
             eventLoop,
             address,
-            Math.min(handshakeTimeoutMillis, networkTimeoutMillis),
-            createInitializer(
+            connectTimeoutMillis,
+            createInitializer(protocol,
                 channel ->
                     new Handshake(
                         secret,
@@ -142,11 +149,21 @@ public final class Transport implements AutoCloseable {
       EventLoop eventLoop, InetSocketAddress address, int timeoutMillis, ChannelHandler handler) {
     return new Bootstrap()
         .group(eventLoop)
+.resolver(RESOLVERS)
         .channelFactory(USES_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new)
         .option(ChannelOption.ALLOCATOR, ALLOCATOR)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
         .handler(handler)
         .connect(address);
+  }
+
+  int getNetworkTimeoutMillis() {
+    return networkTimeoutMillis;
+  }
+
+  /** Returns the heartbeat timeout, or the default one if that is longer. */
+  int getHeartbeatTimeoutMillis() {
+    return networkTimeoutMillis / 3 * 4;
   }
 
   /** Longer than the network timeout, because a handshake also waits for the peer's CPU. */
@@ -156,6 +173,11 @@ public final class Transport implements AutoCloseable {
 
   EventLoop selectEventLoop() {
     return eventLoops.next();
+  }
+
+  /** Returns a thread that no frame can delay, for a worker's heartbeats. It starts on demand. */
+  EventLoop getControlEventLoop() {
+    return controlEventLoops.next();
   }
 
   boolean usesTls() {
@@ -179,9 +201,25 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+    controlEventLoops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
   }
 
-  private ChannelHandler createInitializer(Function<Channel, Handshake> handshakeFactory) {
+  private static EventLoopGroup createEventLoops(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory(name, true),
+            USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /**
+   * Returns how long sent bytes may stay unacknowledged. Heartbeats detect a dead peer sooner, so
+   * frames can wait for a link that was idle, or for a receiver that spills to a busy disk.
+   */
+  private int getSendTimeoutMillis(Protocol protocol) {
+    return protocol == Protocol.FRAMES ? getHandshakeTimeoutMillis() : networkTimeoutMillis;
+  }
+
+  private ChannelHandler createInitializer(Protocol protocol, Function<Channel, Handshake> handshakeFactory) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -189,7 +227,7 @@ public final class Transport implements AutoCloseable {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (USES_EPOLL) {
-          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, networkTimeoutMillis);
+          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, getSendTimeoutMillis(protocol));
         }
         channel
             .pipeline()
@@ -205,10 +243,8 @@ public final class Transport implements AutoCloseable {
       // Resets are routine, and a misconfigured peer retries many times per second.
       if (!(cause instanceof IOException) && System.nanoTime() - nextWarningNanos >= 0) {
         nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
-        LOGGER.warn(
-            "closing the connection with {}: {}",
-            context.channel().remoteAddress(),
-            cause.toString());
+SocketAddress peer = context.channel().remoteAddress();
+BLOCKING_EXECUTOR.execute(() -> LOGGER.warn("closing the connection with {}: {}", peer, cause.toString()));
       }
       closeChannel(context.channel());
     }

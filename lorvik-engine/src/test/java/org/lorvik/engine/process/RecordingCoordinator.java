@@ -16,7 +16,7 @@ import org.lorvik.engine.proto.WorkerMessage;
 
 /** A state machine whose replicated state is the list of its commands' texts. */
 public final class RecordingCoordinator implements CoordinatorEvents {
-  /** A message, or the text "closed". */
+  /** A message, or the text "heartbeat" or "closed". */
   public record ConnectionEvent(long connectionId, String text) {}
 
   public final BlockingQueue<ConnectionEvent> connectionEvents = new LinkedBlockingQueue<>();
@@ -63,7 +63,7 @@ public final class RecordingCoordinator implements CoordinatorEvents {
 
   @Override
   public void onWorkerMessage(long connectionId, WorkerMessage message) {
-    connectionEvents.add(new ConnectionEvent(connectionId, decodeTexts(message).getFirst()));
+    connectionEvents.add(new ConnectionEvent(connectionId, message.hasHeartbeat() ? "heartbeat" : decodeTexts(message).getFirst()));
   }
 
   @Override

@@ -1,4 +1,6 @@
 package org.lorvik.engine.transport;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WorkerMetrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.engine.process.RuntimeFixtures.HOST;
@@ -91,6 +93,38 @@ class ControlConnectionTest {
       assertThat(secondId).isNotEqualTo(firstId);
       assertThat(takeNext(worker.coordinatorTexts)).isEqualTo("reconnect");
       assertThat(takeNext(worker.coordinatorTexts)).isEqualTo("current");
+    }
+  }
+
+  @Test
+  void repeatsHeartbeatWhileEventThreadAndFrameThreadsAreBlocked() throws Exception {
+    try (var worker = new TestWorker(secret, findFreeAddress(), List.of(leaderAddress));
+        var firstSender = new TestWorker(secret);
+        var secondSender = new TestWorker(secret)) {
+      assertThat(takeNext(leader.connectionEvents).text()).isEqualTo("hello");
+      var heartbeat = WorkerMessage.newBuilder().setHeartbeat(WorkerMetrics.getDefaultInstance());
+
+      // A spill to a busy disk holds this lock.
+      synchronized (worker.bufferPool) {
+        for (TestWorker sender : List.of(firstSender, secondSender)) {
+          sender.endpoint.sendFrame(worker.info, sender.createFrame(100));
+        }
+        worker.eventThread.execute(
+            () -> {
+              worker.endpoint.sendToCoordinator(heartbeat.build());
+              worker.bufferPool.freeUnusedBuffers();
+            });
+        assertThat(takeNext(leader.connectionEvents).text()).isEqualTo("heartbeat");
+        assertThat(takeNext(leader.connectionEvents).text()).isEqualTo("heartbeat");
+      }
+    }
+  }
+
+  @Test
+  void findsLeaderByHostName() throws Exception {
+    var address = InetSocketAddress.createUnresolved("localhost", leaderAddress.getPort());
+    try (var _ = new TestWorker(secret, findFreeAddress(), List.of(address))) {
+      assertThat(takeNext(leader.connectionEvents).text()).isEqualTo("hello");
     }
   }
 

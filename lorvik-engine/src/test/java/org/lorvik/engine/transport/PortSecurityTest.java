@@ -147,6 +147,7 @@ class PortSecurityTest {
         addresses.get(port),
         protocol,
         TIMEOUT_SECONDS * 1000,
+        TIMEOUT_SECONDS * 1000,
         channel -> {
           isAuthenticated.set(true);
           var _ = channel.writeAndFlush(bytes);

@@ -34,7 +34,7 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   final WorkerEndpoint endpoint;
   final WorkerInfo info;
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final EventThread eventThread = new EventThread(1, failures::add);
+  final EventThread eventThread = new EventThread(1, failures::add);
 
   /** Starts a worker whose coordinator is not running. */
   TestWorker(ClusterSecret secret) throws IOException {
