@@ -130,9 +130,7 @@ final class Benchmark {
             cluster.runJob(
                 createRequest(algorithm)
                     .setField("run.checkpoint_interval", options.getCheckpointInterval())
-                    .setField(
-                        "run.recovery_strategy",
-                        series.getKey().toUpperCase(Locale.ROOT).replace('-', '_')),
+                    .setRecoveryStrategy(series.getKey()),
                 new FaultInjector(options, cluster.getProcesses(), fault, jobIndex));
         compareAndDeleteOutput();
         checkFaultsInTime(

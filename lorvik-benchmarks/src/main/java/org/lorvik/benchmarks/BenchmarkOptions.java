@@ -13,9 +13,6 @@ import picocli.CommandLine.Option;
 
 /** The options of the benchmark command. */
 final class BenchmarkOptions {
-  private static final List<String> RECOVERY_STRATEGIES =
-      List.of("planned", "even-scatter", "one-replacement", "global-rollback");
-
   /** Supersteps between the crash and the next checkpoint, which cover the latency of the kill. */
   private static final int CRASH_MARGIN = 3;
 
@@ -161,7 +158,7 @@ final class BenchmarkOptions {
             .toList();
     algorithms.forEach(algorithm -> checkChoice("--algorithm", algorithm, names));
     recoveryStrategies.forEach(
-        strategy -> checkChoice("--recovery-strategy", strategy, RECOVERY_STRATEGIES));
+        strategy -> checkChoice("--recovery-strategy", strategy, JobRequest.RECOVERY_STRATEGIES));
     checkMinimum("--faults-per-job", faultsPerJob, 1);
     checkMinimum("--substeps", substepCount, 1);
     checkChoice("--coordinators", coordinatorCount, List.of(1, 3, 5));

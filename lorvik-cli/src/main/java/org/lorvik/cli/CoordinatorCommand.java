@@ -10,7 +10,6 @@ import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.http.HttpApiServer;
 import org.lorvik.engine.process.ClusterAddresses;
-import org.lorvik.engine.process.CoordinatorAddress;
 import org.lorvik.engine.process.CoordinatorOptions;
 import org.lorvik.engine.process.CoordinatorProcess;
 import org.lorvik.storage.Locations;
@@ -64,8 +63,8 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterFile file = ClusterFile.readFile(cluster.path);
-    ClusterAddresses addresses = ClusterFiles.getAddresses(file);
-    CoordinatorAddress address = addresses.getCoordinator(id);
+    ClusterAddresses addresses = ClusterAddresses.fromFile(file);
+    ClusterFile.Coordinator address = addresses.getCoordinator(id);
     String host = Objects.requireNonNullElse(bindHost, address.host());
     String storage = Locations.normalizeLocation(file.storage());
     var options =
@@ -77,9 +76,9 @@ final class CoordinatorCommand implements Callable<Integer> {
             storage,
             file.secret(),
             heartbeatTimeoutMillis);
-    try (CoordinatorProcess process = CoordinatorProcess.start(options);
+    try (CoordinatorProcess process = CoordinatorProcess.startCoordinator(options);
         var _ =
-            HttpApiServer.start(
+            HttpApiServer.startServer(
                 new InetSocketAddress(host, address.httpPort()),
                 file,
                 process.getService(),

@@ -38,7 +38,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     System.out.println("1. Starting a coordinator and " + WORKER_COUNT + " workers");
     try (TemporaryCluster cluster =
-        TemporaryCluster.start(WORKER_COUNT, WorkerResources.DEFAULTS)) {
+        TemporaryCluster.startCluster(WORKER_COUNT, WorkerResources.DEFAULTS)) {
       Path directory = cluster.getDirectory();
       LorvikClient client = LorvikClient.forCluster(directory);
 

@@ -1,4 +1,5 @@
 package org.lorvik.cli;
+import static org.lorvik.cli.UsageException.checkChoice;
 
 import static org.lorvik.cli.UsageException.checkUsage;
 
@@ -70,9 +71,7 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    checkUsage(
-        GraphGenerator.MODELS.contains(model),
-        "MODEL must be one of " + GraphGenerator.MODELS + ", but is '" + model + "'");
+checkChoice("MODEL", model, GraphGenerator.MODELS);
     checkUsage(isStoredGraph || partitionCount == 0, "--partitions requires --stored-graph");
     JobRequest request =
         JobRequest.createGenerate(model, vertexCount, edgeCount, outputLocation)

@@ -35,7 +35,7 @@ final class JobProgress {
     this.stage = stage;
   }
 
-  /** Applies an event, and returns a notice if the event deserves a line of its own. */
+  /** Applies an event, and returns a notice if the event is printed on its own line. */
   Optional<String> applyEvent(JobEvent event) {
     switch (event.getType()) {
       case "state_changed" -> {

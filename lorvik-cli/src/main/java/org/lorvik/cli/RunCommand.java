@@ -1,4 +1,5 @@
 package org.lorvik.cli;
+import static org.lorvik.cli.UsageException.checkChoice;
 
 import static org.lorvik.cli.UsageException.checkUsage;
 
@@ -25,8 +26,6 @@ final class RunCommand implements Callable<Integer> {
   private static final List<String> ROUTINGS = List.of("auto", "direct", "grid");
   private static final List<String> OUTPUT_FORMATS = List.of("tsv", "csv", "parquet");
 
-  private static final List<String> RECOVERY_STRATEGIES =
-      List.of("planned", "even-scatter", "one-replacement", "global-rollback");
 
   @Mixin private InputOptions input = new InputOptions();
 
@@ -99,19 +98,9 @@ final class RunCommand implements Callable<Integer> {
   }
 
   JobRequest createRequest() throws IOException {
-    checkUsage(
-        RECOVERY_STRATEGIES.contains(recoveryStrategy),
-        "--recovery-strategy must be one of "
-            + RECOVERY_STRATEGIES
-            + ", but is '"
-            + recoveryStrategy
-            + "'");
-    checkUsage(
-        ROUTINGS.contains(routing),
-        "--routing must be one of " + ROUTINGS + ", but is '" + routing + "'");
-    checkUsage(
-        OUTPUT_FORMATS.contains(outputFormat),
-        "--output-format must be one of " + OUTPUT_FORMATS + ", but is '" + outputFormat + "'");
+checkChoice("--recovery-strategy", recoveryStrategy, JobRequest.RECOVERY_STRATEGIES);
+checkChoice("--routing", routing, ROUTINGS);
+checkChoice("--output-format", outputFormat, OUTPUT_FORMATS);
     checkUsage(
         topCount <= TopValues.MAX_COUNT,
         "--top must be at most " + TopValues.MAX_COUNT + ", but is " + topCount);
@@ -121,9 +110,7 @@ final class RunCommand implements Callable<Integer> {
         .setField("run.output_format", outputFormat)
         .setField("run.top_count", topCount)
         .setField("run.checkpoint_interval", checkpointInterval)
-        .setField(
-            "run.recovery_strategy", recoveryStrategy.toUpperCase(Locale.ROOT).replace('-', '_'))
-        .setField("run.routing", routing.toUpperCase(Locale.ROOT))
+        .setRecoveryStrategy(recoveryStrategy).setField("run.routing", routing.toUpperCase(Locale.ROOT))
         .setField("run.min_workers", minWorkerCount)
         .setField("run.min_superstep_ms", minSuperstepMillis);
   }

@@ -1,4 +1,5 @@
 package org.lorvik.cli;
+import org.lorvik.engine.process.ClusterAddresses;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -75,7 +76,7 @@ final class WorkerCommand implements Callable<Integer> {
     var options =
         new WorkerOptions(
             id != null ? id : "%s-%08x".formatted(host, directory.toString().hashCode()),
-            ClusterFiles.getAddresses(file),
+            ClusterAddresses.fromFile(file),
             Objects.requireNonNullElse(bindHost, host),
             host,
             port,
@@ -84,7 +85,7 @@ final class WorkerCommand implements Callable<Integer> {
             resources.memoryBytes(),
             resources.logBudgetBytes(),
             file.secret());
-    try (var _ = WorkerProcess.start(options)) {
+    try (var _ = WorkerProcess.startWorker(options)) {
       Thread.currentThread().join();
     }
     return 0;

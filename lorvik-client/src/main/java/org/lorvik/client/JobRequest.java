@@ -1,4 +1,6 @@
 package org.lorvik.client;
+import java.util.List;
+import java.util.Locale;
 
 import com.google.gson.JsonObject;
 import java.util.Map;
@@ -10,6 +12,8 @@ import java.util.UUID;
  */
 public final class JobRequest {
   public static final int DEFAULT_CHECKPOINT_INTERVAL = 10;
+  public static final List<String> RECOVERY_STRATEGIES =
+      List.of("planned", "even-scatter", "one-replacement", "global-rollback");
 
   private final JsonObject json = new JsonObject();
 
@@ -45,6 +49,11 @@ public final class JobRequest {
   /** Sets the vertex program's parameters. */
   public JobRequest setParameters(Map<String, String> parameters) {
     return setField("run.program.parameters", parameters);
+  }
+
+  /** Selects one of {@link #RECOVERY_STRATEGIES}. */
+  public JobRequest setRecoveryStrategy(String name) {
+    return setField("run.recovery_strategy", name.toUpperCase(Locale.ROOT).replace('-', '_'));
   }
 
   /** Sets the location of the program's jar, as {@link LorvikClient#uploadJar} returns it. */

@@ -36,7 +36,7 @@ final class LeaderConnection {
 
   /** {@code serverWait} is how long the server may hold the request before it answers. */
   record Request(String method, String path, byte[] body, Duration serverWait) {
-    static Request create(String method, String path) {
+    static Request withoutBody(String method, String path) {
       return new Request(method, path, new byte[0], Duration.ZERO);
     }
   }
@@ -154,7 +154,7 @@ final class LeaderConnection {
   private @Nullable Coordinator findLeader(Duration timeout, List<Response> failures)
       throws InterruptedException {
     BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
-    Request probe = Request.create("GET", "leader");
+    Request probe = Request.withoutBody("GET", "leader");
     for (Coordinator coordinator : coordinators) {
       Thread.ofPlatform()
           .daemon()

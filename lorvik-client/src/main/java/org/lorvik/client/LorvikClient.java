@@ -58,17 +58,17 @@ public final class LorvikClient {
 
   /** Returns the jobs in submission order, without their partitions. */
   public List<JobStatus> listJobs() throws InterruptedException {
-    return List.of(sendRequest(Request.create("GET", "jobs"), JobStatus[].class));
+    return List.of(sendRequest(Request.withoutBody("GET", "jobs"), JobStatus[].class));
   }
 
   public JobStatus getJobStatus(String jobId) throws InterruptedException {
-    return sendRequest(Request.create("GET", getJobPath(jobId)), JobStatus.class);
+    return sendRequest(Request.withoutBody("GET", getJobPath(jobId)), JobStatus.class);
   }
 
   /** Returns the job's status without its partitions, which is cheaper for a large job. */
   public JobStatus getJobOverview(String jobId) throws InterruptedException {
     return sendRequest(
-        Request.create("GET", getJobPath(jobId) + "?partitions=false"), JobStatus.class);
+        Request.withoutBody("GET", getJobPath(jobId) + "?partitions=false"), JobStatus.class);
   }
 
   /** Returns events from {@code firstIndex}, waiting up to {@code wait} if there is none yet. */
@@ -104,17 +104,17 @@ public final class LorvikClient {
 
   /** Cancels the job, unless it has ended or its output is being published. */
   public void cancelJob(String jobId) throws InterruptedException {
-    connection.sendRequest(Request.create("POST", getJobPath(jobId) + "/cancel"), timeout);
+    connection.sendRequest(Request.withoutBody("POST", getJobPath(jobId) + "/cancel"), timeout);
   }
 
   public ClusterStatus getClusterStatus() throws InterruptedException {
-    return sendRequest(Request.create("GET", "cluster"), ClusterStatus.class);
+    return sendRequest(Request.withoutBody("GET", "cluster"), ClusterStatus.class);
   }
 
   /** Moves the worker's partitions away at the next barrier, and assigns it no more work. */
   public void drainWorker(String workerId) throws InterruptedException {
     String path = "workers/" + URLEncoder.encode(workerId, UTF_8) + "/drain";
-    connection.sendRequest(Request.create("POST", path), timeout);
+    connection.sendRequest(Request.withoutBody("POST", path), timeout);
   }
 
   private <T> T sendRequest(Request request, Class<T> type) throws InterruptedException {

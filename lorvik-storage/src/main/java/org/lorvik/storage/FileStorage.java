@@ -36,10 +36,10 @@ public final class FileStorage implements Storage {
       boolean isDirectory = attributes.isDirectory();
       return Optional.of(
           new FileStatus(location, isDirectory ? 0 : attributes.size(), isDirectory));
-    } catch (NoSuchFileException e) {
+    } catch (NoSuchFileException exception) {
       return Optional.empty();
-    } catch (IOException e) {
-      throw wrapException("access", location, e);
+    } catch (IOException exception) {
+      throw wrapException("access", location, exception);
     }
   }
 
@@ -48,8 +48,8 @@ public final class FileStorage implements Storage {
     List<String> names;
     try {
       names = listNames(toPath(location));
-    } catch (IOException e) {
-      throw wrapException("list", location, e);
+    } catch (IOException exception) {
+      throw wrapException("list", location, exception);
     }
     List<FileStatus> children = new ArrayList<>();
     for (String name : names) {
@@ -73,9 +73,9 @@ public final class FileStorage implements Storage {
         throw createEndOfFileException(location, offset);
       }
       return new LocatedInputStream(location, Channels.newInputStream(channel.position(offset)));
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException exception) {
       channel.close();
-      throw e;
+      throw exception;
     }
   }
 
@@ -87,8 +87,8 @@ public final class FileStorage implements Storage {
       if (Segments.fillSegment(channel::read, offset, destination)) {
         return;
       }
-    } catch (IOException e) {
-      throw wrapException("read", location, e);
+    } catch (IOException exception) {
+      throw wrapException("read", location, exception);
     }
     throw createEndOfFileException(location, offset + destination.byteSize());
   }
@@ -99,12 +99,12 @@ public final class FileStorage implements Storage {
     try {
       try {
         return new FileOutput(location, path, durability, directorySync);
-      } catch (NoSuchFileException e) {
+      } catch (NoSuchFileException exception) {
         Files.createDirectories(path.getParent());
         return new FileOutput(location, path, durability, directorySync);
       }
-    } catch (IOException e) {
-      throw wrapException("create", location, e);
+    } catch (IOException exception) {
+      throw wrapException("create", location, exception);
     }
   }
 
@@ -118,21 +118,21 @@ public final class FileStorage implements Storage {
       for (String name : names) {
         try {
           Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        } catch (NoSuchFileException e) {
+        } catch (NoSuchFileException exception) {
           if (!Files.exists(target.resolve(name))) {
             throw createMissingFileException(sourceDirectory + "/" + name);
           }
         }
       }
       directorySync.syncDirectoryAndAncestors(target);
-    } catch (NoSuchFileException e) {
-      throw e;
-    } catch (IOException e) {
-      throw wrapException("move files from " + sourceDirectory + " to", targetDirectory, e);
+    } catch (NoSuchFileException exception) {
+      throw exception;
+    } catch (IOException exception) {
+      throw wrapException("move files from " + sourceDirectory + " to", targetDirectory, exception);
     }
     try {
       DirectorySync.syncDirectory(source);
-    } catch (NoSuchFileException e) {
+    } catch (NoSuchFileException exception) {
       // An earlier move emptied the source directory, and it was deleted since.
     }
   }
@@ -141,8 +141,8 @@ public final class FileStorage implements Storage {
   public void deleteRecursively(String location) throws IOException {
     try {
       deleteTree(toPath(location));
-    } catch (IOException e) {
-      throw wrapException("delete", location, e);
+    } catch (IOException exception) {
+      throw wrapException("delete", location, exception);
     }
   }
 
@@ -157,9 +157,9 @@ public final class FileStorage implements Storage {
       try {
         Files.deleteIfExists(path);
         return;
-      } catch (DirectoryNotEmptyException e) {
+      } catch (DirectoryNotEmptyException exception) {
         if (attempt == MAX_DELETE_ATTEMPTS) {
-          throw e;
+          throw exception;
         }
       }
     }
@@ -169,10 +169,10 @@ public final class FileStorage implements Storage {
     List<String> names = new ArrayList<>();
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       entries.forEach(entry -> names.add(entry.getFileName().toString()));
-    } catch (NoSuchFileException e) {
+    } catch (NoSuchFileException exception) {
       return List.of();
-    } catch (DirectoryIteratorException e) {
-      throw new IOException(e.getCause());
+    } catch (DirectoryIteratorException exception) {
+      throw new IOException(exception.getCause());
     }
     names.sort(null);
     return names;
@@ -181,10 +181,10 @@ public final class FileStorage implements Storage {
   private static FileChannel openChannel(String location) throws IOException {
     try {
       return FileChannel.open(toPath(location));
-    } catch (NoSuchFileException e) {
+    } catch (NoSuchFileException exception) {
       throw createMissingFileException(location);
-    } catch (IOException e) {
-      throw wrapException("open", location, e);
+    } catch (IOException exception) {
+      throw wrapException("open", location, exception);
     }
   }
 

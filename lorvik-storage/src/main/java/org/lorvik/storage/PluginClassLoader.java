@@ -45,8 +45,8 @@ final class PluginClassLoader extends URLClassLoader {
           .asSubclass(Storage.class)
           .getConstructor()
           .newInstance();
-    } catch (ReflectiveOperationException | LinkageError e) {
-      throw new IOException(e.getCause() == null ? e : e.getCause());
+    } catch (ReflectiveOperationException | LinkageError exception) {
+      throw new IOException(exception.getCause() == null ? exception : exception.getCause());
     } finally {
       thread.setContextClassLoader(previousLoader);
     }
@@ -69,8 +69,8 @@ final class PluginClassLoader extends URLClassLoader {
     try {
       Path defaultDirectory = Path.of(storageCode.toURI()).resolveSibling("plugins");
       directory = Path.of(System.getProperty(DIRECTORY_PROPERTY, defaultDirectory.toString()));
-    } catch (URISyntaxException e) {
-      throw new IOException(e);
+    } catch (URISyntaxException exception) {
+      throw new IOException(exception);
     }
     if (!Files.isDirectory(directory)) {
       throw new IOException(

@@ -97,9 +97,9 @@ public abstract class RemoteStorage implements Storage, Closeable {
         for (Future<?> move : moves) {
           move.get();
         }
-      } catch (ExecutionException e) {
-        throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-      } catch (InterruptedException e) {
+      } catch (ExecutionException exception) {
+        throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception.getCause());
+      } catch (InterruptedException exception) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while moving files to " + targetDirectory);
       } finally {

@@ -80,8 +80,8 @@ public final class RoutingStorage implements Storage, AutoCloseable {
       for (Storage backend : remoteBackends.values()) {
         ((Closeable) backend).close();
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     } finally {
       remoteBackends.clear();
     }

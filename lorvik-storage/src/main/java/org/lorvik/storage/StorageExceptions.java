@@ -50,10 +50,10 @@ public final class StorageExceptions {
       throws IOException {
     try {
       return call.call();
-    } catch (MissingFileException | EndOfFileException e) {
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      throw wrapException(operation, location, e);
+    } catch (MissingFileException | EndOfFileException exception) {
+      throw exception;
+    } catch (IOException | RuntimeException exception) {
+      throw wrapException(operation, location, exception);
     }
   }
 

@@ -15,7 +15,6 @@ import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.ClusterAddresses;
-import org.lorvik.engine.process.CoordinatorAddress;
 
 /** Creates and writes cluster files, and converts them for the engine. */
 public final class ClusterFiles {
@@ -32,21 +31,6 @@ public final class ClusterFiles {
         storage,
         coordinators,
         usesTls);
-  }
-
-  public static ClusterAddresses getAddresses(ClusterFile cluster) {
-    return new ClusterAddresses(
-        cluster.coordinators().stream()
-            .map(
-                member ->
-                    new CoordinatorAddress(
-                        member.id(),
-                        member.host(),
-                        member.workerPort(),
-                        member.raftPort(),
-                        member.httpPort()))
-            .toList(),
-        cluster.tls());
   }
 
   /** Replaces {@code file} atomically and durably with {@code document} as JSON, in mode 600. */

@@ -1,4 +1,5 @@
 package org.lorvik.cli.cluster;
+import org.lorvik.engine.process.ClusterAddresses;
 
 import java.io.File;
 import java.io.IOException;
@@ -143,7 +144,7 @@ final class ClusterLaunch implements AutoCloseable {
     Path optionsFile = directory.getRunDirectory().resolve(id + ".properties");
     new WorkerOptions(
             id,
-            ClusterFiles.getAddresses(cluster),
+            ClusterAddresses.fromFile(cluster),
             LoopbackPorts.HOST,
             LoopbackPorts.HOST,
             0,

@@ -42,7 +42,7 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   /** Starts a cluster in a new directory under {@code java.io.tmpdir}. */
-  public static TemporaryCluster start(int workerCount, WorkerResources resources)
+  public static TemporaryCluster startCluster(int workerCount, WorkerResources resources)
       throws IOException, InterruptedException {
     var cluster =
         new TemporaryCluster(Files.createTempDirectory(DIRECTORY_PREFIX).toAbsolutePath());

@@ -66,7 +66,7 @@ public final class ReplicatedLog implements AutoCloseable {
    * {@code leadershipListener} runs on the event thread whenever {@link #isLeader} has changed,
    * before {@code stateMachine} is told.
    */
-  public void start(CoordinatorEvents stateMachine, Runnable leadershipListener)
+  public void joinCluster(CoordinatorEvents stateMachine, Runnable leadershipListener)
       throws IOException {
     events = stateMachine;
     onLeadershipChanged = leadershipListener;

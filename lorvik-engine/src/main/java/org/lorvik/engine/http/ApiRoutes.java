@@ -147,10 +147,12 @@ final class ApiRoutes {
             requests ->
                 includesPartitions
                     ? requests.getJobStatus(jobId)
-                    : requests.listJobs().stream()
-                        .filter(job -> job.getId().equals(jobId))
-                        .findAny());
+                    : findOverview(requests, jobId));
     return status.orElseThrow(() -> createNotFound("job", jobId));
+  }
+
+  private static Optional<JobStatus> findOverview(ClientRequests requests, String jobId) {
+    return requests.listJobs().stream().filter(job -> job.getId().equals(jobId)).findAny();
   }
 
   private Object cancelJob(String jobId) throws InterruptedException {
@@ -189,9 +191,7 @@ final class ApiRoutes {
 
   private static Optional<EventPoll> readEvents(
       ClientRequests requests, String jobId, int firstIndex) {
-    return requests.listJobs().stream()
-        .filter(job -> job.getId().equals(jobId))
-        .findAny()
+    return findOverview(requests, jobId)
         .map(
             job ->
                 new EventPoll(

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /** Accepts HTTP requests, authenticates all but the dashboard's files, and encodes errors. */
 public final class HttpApiServer implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(HttpApiServer.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpApiServer.class);
 
   static {
     // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
@@ -60,7 +60,7 @@ public final class HttpApiServer implements AutoCloseable {
   }
 
   /** Serves {@code service}, which is one of the coordinators of {@code cluster}. */
-  public static HttpApiServer start(
+  public static HttpApiServer startServer(
       InetSocketAddress address, ClusterFile cluster, CoordinatorService service, Storage storage)
       throws IOException {
     HttpServer server = cluster.tls() ? HttpsServer.create() : HttpServer.create();
@@ -94,7 +94,7 @@ public final class HttpApiServer implements AutoCloseable {
         try {
           routes.sweepJars();
         } catch (IOException | RuntimeException exception) {
-          logger.warn("cannot delete unused jars: {}", exception.toString());
+          LOGGER.warn("cannot delete unused jars: {}", exception.toString());
         }
       }
     } catch (InterruptedException exception) {
@@ -155,7 +155,7 @@ public final class HttpApiServer implements AutoCloseable {
           default -> HTTP_INTERNAL_ERROR;
         };
     if (status == HTTP_INTERNAL_ERROR) {
-      logger.error("Request {} failed", exchange.getRequestURI(), exception);
+      LOGGER.error("Request {} failed", exchange.getRequestURI(), exception);
     }
     return HttpResponse.createJson(
         status,

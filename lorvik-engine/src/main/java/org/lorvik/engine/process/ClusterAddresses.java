@@ -1,4 +1,5 @@
 package org.lorvik.engine.process;
+import org.lorvik.client.ClusterFile;
 
 import java.util.List;
 
@@ -9,22 +10,22 @@ import java.util.List;
  *     multiplies the CPU time per byte (journal/transport.md). Turn it on if the network is not
  *     trusted.
  */
-public record ClusterAddresses(List<CoordinatorAddress> coordinators, boolean usesTls) {
-  public ClusterAddresses(List<CoordinatorAddress> coordinators) {
-    this(coordinators, false);
-  }
-
+public record ClusterAddresses(List<ClusterFile.Coordinator> coordinators, boolean usesTls) {
   public ClusterAddresses {
     coordinators = List.copyOf(coordinators);
-    List<String> ids = coordinators.stream().map(CoordinatorAddress::id).toList();
+    List<String> ids = coordinators.stream().map(ClusterFile.Coordinator::id).toList();
     if (!List.of(1, 3, 5).contains(ids.size()) || ids.stream().distinct().count() < ids.size()) {
       throw new IllegalArgumentException(
           "a cluster has 1, 3 or 5 coordinators with distinct ids, but the ids are " + ids);
     }
   }
 
+  public static ClusterAddresses fromFile(ClusterFile file) {
+    return new ClusterAddresses(file.coordinators(), file.tls());
+  }
+
   /** Returns the coordinator with this id, or throws {@link IllegalArgumentException}. */
-  public CoordinatorAddress getCoordinator(String id) {
+  public ClusterFile.Coordinator getCoordinator(String id) {
     return coordinators.stream()
         .filter(coordinator -> coordinator.id().equals(id))
         .findFirst()

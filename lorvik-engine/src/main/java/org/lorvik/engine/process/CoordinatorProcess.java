@@ -1,4 +1,5 @@
 package org.lorvik.engine.process;
+import org.lorvik.client.ClusterFile;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,8 +42,8 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   /** Returns once the ports are bound. The only coordinator of a cluster also leads by then. */
-  public static CoordinatorProcess start(CoordinatorOptions options) throws IOException {
-    CoordinatorAddress address = options.addresses().getCoordinator(options.id());
+  public static CoordinatorProcess startCoordinator(CoordinatorOptions options) throws IOException {
+    ClusterFile.Coordinator address = options.addresses().getCoordinator(options.id());
     ClusterSecret secret = new ClusterSecret(options.secret(), options.addresses().usesTls());
     ProcessResources resources = new ProcessResources();
     try {
@@ -71,7 +72,7 @@ public final class CoordinatorProcess implements AutoCloseable {
               eventThread,
               new Network(log, workers),
               storage);
-      log.start(
+      log.joinCluster(
           stateMachine,
           () -> {
             if (log.isLeader()) {
@@ -101,9 +102,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private static ConsensusOptions createConsensusOptions(
-      CoordinatorOptions options, CoordinatorAddress address, ClusterSecret secret) {
+      CoordinatorOptions options, ClusterFile.Coordinator address, ClusterSecret secret) {
     Map<String, InetSocketAddress> addressesById = new HashMap<>();
-    for (CoordinatorAddress member : options.addresses().coordinators()) {
+    for (ClusterFile.Coordinator member : options.addresses().coordinators()) {
       addressesById.put(
           member.id(), InetSocketAddress.createUnresolved(member.host(), member.raftPort()));
     }

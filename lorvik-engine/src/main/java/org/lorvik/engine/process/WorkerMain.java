@@ -29,8 +29,6 @@ public final class WorkerMain {
           .error("cannot start the worker of {}: {}", arguments[0], exception.toString());
       System.exit(1);
     }
-    // A worker keeps nothing that must outlive it.
-    System.exit(0);
   }
 
   /** Keeps out the signals for the launcher's process group. Does nothing in a session leader. */
@@ -48,17 +46,12 @@ public final class WorkerMain {
 
   private static void runWorker(Path optionsFile) throws IOException {
     Properties properties = new Properties();
-    properties.setProperty(WorkerOptions.PARENT_PID_KEY, "0");
     try (Reader reader = Files.newBufferedReader(optionsFile)) {
       properties.load(reader);
     }
-    long parentPid = WorkerOptions.getNumber(properties, WorkerOptions.PARENT_PID_KEY);
-    WorkerProcess process = WorkerProcess.start(WorkerOptions.parseProperties(properties));
+    WorkerProcess process = WorkerProcess.startWorker(WorkerOptions.parseProperties(properties));
     try {
-      if (parentPid == 0) {
-        new CompletableFuture<Void>().join();
-      }
-      ProcessHandle.of(parentPid).ifPresent(parent -> parent.onExit().join());
+      new CompletableFuture<Void>().join();
     } finally {
       // An unreachable process object would release the lock on its directory.
       Reference.reachabilityFence(process);

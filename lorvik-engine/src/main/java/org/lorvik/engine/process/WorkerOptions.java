@@ -1,4 +1,5 @@
 package org.lorvik.engine.process;
+import org.lorvik.client.ClusterFile;
 
 import java.io.IOException;
 import java.io.Writer;
@@ -16,7 +17,7 @@ import java.util.Properties;
  * @param port the listening port, or 0 for any free one
  * @param dataDirectory a local directory for message logs
  * @param memoryBytes the limit of off-heap memory
- * @param logBudgetBytes the limit of the message logs, or 0 for half of the free disk space
+ * @param logBudgetBytes the limit of the message logs
  */
 public record WorkerOptions(
     String id,
@@ -29,24 +30,15 @@ public record WorkerOptions(
     long memoryBytes,
     long logBudgetBytes,
     String secret) {
-  static final String PARENT_PID_KEY = "parent_pid";
-
   public WorkerOptions {
-    if (threadCount < 1 || memoryBytes < 1 || logBudgetBytes < 0) {
+    if (threadCount < 1 || memoryBytes < 1 || logBudgetBytes < 1) {
       throw new IllegalArgumentException(
-          ("thread_count (%d) and memory_bytes (%d) must be positive, and log_budget_bytes (%d)"
-                  + " must not be negative")
-              .formatted(threadCount, memoryBytes, logBudgetBytes));
+          "thread_count (%d), memory_bytes (%d) and log_budget_bytes (%d) must be positive".formatted(threadCount, memoryBytes, logBudgetBytes));
     }
   }
 
   /** Writes the file that {@link WorkerMain} reads, with mode 600. */
   public void writeFile(Path file) throws IOException {
-    writeFile(file, 0);
-  }
-
-  /** Also makes the worker exit when the process {@code parentPid} ends, unless that is 0. */
-  public void writeFile(Path file, long parentPid) throws IOException {
     Properties properties = new Properties();
     properties.setProperty("id", id);
     properties.setProperty("bind_host", bindHost);
@@ -58,9 +50,8 @@ public record WorkerOptions(
     properties.setProperty("log_budget_bytes", Long.toString(logBudgetBytes));
     properties.setProperty("secret", secret);
     properties.setProperty("tls", Boolean.toString(addresses.usesTls()));
-    properties.setProperty(PARENT_PID_KEY, Long.toString(parentPid));
     for (int index = 0; index < addresses.coordinators().size(); index++) {
-      CoordinatorAddress coordinator = addresses.coordinators().get(index);
+      ClusterFile.Coordinator coordinator = addresses.coordinators().get(index);
       String prefix = getCoordinatorPrefix(index);
       properties.setProperty(prefix + "id", coordinator.id());
       properties.setProperty(prefix + "host", coordinator.host());
@@ -77,11 +68,11 @@ public record WorkerOptions(
   }
 
   static WorkerOptions parseProperties(Properties properties) {
-    List<CoordinatorAddress> coordinators = new ArrayList<>();
+    List<ClusterFile.Coordinator> coordinators = new ArrayList<>();
     while (properties.containsKey(getCoordinatorPrefix(coordinators.size()) + "id")) {
       String prefix = getCoordinatorPrefix(coordinators.size());
       coordinators.add(
-          new CoordinatorAddress(
+          new ClusterFile.Coordinator(
               getText(properties, prefix + "id"),
               getText(properties, prefix + "host"),
               getInt(properties, prefix + "worker_port"),
@@ -101,7 +92,7 @@ public record WorkerOptions(
         getText(properties, "secret"));
   }
 
-  static long getNumber(Properties properties, String key) {
+  private static long getNumber(Properties properties, String key) {
     String text = getText(properties, key);
     try {
       return Long.parseLong(text.strip());

@@ -27,10 +27,10 @@ public final class WorkerProcess implements AutoCloseable {
   private WorkerProcess() {}
 
   /** Returns once the port is bound. The worker then joins the cluster by itself. */
-  public static WorkerProcess start(WorkerOptions options) throws IOException {
+  public static WorkerProcess startWorker(WorkerOptions options) throws IOException {
     WorkerProcess process = new WorkerProcess();
     try {
-      process.startWorker(options);
+      process.openResources(options);
       return process;
     } catch (IOException | RuntimeException exception) {
       process.close();
@@ -43,15 +43,12 @@ public final class WorkerProcess implements AutoCloseable {
     resources.close();
   }
 
-  private void startWorker(WorkerOptions options) throws IOException {
+  private void openResources(WorkerOptions options) throws IOException {
     Path directory = options.dataDirectory().toAbsolutePath();
     int threadCount = options.threadCount();
     resources.lockDirectory(directory);
     NativeAllocator.setLimitBytes(options.memoryBytes());
-    long logBudgetBytes =
-        options.logBudgetBytes() != 0
-            ? options.logBudgetBytes()
-            : Files.getFileStore(directory).getUsableSpace() / 2;
+    long logBudgetBytes = options.logBudgetBytes();
     BufferPool bufferPool = new BufferPool(directory.resolve("spill"), logBudgetBytes);
     resources.addResource(bufferPool::freeUnusedBuffers);
     Storage storage = resources.addResource(new RoutingStorage());
@@ -98,6 +95,6 @@ public final class WorkerProcess implements AutoCloseable {
         options.addresses().coordinators().stream()
             .map(member -> InetSocketAddress.createUnresolved(member.host(), member.workerPort()))
             .toList();
-    network.start(worker, coordinators);
+    network.startDelivery(worker, coordinators);
   }
 }

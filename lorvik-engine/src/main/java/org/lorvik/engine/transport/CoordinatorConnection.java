@@ -78,7 +78,7 @@ heartbeats.recordHeartbeat(message);
         Math.min(
             MIN_HANDSHAKE_TIMEOUT_MILLIS * (1 + attemptsSinceHandshake++ / members.size()),
             transport.getHandshakeTimeoutMillis());
-    transport.connect(
+    transport.openConnection(
         eventLoop,
         members.get(memberIndex),
         Transport.Protocol.CONTROL,

@@ -121,7 +121,7 @@ final class PeerConnections {
         writeFrames(channel);
       } else if (!isConnecting) {
         isConnecting = true;
-        transport.connect(
+        transport.openConnection(
             eventLoop,
             InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
             Transport.Protocol.FRAMES,

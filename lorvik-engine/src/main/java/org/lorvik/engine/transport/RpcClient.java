@@ -64,7 +64,7 @@ public final class RpcClient {
     }
     CompletableFuture<Channel> newConnection = new CompletableFuture<>();
     connection = newConnection;
-    transport.connect(
+    transport.openConnection(
         transport.selectEventLoop(),
         address,
         Transport.Protocol.RPC,

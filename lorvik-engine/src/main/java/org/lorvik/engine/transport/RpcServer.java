@@ -27,7 +27,7 @@ public final class RpcServer {
   public static void startServer(
       Transport transport, InetSocketAddress address, Executor executor, Handler handler)
       throws IOException {
-    transport.listen(
+    transport.bindPort(
         address,
         Transport.Protocol.RPC,
         channel ->

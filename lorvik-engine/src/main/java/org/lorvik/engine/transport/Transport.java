@@ -82,7 +82,7 @@ public final class Transport implements AutoCloseable {
    * Accepts connections, and returns the port. {@code onAccepted} configures a connection and
    * returns the action to run once it is authenticated.
    */
-  int listen(InetSocketAddress address, Protocol protocol, Function<Channel, Runnable> onAccepted)
+  int bindPort(InetSocketAddress address, Protocol protocol, Function<Channel, Runnable> onAccepted)
       throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
@@ -112,7 +112,7 @@ public final class Transport implements AutoCloseable {
    * Opens a connection. Both callbacks run on {@code eventLoop}, and {@code onClosed} runs exactly
    * once, also if the connection was never established.
    */
-  void connect(
+  void openConnection(
       EventLoop eventLoop,
       InetSocketAddress address,
       Protocol protocol,

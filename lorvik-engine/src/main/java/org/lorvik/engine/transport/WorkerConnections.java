@@ -36,7 +36,7 @@ public final class WorkerConnections {
     this.transport = transport;
     this.eventThread = eventThread;
     int port =
-        transport.listen(
+        transport.bindPort(
             bindAddress, Transport.Protocol.CONTROL, channel -> () -> onAuthenticated(channel));
     // The first probe loads classes for tens of milliseconds, which must not delay a recovery.
     EventLoop eventLoop = transport.selectEventLoop();

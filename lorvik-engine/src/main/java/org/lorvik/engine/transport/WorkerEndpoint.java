@@ -41,7 +41,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
             incarnation ->
                 eventThread.execute(() -> requireNonNull(events).onPeerUnreachable(incarnation)));
     port =
-        transport.listen(
+        transport.bindPort(
             bindAddress,
             Transport.Protocol.FRAMES,
             channel -> {
@@ -59,7 +59,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   }
 
   /** Starts to deliver events, and to search {@code coordinators} for the leader. */
-  public void start(WorkerEvents workerEvents, List<InetSocketAddress> coordinators) {
+  public void startDelivery(WorkerEvents workerEvents, List<InetSocketAddress> coordinators) {
     events = workerEvents;
     var connection = new CoordinatorConnection(transport, coordinators, eventThread, workerEvents);
     coordinator = connection;

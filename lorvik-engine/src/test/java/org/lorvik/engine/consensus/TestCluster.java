@@ -108,7 +108,7 @@ final class TestCluster implements AutoCloseable {
     var log = new ReplicatedLog(options, transport, storage, eventThread);
     var member = new Member(id, eventThread, transport, log, new RecordingCoordinator());
     membersById.put(id, member);
-    log.start(member.state(), () -> {});
+    log.joinCluster(member.state(), () -> {});
     return member;
   }
 

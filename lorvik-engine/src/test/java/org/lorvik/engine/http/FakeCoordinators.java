@@ -88,7 +88,7 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
     cluster = new ClusterFile(1, SECRET, STORAGE_LOCATION, addresses, usesTls);
     for (int index = 0; index < 3; index++) {
       var address = new InetSocketAddress("127.0.0.1", addresses.get(index).httpPort());
-      servers.add(HttpApiServer.start(address, cluster, new Member(index), storage));
+      servers.add(HttpApiServer.startServer(address, cluster, new Member(index), storage));
     }
   }
 

@@ -1,4 +1,5 @@
 package org.lorvik.engine.process;
+import org.lorvik.client.ClusterFile;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,26 +27,24 @@ import org.lorvik.engine.proto.WorkerStatus;
 class ProcessTest {
   @TempDir Path root;
   @AutoClose private final ProcessResources children = new ProcessResources();
-  private final CoordinatorAddress address =
-      new CoordinatorAddress(
-          "c0", HOST, findFreeAddress().getPort(), findFreeAddress().getPort(), 0);
+  private final ClusterFile.Coordinator address =
+      new ClusterFile.Coordinator(
+          "c0", HOST, findFreeAddress().getPort(), findFreeAddress().getPort(), findFreeAddress().getPort());
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void workerJoinsAndExitsWithItsParent(boolean usesTls) throws Exception {
-    Process parent = startChild(new ProcessBuilder("sleep", "600"));
+  void workerJoinsAndLocksItsDirectory(boolean usesTls) throws Exception {
     WorkerOptions options = createWorkerOptions(usesTls);
-    Process worker = startWorkerMain(options, parent.pid(), "first");
+    Process worker = startWorkerMain(options, "first");
     try (CoordinatorProcess coordinator = startCoordinator(usesTls)) {
       waitUntil(
           "the worker has joined", () -> listLivePids(coordinator).equals(List.of(worker.pid())));
 
-      Process secondWorker = startWorkerMain(options, parent.pid(), "second");
+      Process secondWorker = startWorkerMain(options, "second");
       assertThat(awaitExitCode(secondWorker)).isEqualTo(1);
       assertThat(root.resolve("second.log")).content().contains("is in use by another process");
 
-      parent.destroyForcibly();
-      assertThat(awaitExitCode(worker)).isZero();
+      worker.destroyForcibly();
       waitUntil("the worker is lost", () -> listLivePids(coordinator).isEmpty());
     }
     assertThat(Files.readAllLines(root.resolve("first.classes")))
@@ -68,7 +67,7 @@ class ProcessTest {
 
   private CoordinatorProcess startCoordinator(boolean usesTls) throws IOException {
     var addresses = new ClusterAddresses(List.of(address), usesTls);
-    return CoordinatorProcess.start(
+    return CoordinatorProcess.startCoordinator(
         new CoordinatorOptions(
             "c0", addresses, HOST, root.resolve("c0"), "file:" + root, SECRET, 4000));
   }
@@ -76,13 +75,13 @@ class ProcessTest {
   private WorkerOptions createWorkerOptions(boolean usesTls) {
     var addresses = new ClusterAddresses(List.of(address), usesTls);
     return new WorkerOptions(
-        "w0", addresses, HOST, HOST, 0, root.resolve("w0"), 1, 1 << 26, 0, SECRET);
+        "w0", addresses, HOST, HOST, 0, root.resolve("w0"), 1, 1 << 26, 1 << 26, SECRET);
   }
 
-  private Process startWorkerMain(WorkerOptions options, long parentPid, String name)
+  private Process startWorkerMain(WorkerOptions options, String name)
       throws IOException {
     Path file = root.resolve(name + ".properties");
-    options.writeFile(file, parentPid);
+    options.writeFile(file);
     return startChild(
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -1,4 +1,5 @@
 package org.lorvik.engine.process;
+import org.lorvik.client.ClusterFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,7 +38,7 @@ class WorkerOptionsTest {
 
   private static WorkerOptions createOptions(String text, long memoryBytes, boolean usesTls) {
     var addresses =
-        new ClusterAddresses(List.of(new CoordinatorAddress(text, "::1", 1, 2, 3)), usesTls);
+        new ClusterAddresses(List.of(new ClusterFile.Coordinator(text, "::1", 1, 2, 3)), usesTls);
     return new WorkerOptions(
         text, addresses, "a", "b", 4, Path.of("/c d"), 5, memoryBytes, 6, text);
   }

@@ -142,7 +142,7 @@ class PortSecurityTest {
       throws Exception {
     AtomicBoolean isAuthenticated = new AtomicBoolean();
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
-    client.connect(
+    client.openConnection(
         client.selectEventLoop(),
         addresses.get(port),
         protocol,

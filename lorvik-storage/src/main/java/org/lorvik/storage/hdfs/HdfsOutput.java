@@ -51,7 +51,7 @@ final class HdfsOutput extends AtomicOutput {
   protected void discardContent() throws IOException {
     try {
       stream.close();
-    } catch (IOException e) {
+    } catch (IOException exception) {
       // The stream is released either way, and its content is not needed.
     }
     fileSystem.delete(temporaryPath, /* recursive= */ false);

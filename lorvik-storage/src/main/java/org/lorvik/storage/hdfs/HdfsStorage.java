@@ -59,10 +59,10 @@ public final class HdfsStorage extends RemoteStorage {
     try {
       var status = getFileSystem(location).getFileStatus(toPath(location));
       return Optional.of(new FileStatus(location, status.getLen(), status.isDirectory()));
-    } catch (FileNotFoundException e) {
+    } catch (FileNotFoundException exception) {
       return Optional.empty();
-    } catch (AccessControlException e) {
-      throw new AccessDeniedException(location, null, e.getMessage());
+    } catch (AccessControlException exception) {
+      throw new AccessDeniedException(location, null, exception.getMessage());
     }
   }
 
@@ -78,10 +78,10 @@ public final class HdfsStorage extends RemoteStorage {
         String childLocation = location + "/" + child.getPath().getName();
         children.add(new FileStatus(childLocation, child.getLen(), child.isDirectory()));
       }
-    } catch (FileNotFoundException e) {
+    } catch (FileNotFoundException exception) {
       return List.of();
-    } catch (AccessControlException e) {
-      throw new AccessDeniedException(location, null, e.getMessage());
+    } catch (AccessControlException exception) {
+      throw new AccessDeniedException(location, null, exception.getMessage());
     }
     return children;
   }
@@ -95,9 +95,9 @@ public final class HdfsStorage extends RemoteStorage {
       }
       input.seek(offset);
       return input;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException exception) {
       input.close();
-      throw e;
+      throw exception;
     }
   }
 
@@ -136,7 +136,7 @@ public final class HdfsStorage extends RemoteStorage {
     try {
       getFileSystem(source).rename(toPath(source), toPath(target), Options.Rename.OVERWRITE);
       return true;
-    } catch (FileNotFoundException e) {
+    } catch (FileNotFoundException exception) {
       return false;
     }
   }
@@ -156,10 +156,10 @@ public final class HdfsStorage extends RemoteStorage {
   private FSDataInputStream openFile(String location) throws IOException {
     try {
       return getFileSystem(location).open(toPath(location));
-    } catch (FileNotFoundException e) {
+    } catch (FileNotFoundException exception) {
       throw createMissingFileException(location);
-    } catch (AccessControlException e) {
-      throw new AccessDeniedException(location, null, e.getMessage());
+    } catch (AccessControlException exception) {
+      throw new AccessDeniedException(location, null, exception.getMessage());
     }
   }
 

@@ -68,7 +68,7 @@ final class MultipartUpload {
   void abortUpload() {
     try {
       client.abortMultipartUpload(b -> b.bucket(name.bucket()).key(name.key()).uploadId(uploadId));
-    } catch (NoSuchUploadException e) {
+    } catch (NoSuchUploadException exception) {
       // The upload was already aborted or completed.
     }
   }

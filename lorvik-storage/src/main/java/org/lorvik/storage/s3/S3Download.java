@@ -51,9 +51,9 @@ final class S3Download extends InputStream {
       if (offset < endOffset) {
         return new S3Download(client, location, offset, endOffset);
       }
-    } catch (S3Exception e) {
-      if (e.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
-        throw e;
+    } catch (S3Exception exception) {
+      if (exception.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
+        throw exception;
       }
     }
     // HTTP cannot express an empty range.
@@ -86,10 +86,10 @@ final class S3Download extends InputStream {
         }
         offset += Math.max(0, byteCount);
         return byteCount;
-      } catch (IOException e) {
+      } catch (IOException exception) {
         body.abort();
         if (attempt == MAX_ATTEMPTS_WITHOUT_PROGRESS || offset == endOffset) {
-          throw e;
+          throw exception;
         }
         body = requestRange(endOffset, etag);
       }
@@ -119,14 +119,14 @@ final class S3Download extends InputStream {
     try {
       // A zero timeout lets the caller delay its first read.
       return client.getObject(request.build(), ResponseTransformer.toInputStream(Duration.ZERO));
-    } catch (NoSuchKeyException e) {
+    } catch (NoSuchKeyException exception) {
       throw createMissingFileException(location);
-    } catch (S3Exception e) {
-      S3Storage.checkNotDenied(location, e);
-      if (e.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
-        throw new IOException("the object was replaced while it was read", e);
+    } catch (S3Exception exception) {
+      S3Storage.checkNotDenied(location, exception);
+      if (exception.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+        throw new IOException("the object was replaced while it was read", exception);
       }
-      throw e;
+      throw exception;
     }
   }
 }

@@ -50,9 +50,9 @@ public final class S3Storage extends RemoteStorage {
       boolean hasEndpoint =
           defaultClient.serviceClientConfiguration().endpointOverride().isPresent();
       client = S3Client.builder().httpClient(httpClient).forcePathStyle(hasEndpoint).build();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException exception) {
       httpClient.close();
-      throw e;
+      throw exception;
     }
   }
 
@@ -60,15 +60,15 @@ public final class S3Storage extends RemoteStorage {
   protected Optional<FileStatus> fetchStatus(String location) throws IOException {
     try {
       return findObjectOrPrefix(location);
-    } catch (NoSuchBucketException e) {
+    } catch (NoSuchBucketException exception) {
       return Optional.empty();
-    } catch (S3Exception e) {
-      checkNotDenied(location, e);
-      if (e.statusCode() == HttpURLConnection.HTTP_FORBIDDEN) {
+    } catch (S3Exception exception) {
+      checkNotDenied(location, exception);
+      if (exception.statusCode() == HttpURLConnection.HTTP_FORBIDDEN) {
         // The answer to HEAD has no error code, and expired credentials also get this status.
         S3Download.openRange(client, location, 0, 1).close();
       }
-      throw e;
+      throw exception;
     }
   }
 
@@ -154,12 +154,12 @@ public final class S3Storage extends RemoteStorage {
     }
     try {
       copyObject(source, metadata.get(), ObjectName.parseLocation(targetLocation));
-    } catch (S3Exception e) {
+    } catch (S3Exception exception) {
       // A concurrent move may have deleted the source; servers differ in how they report that.
       if (fetchMetadata(client, source).isEmpty()) {
         return false;
       }
-      throw e;
+      throw exception;
     }
     deleteObject(source);
     return true;
@@ -200,7 +200,7 @@ public final class S3Storage extends RemoteStorage {
     }
     try {
       return Optional.of(client.headObject(b -> b.bucket(name.bucket()).key(name.key())));
-    } catch (NoSuchKeyException e) {
+    } catch (NoSuchKeyException exception) {
       return Optional.empty();
     }
   }
@@ -227,9 +227,9 @@ public final class S3Storage extends RemoteStorage {
         upload.copyPart(source, metadata.eTag(), offset, Math.min(size, offset + copyPartSize));
       }
       upload.completeUpload();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException exception) {
       upload.abortUpload();
-      throw e;
+      throw exception;
     }
   }
 
@@ -247,10 +247,10 @@ public final class S3Storage extends RemoteStorage {
         new MultipartUpload(client, new ObjectName(bucket, upload.key()), upload.uploadId())
             .abortUpload();
       }
-    } catch (S3Exception e) {
+    } catch (S3Exception exception) {
       // Listing uploads is a separate permission, which deleting files does not require.
-      if (e.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw e;
+      if (exception.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw exception;
       }
     }
   }

@@ -109,7 +109,7 @@ class HdfsStorageTest extends StorageContract {
     try {
       listener.accept().close();
       return true;
-    } catch (SocketTimeoutException e) {
+    } catch (SocketTimeoutException exception) {
       return false;
     }
   }

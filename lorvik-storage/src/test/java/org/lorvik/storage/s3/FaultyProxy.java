@@ -50,7 +50,7 @@ final class FaultyProxy implements AutoCloseable {
         Thread.startVirtualThread(() -> forwardBytes(client, server, /* isRequest= */ true));
         Thread.startVirtualThread(() -> forwardBytes(server, client, /* isRequest= */ false));
       }
-    } catch (IOException e) {
+    } catch (IOException exception) {
       // The listener is closed.
     }
   }
@@ -74,7 +74,7 @@ final class FaultyProxy implements AutoCloseable {
         }
         target.getOutputStream().write(buffer, 0, size);
       }
-    } catch (IOException e) {
+    } catch (IOException exception) {
       // One side closed the connection, which closes the other.
     }
   }

@@ -183,7 +183,7 @@ class S3StorageTest extends StorageContract {
         }
         directClient.putObject(b -> b.bucket(BUCKET).key("probe"), RequestBody.fromString("probe"));
         return;
-      } catch (SdkException e) {
+      } catch (SdkException exception) {
         Thread.sleep(200);
       }
     }
