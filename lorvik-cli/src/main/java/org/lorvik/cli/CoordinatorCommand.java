@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.http.HttpApiServer;
 import org.lorvik.engine.process.ClusterAddresses;

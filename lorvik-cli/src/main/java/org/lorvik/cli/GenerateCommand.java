@@ -1,6 +1,6 @@
 package org.lorvik.cli;
-import static org.lorvik.cli.UsageException.checkChoice;
 
+import static org.lorvik.cli.UsageException.checkChoice;
 import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
@@ -71,7 +71,7 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-checkChoice("MODEL", model, GraphGenerator.MODELS);
+    checkChoice("MODEL", model, GraphGenerator.MODELS);
     checkUsage(isStoredGraph || partitionCount == 0, "--partitions requires --stored-graph");
     JobRequest request =
         JobRequest.createGenerate(model, vertexCount, edgeCount, outputLocation)

@@ -53,7 +53,8 @@ final class JobSubmitter {
             : Math.max(minWorkerCount, LocalCluster.getDefaultWorkerCount());
     checkUsage(
         count >= minWorkerCount, "--min-workers " + minWorkerCount + " exceeds --workers " + count);
-    try (TemporaryCluster cluster = TemporaryCluster.startCluster(count, resources.getResources())) {
+    try (TemporaryCluster cluster =
+        TemporaryCluster.startCluster(count, resources.getResources())) {
       System.err.println(
           "Started a temporary cluster in " + cluster.getDirectory() + " (workers: " + count + ")");
       submitToCluster(LorvikClient.forCluster(cluster.getDirectory()), request, jar);

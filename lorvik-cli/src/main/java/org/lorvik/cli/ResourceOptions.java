@@ -16,7 +16,8 @@ final class ResourceOptions {
       names = "--worker-memory",
       paramLabel = "SIZE",
       converter = Converters.ByteSize.class,
-      description = "Memory per worker, such as 4G. Default: its share of 50 to 80%% of the memory.")
+      description =
+          "Memory per worker, such as 4G. Default: its share of 50 to 80%% of the memory.")
   private long memoryBytes;
 
   @Option(

@@ -1,6 +1,6 @@
 package org.lorvik.cli;
-import static org.lorvik.cli.UsageException.checkChoice;
 
+import static org.lorvik.cli.UsageException.checkChoice;
 import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
@@ -25,7 +25,6 @@ import picocli.CommandLine.Option;
 final class RunCommand implements Callable<Integer> {
   private static final List<String> ROUTINGS = List.of("auto", "direct", "grid");
   private static final List<String> OUTPUT_FORMATS = List.of("tsv", "csv", "parquet");
-
 
   @Mixin private InputOptions input = new InputOptions();
 
@@ -98,9 +97,9 @@ final class RunCommand implements Callable<Integer> {
   }
 
   JobRequest createRequest() throws IOException {
-checkChoice("--recovery-strategy", recoveryStrategy, JobRequest.RECOVERY_STRATEGIES);
-checkChoice("--routing", routing, ROUTINGS);
-checkChoice("--output-format", outputFormat, OUTPUT_FORMATS);
+    checkChoice("--recovery-strategy", recoveryStrategy, JobRequest.RECOVERY_STRATEGIES);
+    checkChoice("--routing", routing, ROUTINGS);
+    checkChoice("--output-format", outputFormat, OUTPUT_FORMATS);
     checkUsage(
         topCount <= TopValues.MAX_COUNT,
         "--top must be at most " + TopValues.MAX_COUNT + ", but is " + topCount);
@@ -110,7 +109,8 @@ checkChoice("--output-format", outputFormat, OUTPUT_FORMATS);
         .setField("run.output_format", outputFormat)
         .setField("run.top_count", topCount)
         .setField("run.checkpoint_interval", checkpointInterval)
-        .setRecoveryStrategy(recoveryStrategy).setField("run.routing", routing.toUpperCase(Locale.ROOT))
+        .setRecoveryStrategy(recoveryStrategy)
+        .setField("run.routing", routing.toUpperCase(Locale.ROOT))
         .setField("run.min_workers", minWorkerCount)
         .setField("run.min_superstep_ms", minSuperstepMillis);
   }

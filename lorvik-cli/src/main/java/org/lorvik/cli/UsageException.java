@@ -1,4 +1,5 @@
 package org.lorvik.cli;
+
 import java.util.List;
 
 /** A combination of arguments that makes no sense. The command exits with code 2. */
@@ -10,7 +11,8 @@ final class UsageException extends RuntimeException {
   }
 
   static void checkChoice(String name, String value, List<String> choices) {
-    checkUsage(choices.contains(value), name + " must be one of " + choices + ", but is '" + value + "'");
+    checkUsage(
+        choices.contains(value), name + " must be one of " + choices + ", but is '" + value + "'");
   }
 
   static void checkUsage(boolean condition, String message) {

@@ -1,5 +1,4 @@
 package org.lorvik.cli;
-import org.lorvik.engine.process.ClusterAddresses;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -10,9 +9,9 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.cli.cluster.WorkerResources;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.engine.process.ClusterAddresses;
 import org.lorvik.engine.process.WorkerOptions;
 import org.lorvik.engine.process.WorkerProcess;
 import picocli.CommandLine.Command;

@@ -1,8 +1,8 @@
 package org.lorvik.client;
-import java.util.List;
-import java.util.Locale;
 
 import com.google.gson.JsonObject;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 

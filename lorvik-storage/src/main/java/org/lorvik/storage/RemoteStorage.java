@@ -98,7 +98,9 @@ public abstract class RemoteStorage implements Storage, Closeable {
           move.get();
         }
       } catch (ExecutionException exception) {
-        throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception.getCause());
+        throw exception.getCause() instanceof IOException cause
+            ? cause
+            : new IOException(exception.getCause());
       } catch (InterruptedException exception) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while moving files to " + targetDirectory);

@@ -14,7 +14,6 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikException;
-import org.lorvik.engine.process.ClusterAddresses;
 
 /** Creates and writes cluster files, and converts them for the engine. */
 public final class ClusterFiles {

@@ -1,5 +1,4 @@
 package org.lorvik.cli.cluster;
-import org.lorvik.engine.process.ClusterAddresses;
 
 import java.io.File;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.process.ClusterAddresses;
 import org.lorvik.engine.process.WorkerOptions;
 
 /**

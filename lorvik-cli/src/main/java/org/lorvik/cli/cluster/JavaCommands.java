@@ -127,7 +127,8 @@ public final class JavaCommands {
                 "-XX:CompileCommand=quiet",
                 "-XX:CompileCommand=inline,org.lorvik.engine.compute.VertexCursor::*",
                 "-XX:+UseSerialGC",
-                // Without polls in long loops, a collection would stop the heartbeats until they end.
+                // Without polls in long loops, a collection would stop the heartbeats until they
+                // end.
                 "-XX:+UseCountedLoopSafepoints",
                 "-XX:LoopStripMiningIter=10000",
                 "-XX:+UseCompactObjectHeaders",

@@ -35,10 +35,15 @@ public record WorkerResources(int threadCount, long memoryBytes, long logBudgetB
         Math.max(1, diskBytes / 2 / workerCount));
   }
 
-  /** Shares 80% of the memory. It shares less, down to half, to leave the machine's reserve, and less if the JVMs would raise the total above 90%. */
+  /**
+   * Shares 80% of the memory. It shares less, down to half, to leave the machine's reserve, and
+   * less if the JVMs would raise the total above 90%.
+   */
   static long computeMemoryShare(long machineBytes, int workerCount) {
-    long sharedBytes = Math.clamp(machineBytes - MACHINE_RESERVE_BYTES, machineBytes / 2, machineBytes / 5 * 4);
+    long sharedBytes =
+        Math.clamp(machineBytes - MACHINE_RESERVE_BYTES, machineBytes / 2, machineBytes / 5 * 4);
     return Math.max(
-        MIN_MEMORY_BYTES, Math.min(sharedBytes / workerCount, machineBytes / workerCount / 10 * 9 - JVM_BYTES));
+        MIN_MEMORY_BYTES,
+        Math.min(sharedBytes / workerCount, machineBytes / workerCount / 10 * 9 - JVM_BYTES));
   }
 }

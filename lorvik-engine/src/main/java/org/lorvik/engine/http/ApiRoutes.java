@@ -145,9 +145,7 @@ final class ApiRoutes {
     Optional<JobStatus> status =
         readLeader(
             requests ->
-                includesPartitions
-                    ? requests.getJobStatus(jobId)
-                    : findOverview(requests, jobId));
+                includesPartitions ? requests.getJobStatus(jobId) : findOverview(requests, jobId));
     return status.orElseThrow(() -> createNotFound("job", jobId));
   }
 

@@ -1,7 +1,7 @@
 package org.lorvik.engine.process;
-import org.lorvik.client.ClusterFile;
 
 import java.util.List;
+import org.lorvik.client.ClusterFile;
 
 /**
  * How the processes of a cluster reach each other. Every process is given the same value.

@@ -1,5 +1,4 @@
 package org.lorvik.engine.process;
-import org.lorvik.client.ClusterFile;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.consensus.ConsensusOptions;
 import org.lorvik.engine.consensus.ReplicatedLog;
 import org.lorvik.engine.coordinator.ClientRequests;

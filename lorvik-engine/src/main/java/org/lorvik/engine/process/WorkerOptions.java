@@ -1,5 +1,4 @@
 package org.lorvik.engine.process;
-import org.lorvik.client.ClusterFile;
 
 import java.io.IOException;
 import java.io.Writer;
@@ -9,6 +8,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import org.lorvik.client.ClusterFile;
 
 /**
  * The configuration of a worker process.
@@ -33,7 +33,8 @@ public record WorkerOptions(
   public WorkerOptions {
     if (threadCount < 1 || memoryBytes < 1 || logBudgetBytes < 1) {
       throw new IllegalArgumentException(
-          "thread_count (%d), memory_bytes (%d) and log_budget_bytes (%d) must be positive".formatted(threadCount, memoryBytes, logBudgetBytes));
+          "thread_count (%d), memory_bytes (%d) and log_budget_bytes (%d) must be positive"
+              .formatted(threadCount, memoryBytes, logBudgetBytes));
     }
   }
 

@@ -2,7 +2,6 @@ package org.lorvik.engine.process;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.lorvik.engine.compute.ParallelExecutor;

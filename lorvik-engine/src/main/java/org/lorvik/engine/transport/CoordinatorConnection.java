@@ -42,7 +42,7 @@ final class CoordinatorConnection {
       WorkerEvents events) {
     this.transport = transport;
     this.eventLoop = transport.getControlEventLoop();
-this.heartbeats = new HeartbeatRepeater(transport::getHeartbeatTimeoutMillis);
+    this.heartbeats = new HeartbeatRepeater(transport::getHeartbeatTimeoutMillis);
     this.members = members;
     this.eventThread = eventThread;
     this.events = events;
@@ -56,9 +56,9 @@ this.heartbeats = new HeartbeatRepeater(transport::getHeartbeatTimeoutMillis);
     if (currentChannel != null) {
       MessageCodec.sendMessage(currentChannel, message.toByteArray());
     }
-if (message.hasHeartbeat()) {
-heartbeats.recordHeartbeat(message);
-}
+    if (message.hasHeartbeat()) {
+      heartbeats.recordHeartbeat(message);
+    }
   }
 
   /** Closes the current connection, which starts an attempt on the next member. */
@@ -91,7 +91,7 @@ heartbeats.recordHeartbeat(message);
   @SuppressWarnings("ReferenceEquality")
   private void onAuthenticated(Channel channel) {
     attemptsSinceHandshake = 0;
-heartbeats.startRepeating(channel);
+    heartbeats.startRepeating(channel);
     eventThread.execute(
         () -> {
           currentChannel = channel;

@@ -41,12 +41,15 @@ final class HeartbeatRepeater {
 
   /** Repeats overdue heartbeats on {@code channel} until it closes. */
   void startRepeating(Channel channel) {
-long intervalMillis = timeoutMillis.getAsLong() / TICKS_PER_TIMEOUT;
-long lateNanos = System.nanoTime() + MILLISECONDS.toNanos(2 * intervalMillis);
-var _ = channel.eventLoop().schedule(() -> repeatIfOverdue(channel, lateNanos), intervalMillis, MILLISECONDS);
-}
+    long intervalMillis = timeoutMillis.getAsLong() / TICKS_PER_TIMEOUT;
+    long lateNanos = System.nanoTime() + MILLISECONDS.toNanos(2 * intervalMillis);
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(() -> repeatIfOverdue(channel, lateNanos), intervalMillis, MILLISECONDS);
+  }
 
-private void repeatIfOverdue(Channel channel, long lateNanos) {
+  private void repeatIfOverdue(Channel channel, long lateNanos) {
     if (!channel.isActive()) {
       return;
     }

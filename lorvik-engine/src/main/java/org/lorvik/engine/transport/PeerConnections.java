@@ -1,5 +1,4 @@
 package org.lorvik.engine.transport;
-import java.util.Set;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,14 +128,14 @@ final class PeerConnections {
             getConnectTimeoutMillis(),
             transport.getHandshakeTimeoutMillis(),
             authenticatedChannel -> {
-unreachableIncarnations.remove(peer.getIncarnation());
+              unreachableIncarnations.remove(peer.getIncarnation());
               channel = authenticatedChannel;
               authenticatedChannel.config().setWriteBufferWaterMark(WRITE_LIMITS);
               Transport.addHandler(authenticatedChannel, this);
               writeFrames(authenticatedChannel);
             },
             () -> {
-unreachableIncarnations.add(peer.getIncarnation());
+              unreachableIncarnations.add(peer.getIncarnation());
               closeConnection();
               onPeerUnreachable.accept(peer.getIncarnation());
             });

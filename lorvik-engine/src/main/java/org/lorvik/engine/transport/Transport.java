@@ -1,7 +1,4 @@
 package org.lorvik.engine.transport;
-import java.net.SocketAddress;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -30,6 +27,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -91,7 +91,8 @@ public final class Transport implements AutoCloseable {
                 USES_EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
-                createInitializer(protocol,
+                createInitializer(
+                    protocol,
                     channel ->
                         new Handshake(
                             secret,
@@ -125,7 +126,8 @@ public final class Transport implements AutoCloseable {
             eventLoop,
             address,
             connectTimeoutMillis,
-            createInitializer(protocol,
+            createInitializer(
+                protocol,
                 channel ->
                     new Handshake(
                         secret,
@@ -149,7 +151,7 @@ public final class Transport implements AutoCloseable {
       EventLoop eventLoop, InetSocketAddress address, int timeoutMillis, ChannelHandler handler) {
     return new Bootstrap()
         .group(eventLoop)
-.resolver(RESOLVERS)
+        .resolver(RESOLVERS)
         .channelFactory(USES_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new)
         .option(ChannelOption.ALLOCATOR, ALLOCATOR)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
@@ -206,9 +208,9 @@ public final class Transport implements AutoCloseable {
 
   private static EventLoopGroup createEventLoops(String name, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory(name, true),
-            USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        threadCount,
+        new DefaultThreadFactory(name, true),
+        USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /**
@@ -219,7 +221,8 @@ public final class Transport implements AutoCloseable {
     return protocol == Protocol.FRAMES ? getHandshakeTimeoutMillis() : networkTimeoutMillis;
   }
 
-  private ChannelHandler createInitializer(Protocol protocol, Function<Channel, Handshake> handshakeFactory) {
+  private ChannelHandler createInitializer(
+      Protocol protocol, Function<Channel, Handshake> handshakeFactory) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -227,7 +230,9 @@ public final class Transport implements AutoCloseable {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (USES_EPOLL) {
-          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, getSendTimeoutMillis(protocol));
+          channel
+              .config()
+              .setOption(EpollChannelOption.TCP_USER_TIMEOUT, getSendTimeoutMillis(protocol));
         }
         channel
             .pipeline()
@@ -243,8 +248,9 @@ public final class Transport implements AutoCloseable {
       // Resets are routine, and a misconfigured peer retries many times per second.
       if (!(cause instanceof IOException) && System.nanoTime() - nextWarningNanos >= 0) {
         nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
-SocketAddress peer = context.channel().remoteAddress();
-BLOCKING_EXECUTOR.execute(() -> LOGGER.warn("closing the connection with {}: {}", peer, cause.toString()));
+        SocketAddress peer = context.channel().remoteAddress();
+        BLOCKING_EXECUTOR.execute(
+            () -> LOGGER.warn("closing the connection with {}: {}", peer, cause.toString()));
       }
       closeChannel(context.channel());
     }

@@ -1,5 +1,4 @@
 package org.lorvik.engine.process;
-import org.lorvik.client.ClusterFile;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.proto.WorkerStatus;
@@ -29,7 +29,11 @@ class ProcessTest {
   @AutoClose private final ProcessResources children = new ProcessResources();
   private final ClusterFile.Coordinator address =
       new ClusterFile.Coordinator(
-          "c0", HOST, findFreeAddress().getPort(), findFreeAddress().getPort(), findFreeAddress().getPort());
+          "c0",
+          HOST,
+          findFreeAddress().getPort(),
+          findFreeAddress().getPort(),
+          findFreeAddress().getPort());
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -78,8 +82,7 @@ class ProcessTest {
         "w0", addresses, HOST, HOST, 0, root.resolve("w0"), 1, 1 << 26, 1 << 26, SECRET);
   }
 
-  private Process startWorkerMain(WorkerOptions options, String name)
-      throws IOException {
+  private Process startWorkerMain(WorkerOptions options, String name) throws IOException {
     Path file = root.resolve(name + ".properties");
     options.writeFile(file);
     return startChild(

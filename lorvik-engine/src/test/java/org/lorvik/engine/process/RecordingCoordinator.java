@@ -63,7 +63,9 @@ public final class RecordingCoordinator implements CoordinatorEvents {
 
   @Override
   public void onWorkerMessage(long connectionId, WorkerMessage message) {
-    connectionEvents.add(new ConnectionEvent(connectionId, message.hasHeartbeat() ? "heartbeat" : decodeTexts(message).getFirst()));
+    connectionEvents.add(
+        new ConnectionEvent(
+            connectionId, message.hasHeartbeat() ? "heartbeat" : decodeTexts(message).getFirst()));
   }
 
   @Override

@@ -1,5 +1,4 @@
 package org.lorvik.engine.process;
-import org.lorvik.client.ClusterFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Positive;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.client.ClusterFile;
 
 class WorkerOptionsTest {
   @Property(tries = 50, seed = "1")

@@ -1,6 +1,4 @@
 package org.lorvik.engine.transport;
-import org.lorvik.engine.proto.WorkerMessage;
-import org.lorvik.engine.proto.WorkerMetrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.engine.process.RuntimeFixtures.HOST;
@@ -27,6 +25,8 @@ import org.lorvik.engine.process.RecordingCoordinator;
 import org.lorvik.engine.process.RecordingCoordinator.ConnectionEvent;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WorkerMetrics;
 
 @ParameterizedClass
 @ValueSource(booleans = {false, true})

@@ -48,7 +48,8 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
     endpoint = new WorkerEndpoint(transport, address, HOST, bufferPool, eventThread);
     int port = address.getPort();
     info = WorkerInfo.newBuilder().setHost(HOST).setPort(port).setIncarnation(port).build();
-    endpoint.startDelivery(this, coordinators.isEmpty() ? List.of(findFreeAddress()) : coordinators);
+    endpoint.startDelivery(
+        this, coordinators.isEmpty() ? List.of(findFreeAddress()) : coordinators);
   }
 
   /** Returns a frame whose fields and bytes follow from its size. */

@@ -4,6 +4,7 @@ import static org.lorvik.testing.simulator.Violation.checkThat;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeAllocator;
 
@@ -32,8 +33,15 @@ final class Simulation {
     } else if (seed % 4 == 2) {
       scenario = scenario.multiplyFaults();
     }
+    return runScenario(queue, scenario, _ -> {});
+  }
+
+  /** Runs a scenario with the further events that {@code script} schedules. */
+  static Cluster runScenario(EventQueue queue, Scenario scenario, Consumer<Cluster> script) {
     queue.printTrace(scenario::toString);
-    return new Simulation(queue, scenario).runJobs(true);
+    Simulation simulation = new Simulation(queue, scenario);
+    script.accept(simulation.cluster);
+    return simulation.runJobs(true);
   }
 
   static JobResult getReferenceResult(Workload workload) {

@@ -1,0 +1,67 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.WorkerStatus;
+
+/** A task that passes from one exiting worker to the next has not caused their exits. */
+class MassFailureTest {
+  private static final int WORKER_COUNT = 10;
+  private static final long KILL_INTERVAL = 3 * MILLISECOND;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void preparationSurvivesExitOfAllWorkers(long seed) {
+    Scenario reference = Scenario.createReference(new Workload(Workload.Program.PAGERANK, 3));
+    Scenario scenario =
+        new Scenario(
+            reference.coordinatorCount(),
+            WORKER_COUNT,
+            reference.workerMemoryBytes(),
+            reference.logBudgetBytes(),
+            reference.maxLatency(),
+            /* maxWorkDuration= */ 500 * MILLISECOND,
+            reference.maxCommitLatency(),
+            reference.faultWeights(),
+            reference.maxFaultCount(),
+            reference.faultProbability(),
+            reference.frameAnomalyProbability(),
+            reference.jobs());
+
+    Cluster cluster =
+        Simulation.runScenario(
+            new EventQueue(seed, false), scenario, MassFailureTest::killWorkersOnceLoading);
+
+    assertThat(cluster.eventCounts)
+        .containsEntry("worker exit", WORKER_COUNT)
+        .containsKey("COMPLETED");
+  }
+
+  /** Kills the workers in the order in which they get tasks, and then adds one. */
+  private static void killWorkersOnceLoading(Cluster cluster) {
+    CoordinatorNode leader = cluster.log.findLeader();
+    if (leader == null
+        || leader.coordinator.listWorkers().size() < WORKER_COUNT
+        || leader.coordinator.listJobs().stream()
+            .noneMatch(job -> job.getState() == JobState.LOADING)) {
+      cluster.queue.scheduleEvent(MILLISECOND, () -> killWorkersOnceLoading(cluster));
+      return;
+    }
+    long delay = 0;
+    for (WorkerStatus worker : leader.coordinator.listWorkers()) {
+      delay += KILL_INTERVAL;
+      cluster.countEvent("worker exit");
+      cluster.queue.scheduleEvent(delay, cluster.getWorker(worker.getInfo())::killProcess);
+    }
+    cluster.queue.scheduleEvent(delay, cluster::addWorker);
+  }
+}
