@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.Command;
@@ -190,8 +191,7 @@ final class EpochDriver {
     int[] exitCounts = new int[job.data.getGraph().getPartitionCostsCount()];
     int maxCount = 0;
     for (ShardAssignment shard : job.data.getCrashedShardsList()) {
-      for (int index = 0; index < shard.getPartitionCount(); index++) {
-        int partition = shard.getFirstPartition() + index;
+      for (int partition : PartitionRange.of(shard).streamPartitions().toArray()) {
         maxCount = Math.max(maxCount, ++exitCounts[partition]);
         if (maxCount == Membership.MAX_EXIT_COUNT) {
           job.failJob(

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** The partitions of dropped shards, which new shards take instead of reading them. */
@@ -22,11 +23,7 @@ final class RetiredPartitions implements AutoCloseable {
   /** Keeps the partition if a successor has it, and frees it otherwise. */
   void addPartition(Partition partition, int superstep) {
     int id = partition.getTopology().getPartition();
-    if (successors.stream()
-        .anyMatch(
-            shard ->
-                id >= shard.getFirstPartition()
-                    && id < shard.getFirstPartition() + shard.getPartitionCount())) {
+    if (successors.stream().anyMatch(shard -> PartitionRange.of(shard).containsPartition(id))) {
       entries.put(id, new Entry(partition, superstep));
     } else {
       freePartition(partition);

@@ -13,6 +13,7 @@ import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -60,8 +61,7 @@ final class Shard implements AutoCloseable {
   }
 
   boolean hasSameRange(ShardAssignment other) {
-    return assignment.getFirstPartition() == other.getFirstPartition()
-        && assignment.getPartitionCount() == other.getPartitionCount();
+    return PartitionRange.of(assignment).equals(PartitionRange.of(other));
   }
 
   /** Becomes a new shard with the same range, without loading the topology again. */

@@ -1,8 +1,8 @@
 package org.lorvik.engine.shard;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
@@ -28,17 +28,17 @@ final class ShardLimits {
   }
 
   static void checkCount(SectionTable table, SectionKind kind, String name, ShardAssignment shard) {
-    int first = shard.getFirstPartition();
-    int end = first + shard.getPartitionCount();
+    PartitionRange range = PartitionRange.of(shard);
     long count =
-        IntStream.range(first, end)
+        range
+            .streamPartitions()
             .mapToLong(partition -> table.getElementCount(kind, partition))
             .sum();
     if (count >= Integer.MAX_VALUE) {
       throw new JobFailedException(
           ("one worker would load partitions %d to %d with %d %s, but the limit is %d;"
                   + " start more workers, also on the same machines")
-              .formatted(first, end - 1, count, name, Integer.MAX_VALUE - 1));
+              .formatted(range.first(), range.end() - 1, count, name, Integer.MAX_VALUE - 1));
     }
   }
 }
