@@ -35,6 +35,7 @@ final class ActiveJob {
   final JobDataOrBuilder data;
   final ComputeCounts computeCounts;
   final WorkerSpeeds speeds = new WorkerSpeeds();
+  final MoveCosts moveCosts = new MoveCosts();
   private @Nullable PartitionCosts partitionCosts;
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
   private StateChanged proposedState;
@@ -98,11 +99,12 @@ final class ActiveJob {
     return CoordinatorMessage.newBuilder().setTerm(context.term).setJobNumber(data.getNumber());
   }
 
-  Configure.Builder createConfiguration(List<ShardAssignment> shards) {
-    return Configure.newBuilder()
-        .setRun(getRun())
-        .setGraphDescriptor(data.getGraph().getGraphDescriptor())
-        .addAllShards(shards);
+  Configure.Builder createConfiguration() {
+    Configure.Builder configuration =
+        Configure.newBuilder()
+            .setRun(getRun())
+            .setGraphDescriptor(data.getGraph().getGraphDescriptor());
+    return data.hasCheckpoint() ? configuration.setCheckpoint(data.getCheckpoint()) : configuration;
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {

@@ -98,7 +98,7 @@ final class CheckpointScheduler {
         () -> {
           pending = null;
           logPressure = 0;
-          job.speeds.setCheckpointMillis(
+          job.moveCosts.setCheckpointMillis(
               (double) (job.context.getNowMillis() - pendingStartMillis));
           if (job.data.getCheckpoint().equals(manifest)) {
             owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));

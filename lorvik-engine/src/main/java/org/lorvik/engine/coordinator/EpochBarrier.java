@@ -32,7 +32,6 @@ final class EpochBarrier {
   private final RecordSequence records;
   private final EpochOwners owners;
   private final ShardProgress progress;
-  private final MoveScheduler moves;
   private final CheckpointScheduler checkpoints;
   private final long startNanos;
   private final Set<Long> awaitedOwners;
@@ -51,18 +50,22 @@ final class EpochBarrier {
   private int recoveryTarget;
   private int nextSuperstep;
 
-  EpochBarrier(ActiveJob job, RecordSequence records, EpochOwners owners, long startNanos) {
+  EpochBarrier(
+      ActiveJob job,
+      RecordSequence records,
+      EpochOwners owners,
+      MoveScheduler moves,
+      long startNanos) {
     this.job = job;
     this.records = records;
     this.owners = owners;
     this.progress =
         new ShardProgress(job.data.getShardsList(), job.replicated.getCheckpointSuperstep());
-    this.moves = new MoveScheduler(job, owners);
     this.checkpoints = new CheckpointScheduler(job, owners, moves);
     this.startNanos = startNanos;
     this.awaitedOwners = new HashSet<>(owners.getIncarnations());
     this.isRecovering = job.data.getRecoveringShardsCount() > 0;
-    owners.broadcastConfiguration();
+    owners.broadcastConfiguration(moves.startEpoch(owners.getIncarnations()));
   }
 
   boolean hasSameOwners() {
@@ -119,8 +122,6 @@ final class EpochBarrier {
       loadingOwners.remove(incarnation);
       storageErrors.remove(incarnation);
       loadedNanos = job.context.scheduler.getMonotonicNanos();
-    } else if (message.hasPreloaded()) {
-      moves.confirmPreload(incarnation);
     } else if (message.hasCheckpointWritten()) {
       storageErrors.remove(incarnation);
       checkpoints.addBlocks(message.getCheckpointWritten().getBlocksList());

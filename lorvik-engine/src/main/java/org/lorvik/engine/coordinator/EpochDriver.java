@@ -3,7 +3,6 @@ package org.lorvik.engine.coordinator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.JobFailedException;
@@ -27,6 +26,7 @@ final class EpochDriver {
 
   private final ActiveJob job;
   private final RecordSequence records;
+  private final MoveScheduler moves;
   private final PeerFaults peerFaults = new PeerFaults();
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
@@ -36,6 +36,7 @@ final class EpochDriver {
   EpochDriver(ActiveJob job, ProgramClass.Instance program) {
     this.job = job;
     this.records = new RecordSequence(job, program);
+    this.moves = new MoveScheduler(job);
   }
 
   void advanceEpochs() {
@@ -50,6 +51,10 @@ final class EpochDriver {
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    if (message.hasPreloaded()) {
+      moves.confirmPreload(message.getPreloaded());
+      return;
+    }
     EpochBarrier current = barrier;
     if (current == null || message.getEpoch() != job.data.getEpoch()) {
       return;
@@ -85,8 +90,7 @@ final class EpochDriver {
     }
     List<ShardAssignment> movedShards = current.getReadyMove();
     if (!movedShards.isEmpty()) {
-      job.speeds.countMove(
-          collectOwners(movedShards).equals(collectOwners(job.data.getShardsList())));
+      moves.countMove();
       proposeEpoch(StartEpoch.newBuilder().addAllShards(movedShards));
     } else if (!current.getPauseReason().isEmpty()) {
       job.showState(JobState.PAUSED, current.getPauseReason());
@@ -155,10 +159,6 @@ final class EpochDriver {
     damagedCheckpoint = "";
   }
 
-  private static Set<Long> collectOwners(List<ShardAssignment> shards) {
-    return shards.stream().map(ShardAssignment::getIncarnation).collect(Collectors.toSet());
-  }
-
   private boolean hasLostWorker() {
     return job.data.getEventsList().stream().anyMatch(JobEvent::hasWorkerLost);
   }
@@ -179,7 +179,7 @@ final class EpochDriver {
           isEpochProposed = false;
           EpochOwners owners = new EpochOwners(job);
           if (!job.isOutcomeProposed() && owners.areAllConnected()) {
-            barrier = new EpochBarrier(job, records, owners, startNanos);
+            barrier = new EpochBarrier(job, records, owners, moves, startNanos);
           }
         });
   }

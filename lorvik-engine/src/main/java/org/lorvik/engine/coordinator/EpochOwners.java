@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
@@ -49,16 +50,14 @@ final class EpochOwners {
 
   /** Learns an owner's speed and its partitions' costs from a normal superstep. */
   void addMeasurements(WorkerInfo owner, Progress progress) {
-    job.speeds.addBusyTime(
-        owner.getIncarnation(),
-        costs.getOrDefault(owner.getIncarnation(), 0.0),
-        progress.getBusyMs());
+    double cost = costs.getOrDefault(owner.getIncarnation(), 0.0);
+    job.speeds.addBusyTime(owner.getIncarnation(), cost, progress.getBusyMs());
     // On an oversubscribed host, a time mostly measures the wait for a core.
     if (threadCountsByHost.getOrDefault(owner.getHost(), 0)
         > MAX_THREADS_PER_CORE * owner.getCoreCount()) {
-      job.speeds.ignoreDeviation(owner.getIncarnation());
       return;
     }
+    job.speeds.addSpeedSample(owner.getIncarnation(), cost, progress.getBusyMs());
     Map<Integer, List<Integer>> microsByFirstPartition = new HashMap<>();
     for (ShardReport report : progress.getReportsList()) {
       microsByFirstPartition.put(
@@ -91,8 +90,11 @@ final class EpochOwners {
     connectionIds.values().forEach(id -> job.context.network.sendToWorker(id, built));
   }
 
-  void broadcastConfiguration() {
-    Configure.Builder configuration = job.createConfiguration(job.data.getShardsList());
+  void broadcastConfiguration(List<FutureShard> futureShards) {
+    Configure.Builder configuration =
+        job.createConfiguration()
+            .addAllShards(job.data.getShardsList())
+            .addAllFutureShards(futureShards);
     for (long incarnation : connectionIds.keySet()) {
       WorkerInfo owner = Objects.requireNonNull(job.context.state.getWorkers().get(incarnation));
       configuration
@@ -100,9 +102,6 @@ final class EpochOwners {
           .setIncarnation(incarnation)
           .setHost(owner.getHost())
           .setPort(owner.getPort());
-    }
-    if (job.data.hasCheckpoint()) {
-      configuration.setCheckpoint(job.data.getCheckpoint());
     }
     broadcastMessage(job.createMessage().setConfigure(configuration));
   }

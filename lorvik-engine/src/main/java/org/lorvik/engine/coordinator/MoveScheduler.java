@@ -1,71 +1,89 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerInfo;
 
-/** Plans the move that ends one epoch, and has idle workers load their future shards before it. */
+/**
+ * Plans a job's next move, and has its new shards preloaded while supersteps run. A joining
+ * worker's largest shard is <i>reserved</i>: later plans keep it, so its preload outlasts crashes.
+ */
 final class MoveScheduler {
   // A worker should have its share within two checkpoint intervals of joining.
   private static final int AWAITING_CHECKPOINT_COUNT = 2;
-  // A job with shares this small may end before a second checkpoint, and their load is short.
-  private static final long SMALL_SHARE_BYTES = 16 << 20;
-  private static final long PRELOAD_TIMEOUT_MILLIS = 10_000;
+  private static final long PRELOAD_TIMEOUT_MILLIS = 2000;
+  // A job with shards this small may end before a second checkpoint, and their load is short.
+  private static final long SMALL_SHARD_BYTES = 16 << 20;
+  private static final long SMALL_PRELOAD_TIMEOUT_MILLIS = 10_000;
+  private static final long PLANNING_INTERVAL_MILLIS = 3000;
 
   private final ActiveJob job;
-  private final EpochOwners owners;
-  // The number of unanswered preload commands, by incarnation.
-  private final Map<Long, Integer> preloadCounts = new HashMap<>();
-  private final Map<Long, Long> preloadConnectionIds = new HashMap<>();
+  private final PreloadTracker preloads;
   private long plannedVersion = -1;
+  private long plannedMillis;
   private List<ShardAssignment> plannedShards = List.of();
-  private Set<Long> idleTargets = Set.of();
+  private List<FutureShard> futureShards = List.of();
+  private List<FutureShard> reservedShards = List.of();
+  // The reserved shards that were preloaded at the last checkpoint.
+  private List<FutureShard> readyShards = List.of();
+  // The shards after a move of only the ready ones, once those have let a checkpoint pass.
+  private List<ShardAssignment> partialMove = List.of();
   private boolean isUrgent;
   private int checkpointsUntilWait;
   private long waitEndMillis;
 
-  MoveScheduler(ActiveJob job, EpochOwners owners) {
+  MoveScheduler(ActiveJob job) {
     this.job = job;
-    this.owners = owners;
+    this.preloads = new PreloadTracker(job);
   }
 
-  /**
-   * Plans after a change of membership and, unless a preload depends on the plan, for each
-   * checkpoint.
-   */
+  /** Drops the plan, and returns the preloads that the new epoch's {@code owners} must keep. */
+  List<FutureShard> startEpoch(Set<Long> owners) {
+    plannedVersion = -1;
+    plannedShards = List.of();
+    partialMove = List.of();
+    retainValidReservations();
+    preloads.retainPreloads(owners, reservedShards);
+    return reservedShards;
+  }
+
+  /** Plans after a change of membership or epoch, and periodically while there is no plan. */
   void updatePlan(boolean isCheckpointDue) {
-    if (plannedVersion == job.membership.getVersion()
-        && !(isCheckpointDue && idleTargets.isEmpty())) {
-      return;
+    boolean isOutdated =
+        plannedVersion != job.membership.getVersion()
+            || (plannedShards.isEmpty()
+                ? isCheckpointDue
+                    || job.context.getNowMillis() > plannedMillis + PLANNING_INTERVAL_MILLIS
+                : isCheckpointDue && !new ShardPlanner(job).isMoveWorthwhile(plannedShards));
+    if (isOutdated) {
+      planMove();
     }
-    plannedVersion = job.membership.getVersion();
-    plannedShards = new ShardPlanner(job).planMoves().orElse(List.of());
-    isUrgent = owners.getIncarnations().stream().anyMatch(job.context.state::isDraining);
-    Map<Long, List<ShardAssignment>> shardsByIdleWorker =
-        plannedShards.stream()
-            .filter(shard -> !owners.getIncarnations().contains(shard.getIncarnation()))
-            .collect(
-                Collectors.groupingBy(
-                    ShardAssignment::getIncarnation, TreeMap::new, Collectors.toList()));
-    idleTargets = shardsByIdleWorker.keySet();
-    boolean areSharesSmall =
-        shardsByIdleWorker.values().stream()
-            .allMatch(shards -> job.getMemoryBytes(shards) < SMALL_SHARE_BYTES);
-    checkpointsUntilWait = areSharesSmall ? 1 : AWAITING_CHECKPOINT_COUNT;
-    shardsByIdleWorker.forEach(this::sendPreload);
   }
 
-  void confirmPreload(long incarnation) {
-    preloadCounts.merge(incarnation, -1, Integer::sum);
+  void confirmPreload(FutureShard shard) {
+    preloads.confirmPreload(shard);
   }
 
   void countCheckpoint() {
     checkpointsUntilWait--;
-    waitEndMillis = job.context.getNowMillis() + PRELOAD_TIMEOUT_MILLIS;
+    waitEndMillis =
+        job.context.getNowMillis()
+            + (areShardsSmall() ? SMALL_PRELOAD_TIMEOUT_MILLIS : PRELOAD_TIMEOUT_MILLIS);
+    boolean wasDeferred = readyShards.stream().anyMatch(reservedShards::contains);
+    readyShards = reservedShards.stream().filter(preloads::isConfirmed).toList();
+    partialMove =
+        wasDeferred ? new ShardPlanner(job).overlayShards(getAssignments(readyShards)) : List.of();
+  }
+
+  /** Records that the prepared move starts. */
+  void countMove() {
+    boolean employsWorker =
+        !reservedShards.isEmpty()
+            || getAssignments(futureShards).stream()
+                .anyMatch(shard -> job.replicated.getShardsOf(shard.getIncarnation()).isEmpty());
+    job.moveCosts.countMove(!isUrgent && !employsWorker);
   }
 
   /** Returns whether the barrier of the last checkpoint should wait for a running preload. */
@@ -78,9 +96,7 @@ final class MoveScheduler {
 
   /** Returns the shards after the move, or none if there is no move or its preloads still run. */
   List<ShardAssignment> getPreparedMove() {
-    boolean isPrepared =
-        idleTargets.stream().allMatch(target -> preloadCounts.getOrDefault(target, 0) <= 0);
-    return isPrepared ? plannedShards : List.of();
+    return futureShards.stream().allMatch(preloads::isConfirmed) ? plannedShards : partialMove;
   }
 
   /** Returns whether a prepared move should not wait for the next regular checkpoint. */
@@ -88,18 +104,71 @@ final class MoveScheduler {
     return isUrgent && !getPreparedMove().isEmpty();
   }
 
-  private void sendPreload(long incarnation, List<ShardAssignment> shards) {
-    // The commands and answers of an earlier connection may be lost.
-    Long connectionId = job.membership.getConnectionId(incarnation);
-    if (!connectionId.equals(preloadConnectionIds.put(incarnation, connectionId))) {
-      preloadCounts.remove(incarnation);
+  private void planMove() {
+    plannedVersion = job.membership.getVersion();
+    plannedMillis = job.context.getNowMillis();
+    retainValidReservations();
+    plannedShards =
+        new ShardPlanner(job).planMoves(getAssignments(reservedShards)).orElse(List.of());
+    partialMove = List.of();
+    Set<ShardAssignment> currentShards = Set.copyOf(job.data.getShardsList());
+    isUrgent =
+        currentShards.stream()
+            .anyMatch(shard -> job.context.state.isDraining(shard.getIncarnation()));
+    futureShards =
+        plannedShards.stream()
+            .filter(shard -> !currentShards.contains(shard))
+            .map(
+                shard ->
+                    FutureShard.newBuilder()
+                        .setAssignment(shard.toBuilder().clearId())
+                        .setMemoryBytes(job.getMemoryBytes(List.of(shard)))
+                        .build())
+            .toList();
+    reservedShards =
+        futureShards.stream()
+            .filter(
+                shard ->
+                    2 * shard.getAssignment().getPartitionCount()
+                        > countPartitions(plannedShards, shard.getAssignment().getIncarnation()))
+            .toList();
+    retainValidReservations();
+    if (preloads.requestPreloads(futureShards) || areShardsSmall()) {
+      checkpointsUntilWait = areShardsSmall() ? 1 : AWAITING_CHECKPOINT_COUNT;
     }
-    preloadCounts.merge(incarnation, 1, Integer::sum);
-    job.membership.sendMessage(
-        incarnation,
-        job.createMessage()
-            .setEpoch(owners.getEpoch())
-            .setPreload(job.createConfiguration(shards))
-            .build());
+  }
+
+  private boolean areShardsSmall() {
+    return plannedShards.stream()
+        .allMatch(shard -> job.getMemoryBytes(List.of(shard)) < SMALL_SHARD_BYTES);
+  }
+
+  private void retainValidReservations() {
+    List<WorkerInfo> workers = job.membership.getUsableWorkers();
+    reservedShards =
+        reservedShards.stream()
+            .filter(shard -> workers.stream().anyMatch(worker -> canReserveShard(worker, shard)))
+            .toList();
+  }
+
+  /** A joining worker may have adopted a few partitions in a recovery. */
+  private boolean canReserveShard(WorkerInfo worker, FutureShard shard) {
+    long incarnation = worker.getIncarnation();
+    return incarnation == shard.getAssignment().getIncarnation()
+        && 2 * countPartitions(job.data.getShardsList(), incarnation)
+            < shard.getAssignment().getPartitionCount()
+        && job.getMemoryBytes(job.replicated.getShardsOf(incarnation)) + shard.getMemoryBytes()
+            <= job.getMemoryLimit(worker);
+  }
+
+  private static int countPartitions(List<ShardAssignment> shards, long incarnation) {
+    return shards.stream()
+        .filter(shard -> shard.getIncarnation() == incarnation)
+        .mapToInt(ShardAssignment::getPartitionCount)
+        .sum();
+  }
+
+  private static List<ShardAssignment> getAssignments(List<FutureShard> shards) {
+    return shards.stream().map(FutureShard::getAssignment).toList();
   }
 }

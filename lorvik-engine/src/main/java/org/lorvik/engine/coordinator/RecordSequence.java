@@ -68,7 +68,7 @@ final class RecordSequence {
         .setActiveVertexCount(reports.stream().mapToLong(ShardReport::getComputedVertexCount).sum())
         .setNetworkBytes(reports.stream().mapToLong(ShardReport::getNetworkBytes).sum())
         .setLogBytes(reports.stream().mapToLong(ShardReport::getLogBytes).sum());
-    job.speeds.measureMove(record.getMetrics().getDurationMs());
+    job.moveCosts.addSuperstepTime(record.getMetrics().getDurationMs());
     lastRecordNanos = now;
     appendRecord(record.build());
   }

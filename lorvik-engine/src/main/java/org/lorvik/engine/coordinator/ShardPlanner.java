@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.lorvik.engine.placement.MemoryReserve;
+import org.lorvik.engine.placement.MoveModel;
 import org.lorvik.engine.placement.MovePlanner;
 import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.placement.Placement;
@@ -26,13 +27,14 @@ final class ShardPlanner {
   /** The shards of a new epoch, or the reason why there are none. */
   record Plan(List<ShardAssignment> shards, double predictedMillis, String obstacle) {}
 
-  // How long the placement of a move is assumed to last.
-  private static final int HORIZON_SUPERSTEP_COUNT = 100;
+  // The supersteps in which an optional move must repay its cost.
+  private static final int HORIZON_SUPERSTEP_COUNT = 50;
+  // A longer first load was mostly the start of the job, which a move does not repeat.
+  private static final double MAX_MOVE_LOAD_FACTOR = 20;
   // Shorter for a recovery: its stall is certain, while a predicted slowdown of a few percent is
   // mostly hidden by the noise of the other workers (journal/recovery-placement.md).
   private static final int RECOVERY_HORIZON_SUPERSTEP_COUNT = 20;
   private static final double TRANSFER_MILLIS = 0.02;
-  private static final double MOVE_OVERHEAD_MILLIS = 200;
   private static final double EPOCH_MILLIS = 80;
   private static final double REPLAY_BYTES_PER_MILLI = 600_000;
 
@@ -104,15 +106,39 @@ final class ShardPlanner {
     return new Plan(assignShards(kept, !restoresAll), predictedMillis, "");
   }
 
-  /** Returns better balanced shards, if there are any. Every owner must be alive. */
-  Optional<List<ShardAssignment>> planMoves() {
-    // A move must repay its cost twice, from the busy part of the supersteps alone.
-    double moveMillis =
-        (MOVE_OVERHEAD_MILLIS + job.speeds.getMoveMillis()) / job.speeds.getBusyFraction(workers);
-    return new MovePlanner(
-            sizes, capacities, job.data.getShardsList().stream().map(this::convertShard).toList())
-        .planMoves(2 * moveMillis / HORIZON_SUPERSTEP_COUNT)
+  /**
+   * Returns better balanced shards that keep {@code reserved}, if any. Every owner must be alive.
+   */
+  Optional<List<ShardAssignment>> planMoves(List<ShardAssignment> reserved) {
+    return createMovePlanner()
+        .planMoves(convertShards(reserved))
         .map(runs -> assignShards(runs, true));
+  }
+
+  boolean isMoveWorthwhile(List<ShardAssignment> plannedShards) {
+    return createMovePlanner().isWorthwhile(convertShards(plannedShards));
+  }
+
+  /** Returns the job's shards after a move of only {@code newShards}. */
+  List<ShardAssignment> overlayShards(List<ShardAssignment> newShards) {
+    return assignShards(
+        Placement.overlayRuns(convertShards(job.data.getShardsList()), convertShards(newShards)),
+        true);
+  }
+
+  private MovePlanner createMovePlanner() {
+    // A move shortens, and its preloads lengthen, only the busy part of a superstep.
+    double busyFraction = job.speeds.getBusyFraction(workers);
+    MoveModel model =
+        new MoveModel(
+            job.moveCosts.estimateStallMillis(job.speeds.getSuperstepMillis()) / busyFraction,
+            Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
+            HORIZON_SUPERSTEP_COUNT);
+    return new MovePlanner(sizes, capacities, convertShards(job.data.getShardsList()), model);
+  }
+
+  private List<Placement> convertShards(List<ShardAssignment> shards) {
+    return shards.stream().map(this::convertShard).toList();
   }
 
   /**

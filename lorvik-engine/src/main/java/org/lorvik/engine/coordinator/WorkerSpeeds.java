@@ -12,10 +12,8 @@ final class WorkerSpeeds {
   // Partition cost per millisecond and thread, until a superstep has been measured.
   private static final double NOMINAL_THREAD_SPEED = 250_000;
   private static final double NOMINAL_LOAD_FACTOR = 3;
-  // What splitting most shards took on two-core machines (journal/recovery-placement.md).
-  private static final double MOVE_SUPERSTEP_COUNT = 10;
   private static final double DECAY = 0.9;
-  // A worker's own speed counts only as far as it deviates in nearly all of enough long supersteps.
+  // A worker's own speed counts only if it deviates in nearly all of enough long supersteps.
   private static final double MIN_DEVIATION = 1.1;
   private static final double PERSISTENCE = 0.85;
   private static final int WINDOW_LENGTH = 20;
@@ -41,14 +39,14 @@ final class WorkerSpeeds {
   private final Map<Long, ArrayDeque<Double>> recentSpeeds = new HashMap<>();
   private final Average superstepTimes = new Average();
   private double loadMillis;
-  private double checkpointMillis;
-  private double lastMoveMillis;
-  private boolean isMoveUnmeasured;
-  private int optionalMoveCount;
 
   /** Records the time that a worker spent on a superstep of all its partitions, without waits. */
   void addBusyTime(long incarnation, double cost, double millis) {
     busyTimes.computeIfAbsent(incarnation, _ -> new Average()).addSample(cost, millis);
+  }
+
+  /** Records a busy time that also shows how the worker's speed deviates from the others'. */
+  void addSpeedSample(long incarnation, double cost, double millis) {
     ArrayDeque<Double> speeds = recentSpeeds.computeIfAbsent(incarnation, _ -> new ArrayDeque<>());
     if (millis < MIN_BUSY_MILLIS || cost == 0) {
       speeds.clear();
@@ -58,41 +56,6 @@ final class WorkerSpeeds {
     if (speeds.size() > WINDOW_LENGTH) {
       speeds.remove();
     }
-  }
-
-  /** Makes a worker count as typical until it has a full window of new samples. */
-  void ignoreDeviation(long incarnation) {
-    recentSpeeds.remove(incarnation);
-  }
-
-  /** Records how long the last checkpoint took to commit. */
-  void setCheckpointMillis(double millis) {
-    checkpointMillis = millis;
-  }
-
-  /** Records a move. An optional one neither emptied a worker nor employed an idle one. */
-  void countMove(boolean isOptional) {
-    optionalMoveCount += isOptional ? 1 : 0;
-    isMoveUnmeasured = true;
-  }
-
-  /** Takes the duration of every superstep, and keeps that of the first one after a move. */
-  void measureMove(double superstepMillis) {
-    if (isMoveUnmeasured) {
-      isMoveUnmeasured = false;
-      lastMoveMillis = superstepMillis - getSuperstepMillis();
-    }
-  }
-
-  /**
-   * Returns what a move must repay: as much as the last one cost, and at least a checkpoint and new
-   * inboxes. It doubles with each optional move, since repeated ones show that the speeds do not
-   * predict the gain.
-   */
-  double getMoveMillis() {
-    double estimate =
-        checkpointMillis + Math.min(loadMillis, MOVE_SUPERSTEP_COUNT * getSuperstepMillis());
-    return Math.scalb(Math.max(estimate, lastMoveMillis), optionalMoveCount);
   }
 
   /**
@@ -163,13 +126,11 @@ final class WorkerSpeeds {
   }
 
   private double getDeviation(WorkerInfo worker, double typicalSpeed) {
-    double upperSpeed = getThreadSpeed(worker, PERSISTENCE);
-    if (upperSpeed == 0) {
-      return 1;
-    }
-    double deviation =
-        Math.clamp(typicalSpeed, getThreadSpeed(worker, 1 - PERSISTENCE), upperSpeed)
-            / typicalSpeed;
+    double medianSpeed = getThreadSpeed(worker, 0.5);
+    boolean isPersistent =
+        getThreadSpeed(worker, PERSISTENCE) < typicalSpeed
+            || getThreadSpeed(worker, 1 - PERSISTENCE) > typicalSpeed;
+    double deviation = medianSpeed > 0 && isPersistent ? medianSpeed / typicalSpeed : 1;
     return Math.max(deviation, 1 / deviation) < MIN_DEVIATION ? 1 : deviation;
   }
 

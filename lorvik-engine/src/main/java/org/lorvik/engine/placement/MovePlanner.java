@@ -1,120 +1,149 @@
 package org.lorvik.engine.placement;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Moves partitions from busy or draining workers to others, where that repays the reload. */
+/** Chooses between the current placement and better balanced ones. See journal/moves.md. */
 public final class MovePlanner {
   // Smaller gains are within the error of the costs and speeds.
   private static final double MIN_GAIN_FACTOR = 1.04;
+  // The partitions of a run share their imports, so each halving of a run adds this to their cost.
+  private static final double OVERHEAD_PER_HALVING = 0.08;
+  // The time to build a partition's inbox, relative to its whole load.
+  private static final double INBOX_LOAD_FRACTION = 0.2;
 
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
   private final List<Placement> current;
+  private final Set<Placement> currentRuns;
+  private final MoveModel model;
+  private final int[] currentOwners;
   private final WorkerLoads currentLoads;
+  private final double balancedMillis;
 
-  public MovePlanner(PartitionSizes sizes, List<WorkerCapacity> workers, List<Placement> current) {
+  /** Creates a planner for {@code current}, which covers every partition. */
+  public MovePlanner(
+      PartitionSizes sizes,
+      List<WorkerCapacity> workers,
+      List<Placement> current,
+      MoveModel model) {
     this.sizes = sizes;
     this.workers = workers;
     this.current = current;
-    this.currentLoads = computeLoads(current);
+    this.currentRuns = Set.copyOf(current);
+    this.model = model;
+    this.currentOwners = new int[current.stream().mapToInt(Placement::partitionCount).sum()];
+    for (Placement run : current) {
+      Arrays.fill(currentOwners, run.firstPartition(), run.getEndPartition(), run.worker());
+    }
+    this.currentLoads = new WorkerLoads(sizes, current, workers.size());
+    this.balancedMillis =
+        sizes.getCost(current) / workers.stream().mapToDouble(WorkerCapacity::speed).sum();
   }
 
   /**
-   * Returns a complete new placement, if one empties a worker that accepts no work, employs an idle
-   * one, or shortens the superstep by {@code minGainMillis}.
+   * Returns the best complete placement for which {@link #isWorthwhile} holds.
+   *
+   * @param reserved the runs that joining workers are loading, which count as theirs already
    */
-  public Optional<List<Placement>> planMoves(double minGainMillis) {
-    // Splitting a run reloads the part that stays too, so whole runs are preferred.
-    List<Placement> best = current;
-    for (boolean splitsRuns : new boolean[] {false, true}) {
-      Optional<List<Placement>> plan = balanceRuns(splitsRuns);
-      if (plan.isPresent()
-          && isBetter(computeLoads(plan.get()), computeLoads(best), splitsRuns, minGainMillis)) {
-        best = plan.get();
-      }
-    }
-    return best.equals(current) ? Optional.empty() : Optional.of(best);
+  public Optional<List<Placement>> planMoves(List<Placement> reserved) {
+    RunBalancer balancer =
+        new RunBalancer(sizes, workers, Placement.overlayRuns(current, reserved));
+    List<List<Placement>> plans =
+        Stream.of(
+                balancer.balanceRuns(false, false),
+                balancer.balanceRuns(true, false),
+                balancer.balanceRuns(false, true),
+                balancer.balanceRuns(true, true))
+            .flatMap(Optional::stream)
+            .filter(this::isWorthwhile)
+            .toList();
+    // The model cannot tell nearly equal plans apart, and each run costs all workers something.
+    double minGainMillis =
+        plans.stream().mapToDouble(this::predictNetGainMillis).max().orElse(0)
+            - RunBalancer.LOAD_TOLERANCE * balancedMillis * model.paybackSuperstepCount();
+    return plans.stream()
+        .filter(plan -> predictNetGainMillis(plan) >= minGainMillis)
+        .min(Comparator.comparingInt(List::size));
   }
 
-  private boolean isBetter(
-      WorkerLoads after, WorkerLoads before, boolean splitsRuns, double minGainMillis) {
-    int drainedCount = countWorkers(before, false, true) - countWorkers(after, false, true);
-    if (drainedCount != 0) {
-      return drainedCount > 0;
+  /**
+   * Returns whether {@code plan} empties the workers that accept no work, employs an underused
+   * worker, or repays its cost.
+   */
+  public boolean isWorthwhile(List<Placement> plan) {
+    if (current.stream().anyMatch(run -> !workers.get(run.worker()).acceptsWork())) {
+      return true;
     }
-    double oldMillis = before.getSlowestMillis(workers);
-    double newMillis = after.getSlowestMillis(workers);
+    double oldMillis = predictSuperstepMillis(current);
+    double newMillis = predictSuperstepMillis(plan);
     boolean isFaster = newMillis * MIN_GAIN_FACTOR < oldMillis;
-    if (countWorkers(after, true, false) < countWorkers(before, true, false)) {
-      return isFaster || (!splitsRuns && newMillis < oldMillis * MIN_GAIN_FACTOR);
+    if (employsWorker(plan)) {
+      return isFaster || (plan.size() <= current.size() && newMillis < oldMillis * MIN_GAIN_FACTOR);
     }
-    return isFaster && oldMillis - newMillis > minGainMillis;
+    return isFaster && predictNetGainMillis(plan) > model.stallMillis();
   }
 
-  private int countWorkers(WorkerLoads loads, boolean acceptsWork, boolean hasRuns) {
-    return (int)
-        IntStream.range(0, workers.size())
-            .filter(worker -> workers.get(worker).acceptsWork() == acceptsWork)
-            .filter(worker -> (loads.runCounts[worker] > 0) == hasRuns)
-            .count();
+  private boolean employsWorker(List<Placement> plan) {
+    WorkerLoads loads = new WorkerLoads(sizes, plan, workers.size());
+    return countIdleWorkers(loads) < countIdleWorkers(currentLoads)
+        || countUnderusedWorkers(loads) < countUnderusedWorkers(currentLoads);
   }
 
-  private Optional<List<Placement>> balanceRuns(boolean splitsRuns) {
-    double totalSpeed =
-        workers.stream()
-            .filter(WorkerCapacity::acceptsWork)
-            .mapToDouble(WorkerCapacity::speed)
-            .sum();
-    double balancedMillis = sizes.getCost(current) / totalSpeed;
-    double[] excesses = new double[workers.size()];
-    Arrays.setAll(
-        excesses,
-        worker ->
-            workers.get(worker).acceptsWork()
-                ? currentLoads.costs[worker] - balancedMillis * workers.get(worker).speed()
-                : Double.POSITIVE_INFINITY);
-    List<Placement> kept = new ArrayList<>();
-    List<Placement> released = new ArrayList<>();
-    double[] shares = Arrays.stream(excesses).map(excess -> Math.max(0, -excess)).toArray();
-    // Small runs go first: they are the adopted ones.
-    for (Placement run :
-        current.stream().sorted(Comparator.comparingLong(sizes::getCost)).toList()) {
-      int end = run.getEndPartition();
-      int split = findSplit(run, excesses[run.worker()], splitsRuns);
-      if (split > run.firstPartition()) {
-        kept.add(new Placement(run.firstPartition(), split - run.firstPartition(), run.worker()));
-      }
-      if (split < end) {
-        released.add(new Placement(split, end - split, run.worker()));
-      }
-      excesses[run.worker()] -= sizes.getCost(split, end);
-    }
-    return new RunDistributor(sizes, workers, computeLoads(kept), released)
-        .distributeRuns(shares)
-        .map(moved -> Stream.concat(kept.stream(), moved.stream()).toList());
+  private static long countIdleWorkers(WorkerLoads loads) {
+    return Arrays.stream(loads.runCounts).filter(count -> count == 0).count();
   }
 
-  /** Returns the first partition to release, so that about {@code excessCost} leaves the run. */
-  private int findSplit(Placement run, double excessCost, boolean splitsRuns) {
-    int end = run.getEndPartition();
-    if (!splitsRuns) {
-      return sizes.getCost(run) / 2.0 < excessCost ? run.firstPartition() : end;
-    }
-    int split = end;
-    while (split > run.firstPartition()
-        && (sizes.getCost(split, end) + sizes.getCost(split - 1, end)) / 2.0 < excessCost) {
-      split--;
-    }
-    return split;
+  private long countUnderusedWorkers(WorkerLoads loads) {
+    return IntStream.range(0, workers.size()).filter(worker -> isUnderused(loads, worker)).count();
   }
 
-  private WorkerLoads computeLoads(List<Placement> runs) {
-    return new WorkerLoads(sizes, runs, workers.size());
+  private boolean isUnderused(WorkerLoads loads, int worker) {
+    return loads.costs[worker] < balancedMillis * workers.get(worker).speed() / 2;
+  }
+
+  /** Returns the gain of the later supersteps, less the delay that the preloads cause. */
+  private double predictNetGainMillis(List<Placement> plan) {
+    return model.paybackSuperstepCount()
+            * (predictSuperstepMillis(current) - predictSuperstepMillis(plan))
+        - model.loadFactor() * computeSlowestMillis(plan, this::getPreloadCost);
+  }
+
+  private double predictSuperstepMillis(List<Placement> runs) {
+    double meanLoad = (double) sizes.getCost(current) / workers.size();
+    return computeSlowestMillis(
+        runs,
+        run -> {
+          double cost = Math.max(1, sizes.getCost(run));
+          double halvingCount = Math.max(0, Math.log(meanLoad / cost) / Math.log(2));
+          return cost * (1 + OVERHEAD_PER_HALVING * halvingCount);
+        });
+  }
+
+  /** Returns the cost of the partitions that a busy worker loads for {@code run}. */
+  private double getPreloadCost(Placement run) {
+    if (currentRuns.contains(run) || isUnderused(currentLoads, run.worker())) {
+      return 0;
+    }
+    double cost = 0;
+    for (int partition = run.firstPartition(); partition < run.getEndPartition(); partition++) {
+      boolean isOwned = currentOwners[partition] == run.worker();
+      cost += sizes.getCost(partition, partition + 1) * (isOwned ? INBOX_LOAD_FRACTION : 1);
+    }
+    return cost;
+  }
+
+  private double computeSlowestMillis(List<Placement> runs, ToDoubleFunction<Placement> getCost) {
+    double[] millis = new double[workers.size()];
+    for (Placement run : runs) {
+      millis[run.worker()] += getCost.applyAsDouble(run) / workers.get(run.worker()).speed();
+    }
+    return Arrays.stream(millis).max().orElse(0);
   }
 }

@@ -74,7 +74,7 @@ final class RunDistributor {
           quota -= cost;
           remainingCost -= cost;
           usedBytes[worker] += bytes;
-          appendPartition(runs, partition, worker);
+          Placement.appendRun(runs, new Placement(partition, 1, worker));
         }
       }
     }
@@ -137,7 +137,7 @@ final class RunDistributor {
         if (freeCost < 0 || freeBytes < 0) {
           break;
         }
-        appendPartition(runs, partitions[next], worker);
+        Placement.appendRun(runs, new Placement(partitions[next], 1, worker));
       }
     }
     return Optional.of(runs);
@@ -145,15 +145,5 @@ final class RunDistributor {
 
   private long getCost(int index) {
     return sizes.getCost(partitions[index], partitions[index] + 1);
-  }
-
-  private static void appendPartition(List<Placement> runs, int partition, int worker) {
-    Placement last = runs.isEmpty() ? null : runs.getLast();
-    if (last != null && last.worker() == worker && last.getEndPartition() == partition) {
-      runs.set(
-          runs.size() - 1, new Placement(last.firstPartition(), last.partitionCount() + 1, worker));
-    } else {
-      runs.add(new Placement(partition, 1, worker));
-    }
   }
 }

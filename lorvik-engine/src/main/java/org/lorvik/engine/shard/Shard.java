@@ -60,8 +60,8 @@ final class Shard implements AutoCloseable {
     return checkpoint == null ? -1 : checkpoint.getSuperstep();
   }
 
-  boolean hasSameRange(ShardAssignment other) {
-    return PartitionRange.of(assignment).equals(PartitionRange.of(other));
+  PartitionRange getRange() {
+    return PartitionRange.of(assignment);
   }
 
   /** Becomes a new shard with the same range, without loading the topology again. */

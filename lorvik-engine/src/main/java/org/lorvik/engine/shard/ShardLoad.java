@@ -1,10 +1,12 @@
 package org.lorvik.engine.shard;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.exchange.ShardExchange;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -15,9 +17,9 @@ import org.lorvik.engine.proto.ShardAssignment;
  */
 public final class ShardLoad implements AutoCloseable {
   private final JobContext context;
-  private final ShardAssignment assignment;
   private final BooleanSupplier isCancelled;
   private final ShardPartitions partitions;
+  private ShardAssignment assignment;
   private @Nullable ShardExchange exchange;
   private boolean hasImports;
   private boolean isFinished;
@@ -61,6 +63,12 @@ public final class ShardLoad implements AutoCloseable {
     partitions.readPartitions(checkpoint, isCancelled);
   }
 
+  /** Loads all but the states. The partitions in {@code ownRanges} will come from other shards. */
+  public void preloadShard(List<PartitionRange> ownRanges) {
+    buildExchange();
+    partitions.readTopologies(ownRanges, isCancelled);
+  }
+
   /** Frees what no shard has taken. No step may be running. */
   @Override
   public void close() {
@@ -75,6 +83,14 @@ public final class ShardLoad implements AutoCloseable {
   /** Takes partitions instead of reading them, with their states if those are the checkpoint's. */
   void takePartitions(RetiredPartitions retired, @Nullable CheckpointManifest checkpoint) {
     partitions.takePartitions(retired, Shard.getRestoredSuperstep(checkpoint));
+  }
+
+  /** Gives a preloaded shard its id. {@code newAssignment} has the same range. */
+  void setAssignment(ShardAssignment newAssignment) {
+    assignment = newAssignment;
+    if (exchange != null) {
+      exchange.setShard(newAssignment);
+    }
   }
 
   ShardExchange getExchange() {

@@ -2,12 +2,14 @@ package org.lorvik.engine.shard;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -69,6 +71,19 @@ final class ShardPartitions implements AutoCloseable {
           if (topologies[index] == null) {
             topologies[index] =
                 new PartitionTopology(context.graph, firstPartition + index, context.channels);
+          }
+        });
+  }
+
+  /** Reads the rest of the topologies outside {@code skippedRanges}. */
+  void readTopologies(List<PartitionRange> skippedRanges, BooleanSupplier isCancelled) {
+    context.runReadLoop(
+        partitions.length,
+        isCancelled,
+        (_, index) -> {
+          if (skippedRanges.stream()
+              .noneMatch(range -> range.containsPartition(firstPartition + index))) {
+            topologies[index].loadSections(context.channels, context.retryPolicy);
           }
         });
   }

@@ -21,6 +21,7 @@ import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -50,6 +51,7 @@ public final class ShardSet implements AutoCloseable {
   private final BooleanSupplier isCancelled;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
   private volatile IntPredicate isAnnounced = _ -> true;
+  private final Map<ShardAssignment, ShardLoad> preloads = new HashMap<>();
   private Map<Integer, ShardLoad> backgroundLoads = Map.of();
   private volatile @Nullable JobContext context;
   private @Nullable RuntimeException permanentFailure;
@@ -105,6 +107,25 @@ public final class ShardSet implements AutoCloseable {
     return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
   }
 
+  /** Opens the graph and the program for a preload, and returns the ranges of the loaded shards. */
+  public List<PartitionRange> preparePreload(Configure configuration) throws IOException {
+    openContext(configuration);
+    return shards.values().stream().map(Shard::getRange).toList();
+  }
+
+  /** Takes an ended preload, which {@link #configureShards} completes as {@code assignment}. */
+  public void addPreload(ShardAssignment assignment, ShardLoad load) {
+    load.setAssignment(assignment);
+    preloads.put(assignment, load);
+  }
+
+  /** Frees every shard and preload. */
+  public void dropShards() {
+    shards.values().forEach(Shard::close);
+    shards.clear();
+    retainPreloads(List.of());
+  }
+
   /** Completes a background load whose steps have ended, unless its shard exists already. */
   public void finishLoad(int shardId, Configure configuration) {
     shards.computeIfAbsent(
@@ -117,16 +138,17 @@ public final class ShardSet implements AutoCloseable {
     if (permanentFailure != null) {
       throw permanentFailure;
     }
-    if (context == null) {
-      context =
-          new JobContext(configuration, storage, pool, executor, clock, retryPolicy, isCancelled);
-    }
+    JobContext current = openContext(configuration);
     CheckpointManifest checkpoint = getCheckpoint(configuration);
 
+    retainPreloads(ownShards);
     for (int id : List.copyOf(shards.keySet())) {
       Shard shard = getShard(id);
       ShardAssignment successor =
-          ownShards.stream().filter(shard::hasSameRange).findFirst().orElse(null);
+          ownShards.stream()
+              .filter(each -> PartitionRange.of(each).equals(shard.getRange()))
+              .findFirst()
+              .orElse(null);
       if (successor == null) {
         shards.remove(id);
         shard.retireShard(retired);
@@ -143,7 +165,10 @@ public final class ShardSet implements AutoCloseable {
       if (backgroundLoads.containsKey(id)) {
         getBackgroundLoad(id).buildExchange();
       } else if (!shards.containsKey(id)) {
-        try (ShardLoad load = new ShardLoad(context, assignment, () -> !isAnnounced.test(id))) {
+        try (ShardLoad load =
+            Objects.requireNonNullElseGet(
+                preloads.remove(assignment),
+                () -> new ShardLoad(current, assignment, () -> !isAnnounced.test(id)))) {
           load.takePartitions(retired, checkpoint);
           shards.put(id, load.finishShard(checkpoint, logSink));
         }
@@ -245,10 +270,25 @@ public final class ShardSet implements AutoCloseable {
 
   @Override
   public void close() {
-    shards.values().forEach(Shard::close);
-    shards.clear();
+    dropShards();
     if (context != null) {
       context.close();
+    }
+  }
+
+  private JobContext openContext(Configure configuration) throws IOException {
+    if (context == null) {
+      context =
+          new JobContext(configuration, storage, pool, executor, clock, retryPolicy, isCancelled);
+    }
+    return context;
+  }
+
+  private void retainPreloads(List<ShardAssignment> assignments) {
+    for (ShardAssignment assignment : List.copyOf(preloads.keySet())) {
+      if (!assignments.contains(assignment)) {
+        Objects.requireNonNull(preloads.remove(assignment)).close();
+      }
     }
   }
 

@@ -3,7 +3,6 @@ package org.lorvik.engine.worker;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -18,7 +17,6 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
-import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardSet;
 
@@ -33,6 +31,7 @@ final class WorkerJob {
   // Used only on the compute lane.
   final ShardSet shards;
   double lastBusyMillis;
+  private final ShardPreloader preloader = new ShardPreloader(this);
   private final FrameGate gate;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
@@ -84,8 +83,9 @@ final class WorkerJob {
       }
     } else if (message.hasPreload()) {
       if (epoch == null || message.getEpoch() > epoch.getNumber()) {
-        preloadShards(message);
+        dropShards();
       }
+      preloader.requestPreloads(message.getPreload());
     } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
       if (message.hasReleaseLog()) {
         runCleanup(() -> shards.releaseLog(message.getReleaseLog()));
@@ -157,6 +157,7 @@ final class WorkerJob {
     closeEpoch();
     retainSubscriptions(new BitSet());
     loader.retainLoads(List.of());
+    preloader.retainPreloads(List.of());
     runCleanup(shards::close);
   }
 
@@ -168,11 +169,13 @@ final class WorkerJob {
     announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
     // Dropped shards must first free their memory, or hand over their partitions.
-    if (!oldShards.isEmpty() && announcedShards.containsAll(oldShards)) {
-      announcedShards.stream()
-          .filter(shard -> !oldShards.contains(shard))
-          .forEach(shard -> loader.startLoad(shard, message.getConfigure()));
+    boolean loadsInBackground = !oldShards.isEmpty() && announcedShards.containsAll(oldShards);
+    for (ShardAssignment shard : announcedShards) {
+      if (!oldShards.contains(shard) && !preloader.transferPreload(shard) && loadsInBackground) {
+        loader.startLoad(shard, message.getConfigure());
+      }
     }
+    preloader.retainPreloads(message.getConfigure().getFutureShardsList());
     gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
     newEpoch.advanceCommands();
   }
@@ -183,22 +186,12 @@ final class WorkerJob {
     loader.retainLoads(ownShards);
   }
 
-  /** Answers after a failure too: the move then loads the shards, with retries and reports. */
-  private void preloadShards(CoordinatorMessage message) {
+  /** Frees what an earlier epoch left on a worker that owns no shard in the current one. */
+  private void dropShards() {
     closeEpoch();
     retainSubscriptions(new BitSet());
-    // No real shard has a negative id. One with the same range will only restore its state.
-    List<ShardAssignment> placeholders =
-        message.getPreload().getShardsList().stream()
-            .map(shard -> shard.toBuilder().setId(-1 - shard.getFirstPartition()).build())
-            .toList();
-    announceShards(placeholders);
-    WorkerMessage.Builder answer =
-        WorkerMessage.newBuilder().setEpoch(message.getEpoch()).setPreloaded(true);
-    runOnShards(
-        () -> shards.configureShards(message.getPreload(), placeholders, Map.of()),
-        _ -> channel.sendMessage(answer),
-        _ -> channel.sendMessage(answer));
+    announceShards(List.of());
+    runCleanup(shards::dropShards);
   }
 
   /** Runs on a compute thread, whose superstep waits for storage. */

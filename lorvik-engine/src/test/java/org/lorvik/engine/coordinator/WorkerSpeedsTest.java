@@ -22,16 +22,6 @@ class WorkerSpeedsTest {
     assertThat(measureRelativeSpeed(superstep -> superstep % 4 == 0 ? 200 : 400)).isEqualTo(1);
   }
 
-  @Test
-  void chargesMeasuredStallOfLastMove() {
-    speeds.addSuperstepTime(100);
-    speeds.countMove(true);
-    speeds.measureMove(5100);
-    speeds.measureMove(100);
-
-    assertThat(speeds.getMoveMillis()).isEqualTo(10_000);
-  }
-
   /** Returns the speed of one worker with the given busy times, relative to 19 that take 200 ms. */
   private double measureRelativeSpeed(IntToDoubleFunction busyMillis) {
     List<WorkerInfo> workers =
@@ -42,7 +32,9 @@ class WorkerSpeedsTest {
     for (int superstep = 0; superstep < 20; superstep++) {
       speeds.addSuperstepTime(400);
       for (int worker = 0; worker < workers.size(); worker++) {
-        speeds.addBusyTime(worker, 1000, worker == 0 ? busyMillis.applyAsDouble(superstep) : 200);
+        double millis = worker == 0 ? busyMillis.applyAsDouble(superstep) : 200;
+        speeds.addBusyTime(worker, 1000, millis);
+        speeds.addSpeedSample(worker, 1000, millis);
       }
     }
     double[] estimates = speeds.estimateSpeeds(workers);

@@ -1,12 +1,15 @@
 package org.lorvik.engine.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.engine.placement.PlannerFixtures.checkPlacement;
+import static org.lorvik.engine.placement.PlannerFixtures.createSizes;
+import static org.lorvik.engine.placement.PlannerFixtures.createWorkers;
+import static org.lorvik.engine.placement.PlannerFixtures.placeEvenly;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -122,100 +125,5 @@ class PlannerTest {
                 .minimizeLostTime(MODEL)
                 .orElseThrow())
         .hasSizeLessThan(12);
-  }
-
-  @Test
-  void movesOnlyAdoptedRunsToReplacement() {
-    PartitionSizes sizes = createSizes(new Random(4), 31 * 100);
-    List<Placement> kept = placeEvenly(30, 100);
-    List<Placement> current = new ArrayList<>(kept);
-    current.addAll(
-        new RecoveryPlanner(
-                sizes, createWorkers(30, 10), kept, List.of(new Placement(3000, 100, -1)))
-            .scatterEvenly()
-            .orElseThrow());
-
-    List<Placement> moved =
-        new MovePlanner(sizes, createWorkers(31, 10), current).planMoves(1e9).orElseThrow();
-
-    checkPlacement(moved, sizes, createWorkers(31, 10), 3100);
-    assertThat(moved).containsAll(kept);
-    assertThat(
-            moved.stream()
-                .filter(run -> run.worker() == 30)
-                .mapToInt(Placement::partitionCount)
-                .sum())
-        .isGreaterThan(60);
-  }
-
-  @Test
-  void relievesSlowWorkerOnlyIfGainRepaysMove() {
-    PartitionSizes sizes = createSizes(new Random(5), 400);
-    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(4, 10));
-    workers.set(2, new WorkerCapacity(5, 1000, true));
-    MovePlanner planner = new MovePlanner(sizes, workers, placeEvenly(4, 100));
-
-    List<Placement> moved = planner.planMoves(1).orElseThrow();
-
-    assertThat(
-            moved.stream()
-                .filter(run -> run.worker() == 2)
-                .mapToInt(Placement::partitionCount)
-                .sum())
-        .isBetween(52, 62);
-    assertThat(planner.planMoves(1e9)).isEmpty();
-  }
-
-  @Property(tries = 300, seed = "6")
-  void movesConvergeAndEmptyDrainingWorkers(@ForAll long seed) {
-    Random random = new Random(seed);
-    int ownerCount = 1 + random.nextInt(8);
-    int runLength = 1 + random.nextInt(20);
-    PartitionSizes sizes = createSizes(random, ownerCount * runLength);
-    List<WorkerCapacity> workers = new ArrayList<>();
-    for (int worker = ownerCount + random.nextInt(3); worker > 0; worker--) {
-      workers.add(
-          new WorkerCapacity(1 + random.nextDouble(3), 1000, worker == 1 || random.nextInt(4) > 0));
-    }
-    List<Placement> current = placeEvenly(ownerCount, runLength);
-    for (int round = 0; round < 10; round++) {
-      current = new MovePlanner(sizes, workers, current).planMoves(0).orElse(current);
-      checkPlacement(current, sizes, workers, ownerCount * runLength);
-      assertThat(current).allMatch(run -> workers.get(run.worker()).acceptsWork());
-    }
-    assertThat(new MovePlanner(sizes, workers, current).planMoves(0)).isEmpty();
-  }
-
-  /** Each partition takes one byte of memory. */
-  private static PartitionSizes createSizes(Random random, int count) {
-    return new PartitionSizes(
-        random.longs(count, 900, 1100).boxed().toList(), Collections.nCopies(count, 1L));
-  }
-
-  private static List<WorkerCapacity> createWorkers(int count, double speed) {
-    return Collections.nCopies(count, new WorkerCapacity(speed, 1000, true));
-  }
-
-  private static List<Placement> placeEvenly(int workerCount, int runLength) {
-    return IntStream.range(0, workerCount)
-        .mapToObj(worker -> new Placement(worker * runLength, runLength, worker))
-        .toList();
-  }
-
-  private static void checkPlacement(
-      List<Placement> runs,
-      PartitionSizes sizes,
-      List<WorkerCapacity> workers,
-      int partitionCount) {
-    assertThat(
-            runs.stream()
-                .flatMapToInt(run -> IntStream.range(run.firstPartition(), run.getEndPartition()))
-                .sorted()
-                .toArray())
-        .isEqualTo(IntStream.range(0, partitionCount).toArray());
-    long[] usedBytes = new WorkerLoads(sizes, runs, workers.size()).memoryBytes;
-    for (int worker = 0; worker < usedBytes.length; worker++) {
-      assertThat(usedBytes[worker]).isLessThanOrEqualTo(workers.get(worker).memoryBytes());
-    }
   }
 }

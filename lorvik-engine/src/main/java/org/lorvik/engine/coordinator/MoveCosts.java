@@ -1,0 +1,41 @@
+package org.lorvik.engine.coordinator;
+
+/** How long a move stalls one job, from its checkpoints and earlier moves. */
+final class MoveCosts {
+  // Reading the state and exchanging the new subscriptions (journal/moves.md).
+  private static final double SWITCH_SUPERSTEP_COUNT = 2;
+  private static final double EPOCH_MILLIS = 200;
+
+  private double checkpointMillis;
+  private double lastMoveMillis;
+  private boolean isMoveUnmeasured;
+  private int optionalMoveCount;
+
+  /** Records how long the last checkpoint took to commit. */
+  void setCheckpointMillis(double millis) {
+    checkpointMillis = millis;
+  }
+
+  /** Records a move. An optional one neither emptied a worker nor employed an underused one. */
+  void countMove(boolean isOptional) {
+    optionalMoveCount += isOptional ? 1 : 0;
+    isMoveUnmeasured = true;
+  }
+
+  /** Takes the duration of every superstep, and keeps that of the first one after a move. */
+  void addSuperstepTime(double millis) {
+    if (isMoveUnmeasured) {
+      isMoveUnmeasured = false;
+      lastMoveMillis = millis;
+    }
+  }
+
+  /**
+   * Returns the stall that a move must repay, at least that of the last one. It doubles with each
+   * optional move, since repeated ones show that the speeds do not predict the gain.
+   */
+  double estimateStallMillis(double superstepMillis) {
+    double estimate = EPOCH_MILLIS + checkpointMillis + SWITCH_SUPERSTEP_COUNT * superstepMillis;
+    return Math.scalb(Math.max(estimate, lastMoveMillis - superstepMillis), optionalMoveCount);
+  }
+}

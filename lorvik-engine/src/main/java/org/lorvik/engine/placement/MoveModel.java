@@ -1,0 +1,10 @@
+package org.lorvik.engine.placement;
+
+/**
+ * What a move costs, and for how long it gains.
+ *
+ * @param stallMillis the time for which a move holds the barrier
+ * @param loadFactor the time to load a partition, in supersteps of that partition
+ * @param paybackSuperstepCount the supersteps in which an optional move must repay its cost
+ */
+public record MoveModel(double stallMillis, double loadFactor, double paybackSuperstepCount) {}

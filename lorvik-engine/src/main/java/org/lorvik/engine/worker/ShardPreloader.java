@@ -1,0 +1,156 @@
+package org.lorvik.engine.worker;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.placement.MemoryReserve;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.FutureShard;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.ShardLoad;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the topology and builds the inboxes of this worker's future shards, one shard at a time,
+ * while supersteps run and across epochs (journal/moves.md).
+ *
+ * <p>A preload that fails or does not fit in memory is confirmed too. The move then loads what is
+ * missing, with retries and reports.
+ */
+final class ShardPreloader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardPreloader.class);
+
+  private static final class Preload {
+    final FutureShard shard;
+    volatile boolean isCancelled;
+    @Nullable ShardLoad load;
+    boolean hasEnded;
+
+    Preload(FutureShard shard) {
+      this.shard = shard;
+    }
+  }
+
+  private final WorkerJob job;
+  private final Map<PartitionRange, Preload> preloads = new LinkedHashMap<>();
+  private Configure configuration = Configure.getDefaultInstance();
+  private boolean isRunning;
+
+  ShardPreloader(WorkerJob job) {
+    this.job = job;
+  }
+
+  /** Preloads exactly the future shards of {@code command}, and confirms each once it has ended. */
+  void requestPreloads(Configure command) {
+    configuration = command;
+    retainPreloads(command.getFutureShardsList());
+    for (FutureShard shard : command.getFutureShardsList()) {
+      if (preloads.computeIfAbsent(
+              PartitionRange.of(shard.getAssignment()), _ -> new Preload(shard))
+          .hasEnded) {
+        confirmPreload(shard);
+      }
+    }
+    startNextPreload();
+  }
+
+  /** Cancels and frees the preloads of all other shards. */
+  void retainPreloads(List<FutureShard> shards) {
+    for (Preload preload : preloads.values()) {
+      preload.isCancelled = !shards.contains(preload.shard);
+      freeIfUnused(preload);
+    }
+    preloads.values().removeIf(preload -> preload.isCancelled);
+  }
+
+  /**
+   * Passes an ended preload of {@code shard} to the shard set, and returns whether there is one.
+   */
+  boolean transferPreload(ShardAssignment shard) {
+    PartitionRange range = PartitionRange.of(shard);
+    Preload preload = preloads.get(range);
+    ShardLoad load = preload != null && preload.hasEnded ? preload.load : null;
+    if (load != null) {
+      preloads.remove(range);
+      job.runCleanup(() -> job.shards.addPreload(shard, load));
+    }
+    return load != null;
+  }
+
+  private void startNextPreload() {
+    Preload next =
+        preloads.values().stream().filter(each -> !each.hasEnded).findFirst().orElse(null);
+    if (isRunning || next == null) {
+      return;
+    }
+    isRunning = true;
+    Configure command = configuration;
+    job.runOnShards(
+        () -> job.shards.preparePreload(command),
+        ownRanges -> runPreload(next, ownRanges),
+        throwable -> failPreload(next, throwable));
+  }
+
+  private void runPreload(Preload preload, List<PartitionRange> ownRanges) {
+    // Running shards may hold more than the coordinator's estimate, and must keep their reserve.
+    boolean fitsInMemory =
+        ownRanges.isEmpty()
+            || NativeAllocator.getAllocatedBytes() + preload.shard.getMemoryBytes()
+                <= MemoryReserve.getPartitionBytes(NativeAllocator.getLimitBytes());
+    ShardLoad load =
+        fitsInMemory && !preload.isCancelled
+            ? job.shards.createLoad(preload.shard.getAssignment(), () -> preload.isCancelled)
+            : null;
+    if (load == null) {
+      endPreload(preload);
+      return;
+    }
+    preload.load = load;
+    job.channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> {
+          load.preloadShard(ownRanges);
+          return true;
+        },
+        _ -> endPreload(preload),
+        throwable -> failPreload(preload, throwable));
+  }
+
+  private void failPreload(Preload preload, Throwable throwable) {
+    if (!preload.isCancelled) {
+      LOGGER.warn(
+          "{} the preload of {} failed: {}",
+          job.channel.logPrefix,
+          PartitionRange.of(preload.shard.getAssignment()),
+          Failures.classifyFailure(throwable).getMessage());
+    }
+    endPreload(preload);
+  }
+
+  private void endPreload(Preload preload) {
+    isRunning = false;
+    preload.hasEnded = true;
+    freeIfUnused(preload);
+    if (!preload.isCancelled) {
+      confirmPreload(preload.shard);
+    }
+    startNextPreload();
+  }
+
+  private void freeIfUnused(Preload preload) {
+    if (preload.isCancelled && preload.hasEnded && preload.load != null) {
+      job.runCleanup(preload.load::close);
+    }
+  }
+
+  private void confirmPreload(FutureShard shard) {
+    job.channel.sendMessage(WorkerMessage.newBuilder().setPreloaded(shard));
+  }
+}

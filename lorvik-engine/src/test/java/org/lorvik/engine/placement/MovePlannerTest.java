@@ -1,0 +1,126 @@
+package org.lorvik.engine.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.engine.placement.PlannerFixtures.checkPlacement;
+import static org.lorvik.engine.placement.PlannerFixtures.createSizes;
+import static org.lorvik.engine.placement.PlannerFixtures.createWorkers;
+import static org.lorvik.engine.placement.PlannerFixtures.placeEvenly;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class MovePlannerTest {
+  private static final int WORKER_COUNT = 30;
+  private static final int RUN_LENGTH = 300;
+  private static final double PROHIBITIVE_STALL_MILLIS = 1e12;
+
+  @Property(tries = 30, seed = "4")
+  void givesEachReplacementOneLostRunAndRebuildsNoOther(@ForAll long seed) {
+    Random random = new Random(seed);
+    PartitionSizes sizes = createSizes(random, WORKER_COUNT * RUN_LENGTH);
+    List<Integer> lostWorkers =
+        random.ints(0, WORKER_COUNT).distinct().limit(1 + random.nextInt(6)).boxed().toList();
+    List<Placement> current = crashWorkers(sizes, lostWorkers);
+    List<WorkerCapacity> workers = createWorkers(WORKER_COUNT, 10);
+
+    List<Placement> moved =
+        planMoves(sizes, workers, current, PROHIBITIVE_STALL_MILLIS).orElseThrow();
+
+    checkPlacement(moved, sizes, workers, WORKER_COUNT * RUN_LENGTH);
+    assertThat(moved)
+        .hasSize(WORKER_COUNT)
+        .containsAll(current.stream().filter(run -> run.partitionCount() == RUN_LENGTH).toList());
+  }
+
+  @Property(tries = 30, seed = "7")
+  void keepsReservedRunAfterAnotherCrash(@ForAll long seed) {
+    PartitionSizes sizes = createSizes(new Random(seed), WORKER_COUNT * RUN_LENGTH);
+    Placement reserved = new Placement(20 * RUN_LENGTH, RUN_LENGTH, 3);
+    MovePlanner planner =
+        new MovePlanner(
+            sizes,
+            createWorkers(WORKER_COUNT, 10),
+            crashWorkers(sizes, List.of(20, 3)),
+            new MoveModel(PROHIBITIVE_STALL_MILLIS, 10, 50));
+
+    assertThat(planner.planMoves(List.of(reserved)).orElseThrow())
+        .contains(reserved, new Placement(3 * RUN_LENGTH, RUN_LENGTH, 20));
+  }
+
+  @Test
+  void employsWorkerThatAdoptedFewPartitions() {
+    PartitionSizes sizes = createSizes(new Random(8), WORKER_COUNT * RUN_LENGTH);
+    List<Placement> current =
+        Placement.overlayRuns(crashWorkers(sizes, List.of(0)), List.of(new Placement(7, 10, 0)));
+
+    assertThat(
+            planMoves(sizes, createWorkers(WORKER_COUNT, 10), current, PROHIBITIVE_STALL_MILLIS)
+                .orElseThrow())
+        .containsExactlyInAnyOrderElementsOf(placeEvenly(WORKER_COUNT, RUN_LENGTH));
+  }
+
+  @Test
+  void relievesSlowWorkerOnlyIfGainRepaysMove() {
+    PartitionSizes sizes = createSizes(new Random(5), 400);
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(4, 10));
+    workers.set(2, new WorkerCapacity(5, 1000, true));
+    List<Placement> current = placeEvenly(4, 100);
+
+    List<Placement> moved = planMoves(sizes, workers, current, 1).orElseThrow();
+
+    assertThat(
+            moved.stream()
+                .filter(run -> run.worker() == 2)
+                .mapToInt(Placement::partitionCount)
+                .sum())
+        .isBetween(52, 62);
+    assertThat(planMoves(sizes, workers, current, PROHIBITIVE_STALL_MILLIS)).isEmpty();
+  }
+
+  @Property(tries = 300, seed = "6")
+  void movesConvergeAndEmptyDrainingWorkers(@ForAll long seed) {
+    Random random = new Random(seed);
+    int ownerCount = 1 + random.nextInt(8);
+    int runLength = 1 + random.nextInt(20);
+    PartitionSizes sizes = createSizes(random, ownerCount * runLength);
+    List<WorkerCapacity> workers = new ArrayList<>();
+    for (int worker = ownerCount + random.nextInt(3); worker > 0; worker--) {
+      workers.add(
+          new WorkerCapacity(1 + random.nextDouble(3), 1000, worker == 1 || random.nextInt(4) > 0));
+    }
+    List<Placement> current = placeEvenly(ownerCount, runLength);
+    for (int round = 0; round < 10; round++) {
+      current = planMoves(sizes, workers, current, 0).orElse(current);
+      checkPlacement(current, sizes, workers, ownerCount * runLength);
+      assertThat(current).allMatch(run -> workers.get(run.worker()).acceptsWork());
+    }
+    assertThat(planMoves(sizes, workers, current, 0)).isEmpty();
+  }
+
+  private static Optional<List<Placement>> planMoves(
+      PartitionSizes sizes,
+      List<WorkerCapacity> workers,
+      List<Placement> current,
+      double stallMillis) {
+    return new MovePlanner(sizes, workers, current, new MoveModel(stallMillis, 10, 50))
+        .planMoves(List.of());
+  }
+
+  /** Returns an even placement after each of {@code lostWorkers} was scattered in turn. */
+  private static List<Placement> crashWorkers(PartitionSizes sizes, List<Integer> lostWorkers) {
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(WORKER_COUNT, 10));
+    List<Placement> runs = new ArrayList<>(placeEvenly(WORKER_COUNT, RUN_LENGTH));
+    for (int worker : lostWorkers) {
+      workers.set(worker, new WorkerCapacity(10, 0, false));
+      List<Placement> lost = runs.stream().filter(run -> run.worker() == worker).toList();
+      runs.removeAll(lost);
+      runs.addAll(new RecoveryPlanner(sizes, workers, runs, lost).scatterEvenly().orElseThrow());
+    }
+    return runs;
+  }
+}
