@@ -6,10 +6,10 @@ import java.io.InputStream;
 import java.util.Objects;
 
 /** Adds the location to the exceptions of a backend's stream. */
-public final class LocatedInputStream extends FilterInputStream {
+final class LocatedInputStream extends FilterInputStream {
   private final String location;
 
-  public LocatedInputStream(String location, InputStream input) {
+  LocatedInputStream(String location, InputStream input) {
     super(input);
     this.location = location;
   }

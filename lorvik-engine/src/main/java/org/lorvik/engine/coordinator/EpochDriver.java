@@ -216,11 +216,11 @@ final class EpochDriver {
             if (current.equals(barrier)) {
               barrier = null;
               peerFaults
-                  .findCulprit(job.membership::isLive)
+                  .findFaultyWorker(job.membership::isLive)
                   .ifPresent(
-                      culprit ->
+                      incarnation ->
                           job.membership.quarantineWorker(
-                              culprit, "other workers cannot exchange frames with it"));
+                              incarnation, "other workers cannot exchange frames with it"));
             }
           });
     }

@@ -30,7 +30,7 @@ final class PeerFaults {
   }
 
   /** Returns the live worker that is on the most links that have failed repeatedly. */
-  Optional<Long> findCulprit(LongPredicate isLive) {
+  Optional<Long> findFaultyWorker(LongPredicate isLive) {
     Map<Long, Integer> linkCounts = new LinkedHashMap<>();
     failedEpochs.forEach(
         (link, epochs) -> {

@@ -44,7 +44,7 @@ final class PeerConnections {
     while (!transport.isClosed()) {
       Connection connection =
           connectionsByIncarnation.computeIfAbsent(
-              peer.getIncarnation(), _ -> new Connection(peer));
+              peer.getIncarnation(), _ -> new Connection(peer, frame.epoch()));
       if (connection.offerFrame(frame)) {
         return;
       }
@@ -65,15 +65,17 @@ final class PeerConnections {
 
   private final class Connection extends ChannelInboundHandlerAdapter {
     private final WorkerInfo peer;
+    private final long firstEpoch;
     private final EventLoop eventLoop = transport.selectEventLoop();
     private final Queue<Frame> queuedFrames = new ArrayDeque<>();
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
     private boolean isClosed;
     private boolean isConnecting;
-    private @Nullable Channel channel;
+    private volatile @Nullable Channel channel;
 
-    Connection(WorkerInfo peer) {
+    Connection(WorkerInfo peer, long firstEpoch) {
       this.peer = peer;
+      this.firstEpoch = firstEpoch;
     }
 
     boolean offerFrame(Frame frame) {
@@ -121,6 +123,7 @@ final class PeerConnections {
         writeFrames(channel);
       } else if (!isConnecting) {
         isConnecting = true;
+        closeEarlierIncarnations();
         transport.openConnection(
             eventLoop,
             InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
@@ -139,6 +142,18 @@ final class PeerConnections {
               closeConnection();
               onPeerUnreachable.accept(peer.getIncarnation());
             });
+      }
+    }
+
+    /** An evicted process that rejoins would keep its old connections open for good. */
+    private void closeEarlierIncarnations() {
+      for (Connection other : connectionsByIncarnation.values()) {
+        if (other.firstEpoch < firstEpoch
+            && other.channel != null
+            && other.peer.getPort() == peer.getPort()
+            && other.peer.getHost().equals(peer.getHost())) {
+          Transport.closeChannel(other.channel);
+        }
       }
     }
 

@@ -47,6 +47,9 @@ public final class Transport implements AutoCloseable {
   /** The least time that sent bytes may stay unacknowledged, and that connecting may take. */
   static final int NETWORK_TIMEOUT_MILLIS = 3000;
 
+  /** Releases the sockets and partial frames of a lost machine. Linux's default is two hours. */
+  private static final int KEEPALIVE_IDLE_SECONDS = 600;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
   private static final boolean USES_EPOLL = Epoll.isAvailable();
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(5);
@@ -230,6 +233,7 @@ public final class Transport implements AutoCloseable {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (USES_EPOLL) {
+          channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
           channel
               .config()
               .setOption(EpollChannelOption.TCP_USER_TIMEOUT, getSendTimeoutMillis(protocol));

@@ -10,7 +10,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -102,6 +104,27 @@ class FrameTransportTest {
       }
     }
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  @Test
+  void closesConnectionToEarlierIncarnationOfRejoinedPeer() throws Exception {
+    try (var sender = new TestWorker(secret);
+        var receiver = new TestWorker(secret)) {
+      List<Frame> frames =
+          Stream.of(1, 2)
+              .map(sender::createFrame)
+              .sorted(Comparator.comparingLong(Frame::epoch))
+              .toList();
+      sender.endpoint.sendFrame(receiver.info, frames.getFirst());
+      takeNext(receiver.receivedFrameSizes);
+
+      sender.endpoint.sendFrame(
+          receiver.info.toBuilder().setIncarnation(1).build(), frames.getLast());
+
+      takeNext(receiver.receivedFrameSizes);
+      assertThat(takeNext(sender.unreachableIncarnations))
+          .isEqualTo(receiver.info.getIncarnation());
+    }
   }
 
   @ParameterizedTest

@@ -15,7 +15,7 @@ import org.lorvik.storage.Segments;
  */
 final class OpenFileCache {
   /** Bounds the age of block locations, which may name a DataNode that has since failed. */
-  private static final Duration MAX_AGE = Duration.ofSeconds(10);
+  private static final Duration MAX_AGE = Duration.ofSeconds(2);
 
   interface FileOpener {
     FSDataInputStream openFile(String location) throws IOException;

@@ -1,11 +1,13 @@
 package org.lorvik.storage.s3;
 
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
@@ -25,6 +27,24 @@ final class MultipartUpload {
   static MultipartUpload startUpload(S3Client client, ObjectName name) {
     var response = client.createMultipartUpload(b -> b.bucket(name.bucket()).key(name.key()));
     return new MultipartUpload(client, name, response.uploadId());
+  }
+
+  /** Releases the parts that crashed writers left below {@code directory}. */
+  static void abortUploads(S3Client client, ObjectName directory) {
+    String bucket = directory.bucket();
+    try {
+      var pages =
+          client.listMultipartUploadsPaginator(b -> b.bucket(bucket).prefix(directory.getPrefix()));
+      for (var upload : pages.uploads()) {
+        new MultipartUpload(client, new ObjectName(bucket, upload.key()), upload.uploadId())
+            .abortUpload();
+      }
+    } catch (S3Exception exception) {
+      // Listing uploads is a separate permission, which deleting files does not require.
+      if (exception.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw exception;
+      }
+    }
   }
 
   int getPartCount() {

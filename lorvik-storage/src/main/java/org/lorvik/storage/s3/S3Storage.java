@@ -31,9 +31,14 @@ public final class S3Storage extends RemoteStorage {
 
   private static final int READ_BUFFER_SIZE = 128 << 10;
 
+  /** A recovery waits for downloads. Other requests keep the SDK's 30 s, which a copy may need. */
+  private static final Duration DOWNLOAD_SOCKET_TIMEOUT = Duration.ofSeconds(5);
+
   private final long copyPartSize;
   private final SdkHttpClient httpClient;
   private final S3Client client;
+  private final SdkHttpClient downloadHttpClient;
+  private final S3Client downloadClient;
 
   public S3Storage() {
     this(DEFAULT_COPY_PART_SIZE);
@@ -41,17 +46,17 @@ public final class S3Storage extends RemoteStorage {
 
   S3Storage(long copyPartSize) {
     this.copyPartSize = copyPartSize;
-    httpClient =
-        Apache5HttpClient.builder()
-            .maxConnections(1024)
-            .connectionTimeout(Duration.ofSeconds(3))
-            .build();
+    httpClient = configureHttpClient().build();
+    downloadHttpClient = configureHttpClient().socketTimeout(DOWNLOAD_SOCKET_TIMEOUT).build();
     try (S3Client defaultClient = S3Client.builder().httpClient(httpClient).build()) {
       boolean hasEndpoint =
           defaultClient.serviceClientConfiguration().endpointOverride().isPresent();
       client = S3Client.builder().httpClient(httpClient).forcePathStyle(hasEndpoint).build();
+      downloadClient =
+          S3Client.builder().httpClient(downloadHttpClient).forcePathStyle(hasEndpoint).build();
     } catch (RuntimeException exception) {
       httpClient.close();
+      downloadHttpClient.close();
       throw exception;
     }
   }
@@ -115,7 +120,7 @@ public final class S3Storage extends RemoteStorage {
 
   @Override
   protected InputStream openInput(String location, long offset) throws IOException {
-    return S3Download.openRange(client, location, offset, S3Download.END_OF_OBJECT);
+    return S3Download.openRange(downloadClient, location, offset, S3Download.END_OF_OBJECT);
   }
 
   @Override
@@ -123,7 +128,8 @@ public final class S3Storage extends RemoteStorage {
       throws IOException {
     long size = destination.byteSize();
     byte[] buffer = new byte[(int) Math.min(size, READ_BUFFER_SIZE)];
-    try (InputStream input = S3Download.openRange(client, location, offset, offset + size)) {
+    try (InputStream input =
+        S3Download.openRange(downloadClient, location, offset, offset + size)) {
       long position = 0;
       while (position < size) {
         int byteCount = input.read(buffer);
@@ -185,13 +191,15 @@ public final class S3Storage extends RemoteStorage {
     if (!name.key().isEmpty()) {
       deleteObject(name);
     }
-    abortUploads(name);
+    MultipartUpload.abortUploads(client, name);
   }
 
   @Override
   public void close() {
     client.close();
     httpClient.close();
+    downloadClient.close();
+    downloadHttpClient.close();
   }
 
   static Optional<HeadObjectResponse> fetchMetadata(S3Client client, ObjectName name) {
@@ -237,22 +245,10 @@ public final class S3Storage extends RemoteStorage {
     client.deleteObject(b -> b.bucket(name.bucket()).key(name.key()));
   }
 
-  /** Releases the parts that crashed writers left below {@code directory}. */
-  private void abortUploads(ObjectName directory) {
-    String bucket = directory.bucket();
-    try {
-      var pages =
-          client.listMultipartUploadsPaginator(b -> b.bucket(bucket).prefix(directory.getPrefix()));
-      for (var upload : pages.uploads()) {
-        new MultipartUpload(client, new ObjectName(bucket, upload.key()), upload.uploadId())
-            .abortUpload();
-      }
-    } catch (S3Exception exception) {
-      // Listing uploads is a separate permission, which deleting files does not require.
-      if (exception.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw exception;
-      }
-    }
+  private static Apache5HttpClient.Builder configureHttpClient() {
+    return Apache5HttpClient.builder()
+        .maxConnections(1024)
+        .connectionTimeout(Duration.ofSeconds(3));
   }
 
   private static ListObjectsV2Request.Builder createListing(ObjectName directory) {

@@ -12,7 +12,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A TCP proxy on loopback that rejects requests and closes connections in mid-transfer. */
+/**
+ * A TCP proxy on loopback that rejects or ignores requests, and closes connections in mid-transfer.
+ */
 final class FaultyProxy implements AutoCloseable {
   private static final byte[] REJECTION =
       "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
@@ -20,6 +22,9 @@ final class FaultyProxy implements AutoCloseable {
 
   /** The number of upcoming requests to answer with status 503. */
   final AtomicInteger pendingRejectionCount = new AtomicInteger();
+
+  /** The number of upcoming requests to leave unanswered. */
+  final AtomicInteger pendingSilenceCount = new AtomicInteger();
 
   /** For each upcoming disconnection, the number of request bytes to forward before it. */
   final Queue<AtomicLong> requestByteLimits = new ConcurrentLinkedQueue<>();
@@ -66,6 +71,9 @@ final class FaultyProxy implements AutoCloseable {
         if (isRequest && pendingRejectionCount.getAndUpdate(n -> Math.max(0, n - 1)) > 0) {
           source.getOutputStream().write(REJECTION);
           return;
+        }
+        if (isRequest && pendingSilenceCount.getAndUpdate(n -> Math.max(0, n - 1)) > 0) {
+          continue;
         }
         AtomicLong limit = limits.peek();
         if (limit != null && limit.addAndGet(-size) < 0) {

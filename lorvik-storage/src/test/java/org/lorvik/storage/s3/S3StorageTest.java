@@ -71,6 +71,7 @@ class S3StorageTest extends StorageContract {
   @AfterEach
   void clearFaults() {
     proxy.pendingRejectionCount.set(0);
+    proxy.pendingSilenceCount.set(0);
     proxy.requestByteLimits.clear();
     proxy.responseByteLimits.clear();
   }
@@ -82,6 +83,17 @@ class S3StorageTest extends StorageContract {
     assertThat(proxy.pendingRejectionCount.getAndSet(2)).isZero();
     assertThat(storage.readFile(file)).isEqualTo(createContent(100));
     assertThat(proxy.pendingRejectionCount).hasValue(0);
+  }
+
+  /** The SDK's default socket timeout is 30 s. */
+  @Test
+  @Timeout(29)
+  void unansweredDownloadIsRetried() throws IOException {
+    storage.writeFile(file, createContent(100));
+    proxy.pendingSilenceCount.set(1);
+
+    assertThat(readRange(file, 0, 100)).isEqualTo(createContent(100));
+    assertThat(proxy.pendingSilenceCount).hasValue(0);
   }
 
   @Test
