@@ -20,6 +20,14 @@ final class FaultyProxy implements AutoCloseable {
       "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
           .getBytes(ISO_8859_1);
 
+  private static final byte[] EMBEDDED_ERROR =
+      ("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n"
+              + "<Error><Code>InternalError</Code><Message>injected</Message></Error>")
+          .getBytes(ISO_8859_1);
+
+  /** For each upcoming error in a response with status 200, a text that its request contains. */
+  final Queue<String> embeddedErrorRequests = new ConcurrentLinkedQueue<>();
+
   /** The number of upcoming requests to answer with status 503. */
   final AtomicInteger pendingRejectionCount = new AtomicInteger();
 
@@ -74,6 +82,12 @@ final class FaultyProxy implements AutoCloseable {
         }
         if (isRequest && pendingSilenceCount.getAndUpdate(n -> Math.max(0, n - 1)) > 0) {
           continue;
+        }
+        String text = embeddedErrorRequests.peek();
+        if (isRequest && text != null && new String(buffer, 0, size, ISO_8859_1).contains(text)) {
+          embeddedErrorRequests.remove();
+          source.getOutputStream().write(EMBEDDED_ERROR);
+          return;
         }
         AtomicLong limit = limits.peek();
         if (limit != null && limit.addAndGet(-size) < 0) {

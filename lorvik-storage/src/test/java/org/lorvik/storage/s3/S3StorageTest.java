@@ -72,6 +72,7 @@ class S3StorageTest extends StorageContract {
   void clearFaults() {
     proxy.pendingRejectionCount.set(0);
     proxy.pendingSilenceCount.set(0);
+    proxy.embeddedErrorRequests.clear();
     proxy.requestByteLimits.clear();
     proxy.responseByteLimits.clear();
   }
@@ -94,6 +95,18 @@ class S3StorageTest extends StorageContract {
 
     assertThat(readRange(file, 0, 100)).isEqualTo(createContent(100));
     assertThat(proxy.pendingSilenceCount).hasValue(0);
+  }
+
+  @Test
+  void errorWithStatus200IsRetried() throws IOException {
+    byte[] content = createContent(LARGE_SIZE);
+    proxy.embeddedErrorRequests.addAll(List.of("</CompleteMultipartUpload>", "x-amz-copy-source"));
+
+    storage.writeFile(file, content);
+    storage.moveFiles(directory, directory + "/target", List.of("file"));
+
+    assertThat(proxy.embeddedErrorRequests).isEmpty();
+    assertThat(storage.readFile(directory + "/target/file")).isEqualTo(content);
   }
 
   @Test
