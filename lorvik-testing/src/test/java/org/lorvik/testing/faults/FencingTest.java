@@ -5,6 +5,7 @@ import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.testing.cluster.Polling;
@@ -12,6 +13,15 @@ import org.lorvik.testing.cluster.Signal;
 
 /** Workers that return after their eviction. */
 final class FencingTest extends FaultTestBase {
+  /** The stale sender must still have its outbox when it is stopped at the barrier. */
+  @Override
+  JobRequest createRequest(String algorithm) {
+    JobRequest request = super.createRequest(algorithm);
+    return algorithm.equals("pagerank")
+        ? request.setField("run.program.parameters.sends_after_barrier", "1")
+        : request;
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pagerank", "sssp"})
   void rejectsFramesOfStaleSender(String algorithm) throws Exception {

@@ -2,6 +2,9 @@ package org.lorvik.testing.faults;
 
 import java.nio.file.Path;
 import org.lorvik.algorithms.Algorithms;
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
 import org.lorvik.api.Master;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
@@ -23,6 +26,11 @@ public final class GatedProgram implements VertexProgram {
             .orElseThrow()
             .getConstructor(Schema.class, Parameters.class)
             .newInstance(schema, parameters);
+    if (parameters.getLong("sends_after_barrier", 0) != 0) {
+      // The superstep's record chooses this channel's encoding, so no outbox is sent before it.
+      schema.addDoubleChannel(
+          "unused", ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.SUM));
+    }
   }
 
   @Override
