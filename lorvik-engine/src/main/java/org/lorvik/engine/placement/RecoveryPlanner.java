@@ -1,11 +1,14 @@
 package org.lorvik.engine.placement;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
-/** Places partitions that have no owner. Each method returns nothing if they do not fit. */
+/**
+ * Places partitions that have no owner. Each method returns nothing if they do not fit.
+ *
+ * <p>A new leader first runs this code during a stall, so it uses no streams or lambdas, whose
+ * linking takes longer than the search.
+ */
 public final class RecoveryPlanner {
   // The model's inputs are estimates, and a redo on too few workers costs far more than one on
   // too many.
@@ -31,13 +34,11 @@ public final class RecoveryPlanner {
     this.workers = workers;
     this.keptLoads = new WorkerLoads(sizes, kept, workers.size());
     this.distributor = new RunDistributor(sizes, workers, keptLoads, unplaced);
-    this.candidates =
-        IntStream.range(0, workers.size())
-            .filter(worker -> workers.get(worker).acceptsWork())
-            .boxed()
-            .sorted(Comparator.comparingDouble(this::getKeptMillis))
-            .mapToInt(Integer::intValue)
-            .toArray();
+    double[] keptMillis = new double[workers.size()];
+    for (int worker = 0; worker < keptMillis.length; worker++) {
+      keptMillis[worker] = workers.get(worker).acceptsWork() ? getKeptMillis(worker) : Double.NaN;
+    }
+    this.candidates = RunDistributor.sortIndexes(keptMillis);
   }
 
   /** Spreads the partitions over every worker in proportion to its speed. */
@@ -54,7 +55,7 @@ public final class RecoveryPlanner {
   public Optional<List<Placement>> minimizeLostTime(RecoveryModel model) {
     int maxCount = Math.min(candidates.length, distributor.getPartitionCount());
     Optional<List<Placement>> best = scatterEvenly();
-    double bestMillis = best.map(plan -> predictTotalMillis(model, plan)).orElse(0.0);
+    double bestMillis = best.isPresent() ? predictTotalMillis(model, best.get()) : 0;
     int worseCount = 0;
     // The total is roughly convex in the number of adopters, so the search ends soon after its
     // minimum.

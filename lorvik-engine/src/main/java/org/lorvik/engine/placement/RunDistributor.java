@@ -3,10 +3,8 @@ package org.lorvik.engine.placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Cuts runs of partitions into contiguous pieces for workers, within the workers' memory. */
 final class RunDistributor {
@@ -26,12 +24,34 @@ final class RunDistributor {
     this.sizes = sizes;
     this.workers = workers;
     this.keptLoads = keptLoads;
-    this.partitions =
-        unplaced.stream()
-            .sorted(Comparator.comparingInt(Placement::firstPartition))
-            .flatMapToInt(run -> IntStream.range(run.firstPartition(), run.getEndPartition()))
-            .toArray();
-    this.totalCost = sizes.getCost(unplaced);
+    BitSet isUnplaced = new BitSet();
+    long cost = 0;
+    for (Placement run : unplaced) {
+      isUnplaced.set(run.firstPartition(), run.getEndPartition());
+      cost += sizes.getCost(run);
+    }
+    this.totalCost = cost;
+    this.partitions = new int[isUnplaced.cardinality()];
+    for (int index = 0; index < partitions.length; index++) {
+      partitions[index] = isUnplaced.nextSetBit(index == 0 ? 0 : partitions[index - 1] + 1);
+    }
+  }
+
+  /** Returns the indexes of the finite {@code keys}, which are not negative, by ascending key. */
+  static int[] sortIndexes(double[] keys) {
+    long[] entries = new long[keys.length];
+    int count = 0;
+    for (int index = 0; index < keys.length; index++) {
+      if (Double.isFinite(keys[index])) {
+        entries[count++] = (long) Float.floatToIntBits((float) keys[index]) << Integer.SIZE | index;
+      }
+    }
+    Arrays.sort(entries, 0, count);
+    int[] indexes = new int[count];
+    for (int position = 0; position < count; position++) {
+      indexes[position] = (int) entries[position];
+    }
+    return indexes;
   }
 
   int getPartitionCount() {
@@ -46,7 +66,10 @@ final class RunDistributor {
   Optional<List<Placement>> distributeRuns(double[] shares) {
     long[] usedBytes = keptLoads.memoryBytes.clone();
     double remainingCost = totalCost;
-    double remainingShare = Arrays.stream(shares).sum();
+    double remainingShare = 0;
+    for (double share : shares) {
+      remainingShare += share;
+    }
     int lastSharer = shares.length - 1;
     while (lastSharer > 0 && shares[lastSharer] == 0) {
       lastSharer--;
@@ -86,15 +109,15 @@ final class RunDistributor {
    * only a few partitions. Some workers may get nothing.
    */
   Optional<List<Placement>> packRuns(double[] shares) {
-    int[] order =
-        IntStream.range(0, shares.length)
-            .filter(worker -> shares[worker] > 0)
-            .boxed()
-            .sorted(Comparator.comparingDouble(worker -> shares[worker]))
-            .mapToInt(Integer::intValue)
-            .toArray();
+    double[] keys = new double[shares.length];
+    double totalShare = 0;
+    for (int worker = 0; worker < shares.length; worker++) {
+      keys[worker] = shares[worker] > 0 ? shares[worker] : Double.NaN;
+      totalShare += shares[worker];
+    }
+    int[] order = sortIndexes(keys);
     Optional<List<Placement>> best = fillQuotas(shares, order, Double.POSITIVE_INFINITY);
-    double low = (double) totalCost / Arrays.stream(shares).sum();
+    double low = (double) totalCost / totalShare;
     double high = Double.POSITIVE_INFINITY;
     for (int count = 0; best.isPresent() && count < BISECTION_COUNT; ) {
       double scale = Double.isInfinite(high) ? 2 * low : (low + high) / 2;
