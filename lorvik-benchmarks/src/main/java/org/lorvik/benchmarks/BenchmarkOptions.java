@@ -121,7 +121,7 @@ final class BenchmarkOptions {
   @Option(
       names = "--recovery-strategy",
       split = ",",
-      description = "planned, even-scatter, one-replacement or global-rollback.")
+      description = "planned, standby, even-scatter, one-replacement or global-rollback.")
   List<String> recoveryStrategies = List.of("planned");
 
   @Option(

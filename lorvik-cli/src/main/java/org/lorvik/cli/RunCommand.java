@@ -64,7 +64,7 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--recovery-strategy",
       paramLabel = "NAME",
-      description = "planned (default), even-scatter, one-replacement or global-rollback.")
+      description = "planned (default), standby, even-scatter, one-replacement or global-rollback.")
   private String recoveryStrategy = "planned";
 
   @Option(

@@ -13,7 +13,7 @@ import java.util.UUID;
 public final class JobRequest {
   public static final int DEFAULT_CHECKPOINT_INTERVAL = 10;
   public static final List<String> RECOVERY_STRATEGIES =
-      List.of("planned", "even-scatter", "one-replacement", "global-rollback");
+      List.of("planned", "standby", "even-scatter", "one-replacement", "global-rollback");
 
   private final JsonObject json = new JsonObject();
 

@@ -126,7 +126,14 @@ final class InProcessCluster implements AutoCloseable {
 
   private ShardSet createWorker() {
     return new ShardSet(
-        job.storage(), pool, executor, MEMORY_LOG, () -> 0, ReadRetryPolicy.NONE, () -> false);
+        job.storage(),
+        job.storage()::readImmutableRange,
+        pool,
+        executor,
+        MEMORY_LOG,
+        () -> 0,
+        ReadRetryPolicy.NONE,
+        () -> false);
   }
 
   private void loadShard(int worker) throws IOException {

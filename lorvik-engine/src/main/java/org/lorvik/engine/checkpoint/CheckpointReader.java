@@ -5,7 +5,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -17,9 +19,16 @@ import org.lorvik.storage.Storage;
 
 /** Restores partitions from a committed checkpoint with ranged reads. Thread-safe. */
 public final class CheckpointReader {
+  private static final long MAX_PREFETCHED_BYTES = 8 << 20;
+
+  /** A partition's entry in the index of {@code block}. */
+  private record StoredState(
+      String location, CheckpointBlock block, long offset, long size, int checksum) {}
+
   private final Storage storage;
   private final CheckpointManifest manifest;
   private final Map<CheckpointBlock, ByteBuffer> prefixes = new HashMap<>();
+  private final Map<Integer, NativeBuffer> prefetchedStates = new HashMap<>();
 
   public CheckpointReader(Storage storage, CheckpointManifest manifest) {
     this.storage = storage;
@@ -39,8 +48,62 @@ public final class CheckpointReader {
     }
   }
 
+  /**
+   * Reads the first states of {@code range} with one request per block. Every adopter needs the
+   * same file, whose few servers are slow to answer a request per partition.
+   */
+  public synchronized void prefetchStates(PartitionRange range) throws IOException {
+    long remainingBytes = MAX_PREFETCHED_BYTES;
+    for (int first = range.first(); first < range.end(); ) {
+      StoredState start = findState(first);
+      int end =
+          Math.min(range.end(), start.block.getFirstPartition() + start.block.getPartitionCount());
+      StoredState last = findState(end - 1);
+      long size = last.offset + last.size - start.offset;
+      remainingBytes -= size;
+      if (size <= 0 || remainingBytes < 0) {
+        return;
+      }
+      try (NativeBuffer states = readBytes(start, size)) {
+        for (; first < end; first++) {
+          StoredState state = findState(first);
+          prefetchedStates.put(first, states.createSlice(state.offset - start.offset, state.size));
+        }
+      }
+    }
+  }
+
+  /** Frees the prefetched states that were not restored. */
+  public synchronized void freeStates() {
+    prefetchedStates.values().forEach(NativeBuffer::close);
+    prefetchedStates.clear();
+  }
+
+  private synchronized @Nullable NativeBuffer takePrefetchedState(int id) {
+    return prefetchedStates.remove(id);
+  }
+
   private void readState(Partition partition) throws IOException {
     int id = partition.getTopology().getPartition();
+    StoredState stored = findState(id);
+    NativeBuffer prefetched = takePrefetchedState(id);
+    try (NativeBuffer state = prefetched != null ? prefetched : readBytes(stored, stored.size)) {
+      if (NativeMemory.computeChecksum(state.getSegment()) != stored.checksum) {
+        throw new CorruptFileException(stored.location, "wrong checksum of partition " + id);
+      }
+      partition.decodeState(state);
+    }
+  }
+
+  private NativeBuffer readBytes(StoredState start, long size) throws IOException {
+    try (NativeBuffer bytes = NativeBuffer.allocate(size)) {
+      storage.readImmutableRange(
+          start.location, start.block.getOffset() + start.offset, bytes.getSegment());
+      return bytes.createSlice(0, size);
+    }
+  }
+
+  private StoredState findState(int id) throws IOException {
     CheckpointBlock block =
         manifest.getBlocksList().stream()
             .filter(entry -> id >= entry.getFirstPartition())
@@ -57,14 +120,7 @@ public final class CheckpointReader {
     if (offset < 0 || size <= 0 || size > block.getSize() - offset) {
       throw new CorruptFileException(location, "wrong index entry of partition " + id);
     }
-    try (NativeBuffer state = NativeBuffer.allocate(size)) {
-      storage.readImmutableRange(location, block.getOffset() + offset, state.getSegment());
-      int checksum = NativeMemory.computeChecksum(state.getSegment());
-      if (checksum != prefix.getInt(entry + 2 * Long.BYTES)) {
-        throw new CorruptFileException(location, "wrong checksum of partition " + id);
-      }
-      partition.decodeState(state);
-    }
+    return new StoredState(location, block, offset, size, prefix.getInt(entry + 2 * Long.BYTES));
   }
 
   private synchronized ByteBuffer readPrefix(String location, CheckpointBlock block)

@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.PartitionsMoved;
 import org.lorvik.engine.proto.RecoveryCompleted;
 import org.lorvik.engine.proto.RecoveryStarted;
+import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
 import org.lorvik.engine.proto.StateChanged;
@@ -144,6 +145,10 @@ final class ReplicatedJob {
         start.getShardsList().stream()
             .filter(shard -> shard.getId() >= data.getNextShardId())
             .toList();
+    if (isFirstPlacement
+        && data.getSpec().getRun().getRecoveryStrategy() == RecoveryStrategy.STANDBY) {
+      data.addAllFirstShards(newShards);
+    }
     if (start.getDiscardsCheckpoint()) {
       data.clearCheckpoint();
     }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.lorvik.engine.graph.StandbyShards;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.MoveModel;
 import org.lorvik.engine.placement.MovePlanner;
@@ -87,6 +88,7 @@ final class ShardPlanner {
             ? RecoveryStrategy.EVEN_SCATTER
             : job.getRun().getRecoveryStrategy()) {
           case EVEN_SCATTER -> planner.scatterEvenly();
+          case STANDBY -> planner.followPreferences(model, listStandbyRuns());
           case ONE_REPLACEMENT -> planner.placeOnOneWorker();
           // Every worker redoes its partitions anyway, so only the balance afterwards matters.
           case GLOBAL_ROLLBACK ->
@@ -158,7 +160,8 @@ final class ShardPlanner {
   private List<WorkerCapacity> slowColdWorkers(
       RecoveryModel model, List<Placement> kept, List<Placement> unplaced) {
     if (kept.isEmpty()
-        || job.getRun().getRecoveryStrategy() != RecoveryStrategy.PLANNED
+        || !Set.of(RecoveryStrategy.PLANNED, RecoveryStrategy.STANDBY)
+            .contains(job.getRun().getRecoveryStrategy())
         || job.speeds.getSuperstepMillis() == 0) {
       return capacities;
     }
@@ -171,6 +174,16 @@ final class ShardPlanner {
     double factor = Math.max(MIN_COLD_SPEED_FACTOR, 1 - COLD_START_MILLIS / warmMillis);
     return IntStream.range(0, capacities.size())
         .mapToObj(worker -> capacities.get(worker).scaleSpeed(owners.contains(worker) ? 1 : factor))
+        .toList();
+  }
+
+  private List<Placement> listStandbyRuns() {
+    return workers.stream()
+        .flatMap(
+            worker ->
+                StandbyShards.selectPieces(job.data.getFirstShardsList(), worker.getIncarnation())
+                    .stream())
+        .map(this::convertShard)
         .toList();
   }
 

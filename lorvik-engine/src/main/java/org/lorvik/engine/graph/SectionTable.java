@@ -14,10 +14,17 @@ import org.lorvik.storage.Storage;
 /** Reads the sections that one manifest names. Thread-safe. */
 public final class SectionTable {
   private final Storage storage;
+  private final SectionSource sections;
   private final String dataDirectory;
   private final Map<SectionKind, SectionColumn> columnsByKind = new EnumMap<>(SectionKind.class);
 
   public SectionTable(Storage storage, String dataDirectory, List<SectionColumn> columns) {
+    this(storage, storage::readImmutableRange, dataDirectory, columns);
+  }
+
+  SectionTable(
+      Storage storage, SectionSource sections, String dataDirectory, List<SectionColumn> columns) {
+    this.sections = sections;
     this.storage = storage;
     this.dataDirectory = dataDirectory;
     columns.forEach(column -> columnsByKind.put(column.getKind(), column));
@@ -55,7 +62,7 @@ public final class SectionTable {
   NativeBuffer loadSection(SectionKind kind, int partition) throws IOException {
     SectionColumn column = getColumn(kind);
     return Sections.readSection(
-        storage,
+        sections,
         dataDirectory + "/" + column.getFileNames(column.getFileIndexes(partition)),
         column.getOffsets(partition),
         column.getLengths(partition),

@@ -34,7 +34,7 @@ public final class Sections {
 
   /** Reads and verifies one section. */
   public static NativeBuffer readSection(
-      Storage storage,
+      SectionSource source,
       String location,
       long offset,
       long length,
@@ -44,7 +44,7 @@ public final class Sections {
       throws IOException {
     NativeBuffer buffer = NativeBuffer.allocate(length);
     try {
-      readRange(storage, location, offset, buffer.getSegment());
+      readRange(source, location, offset, buffer.getSegment());
       verifySection(location, buffer.getSegment(), kind, index, checksum);
       return buffer;
     } catch (IOException | RuntimeException exception) {
@@ -55,9 +55,10 @@ public final class Sections {
 
   /** Reads bytes that a manifest or an index refers to, so a shorter file is corrupt. */
   public static void readRange(
-      Storage storage, String location, long offset, MemorySegment destination) throws IOException {
+      SectionSource source, String location, long offset, MemorySegment destination)
+      throws IOException {
     try {
-      storage.readImmutableRange(location, offset, destination);
+      source.readRange(location, offset, destination);
     } catch (EOFException _) {
       throw new CorruptFileException(
           location, "expected at least " + (offset + destination.byteSize()) + " bytes");

@@ -50,6 +50,12 @@ public final class StoredGraph {
 
   /** Reads the manifests that {@code graphDescriptor} names. */
   public static StoredGraph open(Storage storage, ByteString graphDescriptor) throws IOException {
+    return open(storage, storage::readImmutableRange, graphDescriptor);
+  }
+
+  /** Opens a graph whose partitions are read from {@code sections}. */
+  public static StoredGraph open(
+      Storage storage, SectionSource sections, ByteString graphDescriptor) throws IOException {
     GraphDescriptor descriptor = GraphDescriptor.parseFrom(graphDescriptor);
     GraphProperties properties = GraphProperties.getDefaultInstance();
     Map<String, SectionTable> tablesByName = new HashMap<>();
@@ -71,7 +77,8 @@ public final class StoredGraph {
       }
       tablesByName.put(
           manifest.getName(),
-          new SectionTable(storage, reference.getDataDirectory(), manifest.getColumnsList()));
+          new SectionTable(
+              storage, sections, reference.getDataDirectory(), manifest.getColumnsList()));
     }
     return new StoredGraph(properties, tablesByName);
   }

@@ -47,7 +47,7 @@ public final class StringCursor {
       throws IOException {
     try (NativeBuffer section =
         Sections.readSection(
-            storage,
+            storage::readImmutableRange,
             location,
             file.getIndexOffset(),
             file.getIndexLength(),
@@ -178,7 +178,10 @@ public final class StringCursor {
       window = new byte[byteCount];
     }
     Sections.readRange(
-        storage, location, startOffset, MemorySegment.ofArray(window).asSlice(0, byteCount));
+        storage::readImmutableRange,
+        location,
+        startOffset,
+        MemorySegment.ofArray(window).asSlice(0, byteCount));
   }
 
   private long getFileOffset(int blockIndex) {

@@ -13,6 +13,10 @@ public final class PartitionSizes {
     this.memorySums = sumPrefixes(memoryBytes);
   }
 
+  int getPartitionCount() {
+    return costSums.length - 1;
+  }
+
   public long getCost(int firstPartition, int endPartition) {
     return costSums[endPartition] - costSums[firstPartition];
   }

@@ -1,13 +1,16 @@
 package org.lorvik.engine.placement;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Places partitions that have no owner. Each method returns nothing if they do not fit.
  *
- * <p>A new leader first runs this code during a stall, so it uses no streams or lambdas, whose
- * linking takes longer than the search.
+ * <p>A new leader first runs this code during a stall, so the search uses no streams or lambdas,
+ * whose linking takes longer than the search.
  */
 public final class RecoveryPlanner {
   // The model's inputs are estimates, and a redo on too few workers costs far more than one on
@@ -19,6 +22,7 @@ public final class RecoveryPlanner {
 
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
+  private final List<Placement> kept;
   private final WorkerLoads keptLoads;
   private final RunDistributor distributor;
   // The workers that accept work, the least busy first.
@@ -32,6 +36,7 @@ public final class RecoveryPlanner {
       List<Placement> unplaced) {
     this.sizes = sizes;
     this.workers = workers;
+    this.kept = kept;
     this.keptLoads = new WorkerLoads(sizes, kept, workers.size());
     this.distributor = new RunDistributor(sizes, workers, keptLoads, unplaced);
     double[] keptMillis = new double[workers.size()];
@@ -53,7 +58,7 @@ public final class RecoveryPlanner {
 
   /** Tries several numbers of adopters and ways to share, and returns the cheapest in the model. */
   public Optional<List<Placement>> minimizeLostTime(RecoveryModel model) {
-    int maxCount = Math.min(candidates.length, distributor.getPartitionCount());
+    int maxCount = Math.min(candidates.length, distributor.getPartitions().length);
     Optional<List<Placement>> best = scatterEvenly();
     double bestMillis = best.isPresent() ? predictTotalMillis(model, best.get()) : 0;
     int worseCount = 0;
@@ -74,6 +79,39 @@ public final class RecoveryPlanner {
       }
     }
     return best;
+  }
+
+  /**
+   * Gives each partition to the worker of its run in {@code preferred}, if that worker can take it,
+   * and places the others as {@link #minimizeLostTime} does.
+   */
+  public Optional<List<Placement>> followPreferences(
+      RecoveryModel model, List<Placement> preferred) {
+    int[] preferredWorkers = new int[sizes.getPartitionCount()];
+    Arrays.fill(preferredWorkers, -1);
+    for (Placement run : preferred) {
+      if (workers.get(run.worker()).acceptsWork()) {
+        Arrays.fill(preferredWorkers, run.firstPartition(), run.getEndPartition(), run.worker());
+      }
+    }
+    long[] usedBytes = keptLoads.memoryBytes.clone();
+    List<Placement> placed = new ArrayList<>();
+    List<Placement> others = new ArrayList<>();
+    for (int partition : distributor.getPartitions()) {
+      int worker = preferredWorkers[partition];
+      long bytes = sizes.getMemoryBytes(partition, partition + 1);
+      if (worker >= 0 && usedBytes[worker] + bytes <= workers.get(worker).memoryBytes()) {
+        usedBytes[worker] += bytes;
+        Placement.appendRun(placed, new Placement(partition, 1, worker));
+      } else {
+        Placement.appendRun(others, new Placement(partition, 1, -1));
+      }
+    }
+    List<Placement> owned = new ArrayList<>(kept);
+    owned.addAll(placed);
+    return new RecoveryPlanner(sizes, workers, owned, others)
+        .minimizeLostTime(model)
+        .map(rest -> Stream.concat(placed.stream(), rest.stream()).toList());
   }
 
   public double predictStallMillis(RecoveryModel model, List<Placement> plan) {

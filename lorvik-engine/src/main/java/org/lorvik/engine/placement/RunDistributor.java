@@ -54,8 +54,9 @@ final class RunDistributor {
     return indexes;
   }
 
-  int getPartitionCount() {
-    return partitions.length;
+  /** Returns the ascending partitions to place. The caller must not change the array. */
+  int[] getPartitions() {
+    return partitions;
   }
 
   long getTotalCost() {

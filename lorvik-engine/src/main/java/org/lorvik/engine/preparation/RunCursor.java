@@ -39,7 +39,7 @@ final class RunCursor implements AutoCloseable {
     weighted = run.getWeighted();
     try (NativeBuffer section =
         Sections.readSection(
-            storage,
+            storage::readImmutableRange,
             run.getLocation(),
             run.getIndexOffset(),
             run.getIndexLength(),
@@ -125,7 +125,7 @@ final class RunCursor implements AutoCloseable {
         windowEndBlock++;
       }
       Sections.readRange(
-          storage,
+          storage::readImmutableRange,
           run.getLocation(),
           offsets[nextBlock],
           window.getSegment().asSlice(0, offsets[windowEndBlock] - offsets[nextBlock]));

@@ -5,15 +5,20 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.PartitionRunner;
+import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.SectionSource;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.ProgramSpec;
@@ -40,6 +45,7 @@ final class JobContext implements AutoCloseable {
   JobContext(
       Configure configuration,
       Storage storage,
+      SectionSource sections,
       BufferPool pool,
       ParallelExecutor executor,
       LongSupplier clock,
@@ -59,7 +65,7 @@ final class JobContext implements AutoCloseable {
             .orElseThrow();
     this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;
     this.run = configuration.getRun();
-    this.graph = StoredGraph.open(storage, configuration.getGraphDescriptor());
+    this.graph = StoredGraph.open(storage, sections, configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
     ProgramClass programClass = ProgramClass.load(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
@@ -72,6 +78,23 @@ final class JobContext implements AutoCloseable {
       runners[index] = new PartitionRunner(graph, instance, channels, spec.getSeed());
     }
     this.exchange = new ExchangeContext(graph, channels, pool, executor);
+  }
+
+  @Nullable CheckpointReader openCheckpoint(@Nullable CheckpointManifest checkpoint) {
+    return checkpoint == null ? null : new CheckpointReader(storage, checkpoint);
+  }
+
+  /** Loads and frees the topology of each of {@code partitions}. */
+  void scanTopologies(int[] partitions) {
+    runReadLoop(
+        partitions.length,
+        () -> false,
+        (_, index) -> {
+          try (PartitionTopology topology =
+              new PartitionTopology(graph, partitions[index], channels)) {
+            topology.loadSections(channels, ReadRetryPolicy.NONE);
+          }
+        });
   }
 
   /** Runs a parallel loop that stops early once the job has ended. */

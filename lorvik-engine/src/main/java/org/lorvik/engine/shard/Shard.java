@@ -74,7 +74,7 @@ final class Shard implements AutoCloseable {
     reports.clear();
     completedSuperstep = getRestoredSuperstep(checkpoint);
     contents.discardStates();
-    contents.readPartitions(checkpoint, () -> false);
+    contents.readPartitions(context.openCheckpoint(checkpoint), () -> false);
   }
 
   /** Closes this shard, but leaves its partitions to {@code retired}. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
@@ -58,9 +59,9 @@ public final class ShardLoad implements AutoCloseable {
     exchange = created;
   }
 
-  /** Reads the rest of the topology, and {@code checkpoint} or else the initial state. */
-  public void readPartitions(@Nullable CheckpointManifest checkpoint) {
-    partitions.readPartitions(checkpoint, isCancelled);
+  /** Reads the rest of the topology, and the states of {@code reader} or else the initial ones. */
+  public void readPartitions(@Nullable CheckpointReader reader) {
+    partitions.readPartitions(reader, isCancelled);
   }
 
   /** Loads all but the states. The partitions in {@code ownRanges} will come from other shards. */
@@ -100,7 +101,7 @@ public final class ShardLoad implements AutoCloseable {
   /** Runs the missing steps, and passes their results to a new shard. */
   Shard finishShard(@Nullable CheckpointManifest checkpoint, LogSink logSink) {
     buildExchange();
-    readPartitions(checkpoint);
+    readPartitions(context.openCheckpoint(checkpoint));
     isFinished = true;
     return new Shard(context, assignment, checkpoint, partitions, getExchange(), logSink);
   }

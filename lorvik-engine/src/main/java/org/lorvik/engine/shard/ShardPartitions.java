@@ -10,7 +10,6 @@ import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.graph.PartitionRange;
-import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
@@ -88,10 +87,10 @@ final class ShardPartitions implements AutoCloseable {
         });
   }
 
-  /** Reads the rest of the topologies, and {@code checkpoint} or else the initial state. */
-  void readPartitions(@Nullable CheckpointManifest checkpoint, BooleanSupplier isCancelled) {
-    CheckpointReader reader =
-        checkpoint == null ? null : new CheckpointReader(context.storage, checkpoint);
+  /**
+   * Reads the rest of the topologies, and the states of {@code reader} or else the initial ones.
+   */
+  void readPartitions(@Nullable CheckpointReader reader, BooleanSupplier isCancelled) {
     context.runReadLoop(
         partitions.length,
         isCancelled,

@@ -22,6 +22,7 @@ import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.graph.SectionSource;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -43,6 +44,7 @@ import org.lorvik.storage.Storage;
  */
 public final class ShardSet implements AutoCloseable {
   private final Storage storage;
+  private final SectionSource sections;
   private final BufferPool pool;
   private final ParallelExecutor executor;
   private final LogSink logSink;
@@ -62,6 +64,7 @@ public final class ShardSet implements AutoCloseable {
    */
   public ShardSet(
       Storage storage,
+      SectionSource sections,
       BufferPool pool,
       ParallelExecutor executor,
       LogSink logSink,
@@ -69,6 +72,7 @@ public final class ShardSet implements AutoCloseable {
       ReadRetryPolicy retryPolicy,
       BooleanSupplier isCancelled) {
     this.storage = storage;
+    this.sections = sections;
     this.pool = pool;
     this.executor = executor;
     this.logSink = logSink;
@@ -176,6 +180,15 @@ public final class ShardSet implements AutoCloseable {
     }
   }
 
+  /** Reads and discards the sections that a load of {@code otherShards} would read. */
+  public void scanTopologies(List<ShardAssignment> otherShards) {
+    Objects.requireNonNull(context)
+        .scanTopologies(
+            otherShards.stream()
+                .flatMapToInt(shard -> PartitionRange.of(shard).streamPartitions())
+                .toArray());
+  }
+
   public void sendSubscriptions(int shardId, List<ShardAssignment> sources, PayloadSink sink) {
     if (shards.containsKey(shardId)) {
       getShard(shardId).sendSubscriptions(sources, sink);
@@ -279,7 +292,8 @@ public final class ShardSet implements AutoCloseable {
   private JobContext openContext(Configure configuration) throws IOException {
     if (context == null) {
       context =
-          new JobContext(configuration, storage, pool, executor, clock, retryPolicy, isCancelled);
+          new JobContext(
+              configuration, storage, sections, pool, executor, clock, retryPolicy, isCancelled);
     }
     return context;
   }
@@ -303,8 +317,7 @@ public final class ShardSet implements AutoCloseable {
     }
   }
 
-  /** Returns what new shards restore, or null if they start from the input. */
-  public static @Nullable CheckpointManifest getCheckpoint(Configure configuration) {
+  private static @Nullable CheckpointManifest getCheckpoint(Configure configuration) {
     return configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
   }
 

@@ -1,5 +1,6 @@
 package org.lorvik.engine.worker;
 
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +9,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.CheckpointReader;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardLoad;
-import org.lorvik.engine.shard.ShardSet;
 
 /**
  * Loads adopted shards in the background and across epochs. A shard subscribes as soon as its
@@ -21,19 +23,33 @@ import org.lorvik.engine.shard.ShardSet;
  * <p>A failure is ignored here. The compute lane repeats that step, with retries and reports.
  */
 final class ShardLoader {
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException;
+  }
+
   private static final class Adoption {
     final ShardLoad load;
+    final @Nullable CheckpointReader reader;
     final AtomicBoolean isObsolete;
     boolean isBuildingExchange = true;
-    boolean isReadingPartitions;
+    int runningStepCount;
 
-    Adoption(ShardLoad load, AtomicBoolean isObsolete) {
+    Adoption(ShardLoad load, @Nullable CheckpointReader reader, AtomicBoolean isObsolete) {
       this.load = load;
+      this.reader = reader;
       this.isObsolete = isObsolete;
     }
 
     boolean isRunning() {
-      return isBuildingExchange || isReadingPartitions;
+      return runningStepCount > 0;
+    }
+
+    void freeMemory() {
+      load.close();
+      if (reader != null) {
+        reader.freeStates();
+      }
     }
   }
 
@@ -51,22 +67,25 @@ final class ShardLoader {
     if (load == null) {
       return;
     }
-    Adoption adoption = new Adoption(load, isObsolete);
+    CheckpointReader reader =
+        configuration.hasCheckpoint()
+            ? new CheckpointReader(job.resources.storage(), configuration.getCheckpoint())
+            : null;
+    Adoption adoption = new Adoption(load, reader, isObsolete);
     adoptions.put(shard, adoption);
     runStep(
         adoption,
         load::readImports,
         hasImports -> {
           adoption.isBuildingExchange = hasImports;
-          adoption.isReadingPartitions = hasImports;
           if (hasImports) {
             runStep(adoption, load::buildExchange, _ -> adoption.isBuildingExchange = false);
-            runStep(
-                adoption,
-                () -> load.readPartitions(ShardSet.getCheckpoint(configuration)),
-                _ -> adoption.isReadingPartitions = false);
+            runStep(adoption, () -> load.readPartitions(reader), _ -> {});
           }
         });
+    if (reader != null) {
+      runStep(adoption, () -> reader.prefetchStates(PartitionRange.of(shard)), _ -> {});
+    }
   }
 
   /** Cancels the loads of all other shards. */
@@ -115,9 +134,11 @@ final class ShardLoader {
   }
 
   /** Runs {@code step} in the background, and then passes {@code onEnd} whether it succeeded. */
-  private void runStep(Adoption adoption, Runnable step, Consumer<Boolean> onEnd) {
+  private void runStep(Adoption adoption, Step step, Consumer<Boolean> onEnd) {
+    adoption.runningStepCount++;
     Consumer<Boolean> endStep =
         hasSucceeded -> {
+          adoption.runningStepCount--;
           onEnd.accept(hasSucceeded);
           freeIfUnused(adoption);
           job.advanceEpoch();
@@ -135,7 +156,7 @@ final class ShardLoader {
   private void freeIfUnused(Adoption adoption) {
     if (adoption.isObsolete.get() && !adoption.isRunning()) {
       // A step of an ended epoch may still use the load on the compute lane.
-      job.runCleanup(adoption.load::close);
+      job.runCleanup(adoption::freeMemory);
     }
   }
 }

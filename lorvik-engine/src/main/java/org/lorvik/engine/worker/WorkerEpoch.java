@@ -100,6 +100,7 @@ final class WorkerEpoch {
             sendListing.accept(output);
             output.sendBundles(peers.getOwnShards());
           }
+          job.copyStandbyShards(configuration);
           startedSupersteps.putAll(job.shards.getStartedSupersteps());
           return reports;
         },

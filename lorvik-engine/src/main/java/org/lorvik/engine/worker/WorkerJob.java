@@ -9,9 +9,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.StandbyShards;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunSuperstep;
@@ -19,12 +21,14 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardSet;
+import org.lorvik.engine.shard.StandbyCopies;
 
 /** What a worker keeps of one job across epochs: shards, log, subscriptions and recent records. */
 final class WorkerJob {
   final JobChannel channel;
   final WorkerResources resources;
   final LogWriter logWriter;
+  private final StandbyCopies standbyCopies;
   final SubscriptionTable subscriptions = new SubscriptionTable();
   final RetainedParts retainedParts = new RetainedParts();
   final ShardLoader loader = new ShardLoader(this);
@@ -46,9 +50,11 @@ final class WorkerJob {
     this.taskExecutor = new TaskExecutor(channel, resources);
     this.logWriter =
         new LogWriter(channel, resources.logDisk(), config.logBudgetBytes(), this::advanceEpoch);
+    this.standbyCopies = new StandbyCopies(resources.storage(), resources.logDisk());
     this.shards =
         new ShardSet(
             resources.storage(),
+            standbyCopies,
             resources.pool(),
             resources.executor(),
             logWriter,
@@ -140,6 +146,15 @@ final class WorkerJob {
     return waitingStepCount.get() > 0;
   }
 
+  /** Makes the standby copies, if the job has any. Runs on the compute lane. */
+  void copyStandbyShards(Configure configuration) {
+    List<ShardAssignment> pieces =
+        StandbyShards.selectPieces(configuration.getFirstShardsList(), channel.incarnation);
+    if (!pieces.isEmpty()) {
+      standbyCopies.copySections(() -> shards.scanTopologies(pieces));
+    }
+  }
+
   /** Frees the job's memory and files, and calls back once none of its work is left. */
   void closeJob(Runnable onStopped) {
     channel.closeChannel(
@@ -147,6 +162,7 @@ final class WorkerJob {
             channel.scheduler.submitWork(
                 Scheduler.Lane.LOG,
                 () -> {
+                  standbyCopies.close();
                   resources.logDisk().deleteUnusedFiles();
                   resources.pool().freeUnusedBuffers();
                   NativeAllocator.releaseFreePages();
@@ -176,6 +192,8 @@ final class WorkerJob {
       }
     }
     preloader.retainPreloads(message.getConfigure().getFutureShardsList());
+    // Suspends a running superstep, which would take the cores from the new inboxes.
+    runStep(() -> true, _ -> {}, WorkerJob::rethrowFailure);
     gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
     newEpoch.advanceCommands();
   }

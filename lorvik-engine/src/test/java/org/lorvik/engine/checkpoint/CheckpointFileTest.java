@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
@@ -96,7 +97,9 @@ class CheckpointFileTest {
               TakeCheckpoint.newBuilder().setDirectory(DIRECTORY).setSuperstep(4).build()));
     }
     CheckpointManifest manifest = builder.build();
-    assertThat(restoreValues(manifest)).isDeepEqualTo(takeValues(saved));
+    CheckpointReader reader = new CheckpointReader(storage, manifest);
+    reader.prefetchStates(new PartitionRange(random.nextInt(saved.length + 1), saved.length));
+    assertThat(restoreValues(reader)).isDeepEqualTo(takeValues(saved));
     checkRejection(manifest.toBuilder().setSuperstep(5).build());
 
     byte[] content = storage.readFile(LOCATION);
@@ -112,14 +115,13 @@ class CheckpointFileTest {
   }
 
   private void checkRejection(CheckpointManifest manifest) {
-    assertThatThrownBy(() -> restoreValues(manifest))
+    assertThatThrownBy(() -> restoreValues(new CheckpointReader(storage, manifest)))
         .hasMessageContaining(LOCATION)
         .extracting(throwable -> Failures.classifyFailure(throwable).getKind())
         .isEqualTo(Failure.Kind.DAMAGED_CHECKPOINT);
   }
 
-  private long[][] restoreValues(CheckpointManifest manifest) throws IOException {
-    CheckpointReader reader = new CheckpointReader(storage, manifest);
+  private long[][] restoreValues(CheckpointReader reader) throws IOException {
     Partition[] partitions = createPartitions();
     long[][] values;
     try {

@@ -42,7 +42,11 @@ class PlannerTest {
 
     for (var plan :
         List.of(
-            planner.minimizeLostTime(MODEL), planner.scatterEvenly(), planner.placeOnOneWorker())) {
+            planner.minimizeLostTime(MODEL),
+            planner.scatterEvenly(),
+            planner.placeOnOneWorker(),
+            planner.followPreferences(
+                MODEL, List.of(new Placement(workerCount * 10, lostCount / 2, 0))))) {
       assertThat(plan.isPresent()).isEqualTo(lostCount <= freeBytes);
       if (plan.isPresent()) {
         assertThat(plan.get()).allMatch(run -> workers.get(run.worker()).acceptsWork());
@@ -107,6 +111,20 @@ class PlannerTest {
 
     assertThat(plan).hasSize(20).contains(new Placement(603, 1, 17));
     assertThat(planner.predictStallMillis(model, plan)).isEqualTo(1200);
+  }
+
+  @Test
+  void givesPartitionsToPreferredWorkersAndPlansTheRest() {
+    PartitionSizes sizes = createSizes(new Random(7), 40);
+    List<Placement> preferred = List.of(new Placement(28, 6, 2), new Placement(34, 3, 0));
+    RecoveryPlanner planner =
+        new RecoveryPlanner(
+            sizes, createWorkers(3, 10), placeEvenly(3, 10), List.of(new Placement(30, 10, -1)));
+
+    List<Placement> plan = planner.followPreferences(MODEL, preferred).orElseThrow();
+
+    assertThat(plan)
+        .containsExactly(new Placement(30, 4, 2), new Placement(34, 3, 0), new Placement(37, 3, 1));
   }
 
   @Test

@@ -11,6 +11,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.ImportSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.VertexTable;
@@ -159,6 +160,7 @@ class StoredGraphTest {
     long bytesBefore = NativeAllocator.getAllocatedBytes();
     try (VertexTable vertices = graph.loadVertices(0);
         Adjacency _ = graph.loadAdjacency(0, EdgeDirection.OUT, false);
+        ImportSection _ = graph.loadImports(0, OUT_COMBINED);
         PartitionLayout layout = graph.loadLayout(0, OUT_COMBINED)) {
       long loadedBytes = NativeAllocator.getAllocatedBytes() - bytesBefore;
       assertThat(prepared.getPartitionMemoryBytes(0))

@@ -35,6 +35,10 @@ import org.lorvik.storage.StorageOutput;
 
 /** HDFS, configured by {@code client-defaults.xml} and then by the files in HADOOP_CONF_DIR. */
 public final class HdfsStorage extends RemoteStorage {
+  // An open file reads one replica, and each open draws another. Large reads open their file again,
+  // which spreads a reload over all replicas (journal/recovery-path.md).
+  private static final long MIN_REOPENING_BYTES = 512 << 10;
+
   private final Configuration configuration = new HdfsConfiguration();
   private final Map<String, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
 
@@ -113,7 +117,10 @@ public final class HdfsStorage extends RemoteStorage {
   @Override
   public void readImmutableRange(String location, long offset, MemorySegment destination)
       throws IOException {
-    if (!callBackend("read", location, () -> openFiles.readRange(location, offset, destination))) {
+    if (destination.byteSize() >= MIN_REOPENING_BYTES) {
+      readFully(location, offset, destination);
+    } else if (!callBackend(
+        "read", location, () -> openFiles.readRange(location, offset, destination))) {
       throw createEndOfFileException(location, offset + destination.byteSize());
     }
   }

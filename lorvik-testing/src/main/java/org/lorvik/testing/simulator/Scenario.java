@@ -142,7 +142,7 @@ record Scenario(
         queue.drawElement(List.of(0, 1, 2, 3, 3, 5, 5, 100)),
         queue.drawBoolean(0.7) ? 1 : 1 + queue.random.nextInt(workerCount),
         queue.drawElement(List.of(0, 0, 0, 20, 300)),
-        RecoveryStrategy.forNumber(queue.random.nextInt(4)),
+        RecoveryStrategy.forNumber(queue.random.nextInt(5)),
         queue.drawElement(List.of(Routing.DIRECT, Routing.GRID)));
   }
 }
