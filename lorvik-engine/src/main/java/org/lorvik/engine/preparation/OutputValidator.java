@@ -15,6 +15,8 @@ import org.lorvik.storage.StorageOutput;
 /** Fails a job before its first stage unless its output location is empty and writable. */
 final class OutputValidator {
   private static final int MAX_ATTEMPT_COUNT = 5;
+  // Storage that fails requests at random then passes for a wrong location once in 10^7 jobs.
+  private static final int CONTROL_PROBE_COUNT = 8;
   private static final String FILE_ROOT = "file:/";
 
   private interface Operation {
@@ -47,7 +49,9 @@ final class OutputValidator {
         return;
       } catch (IOException exception) {
         String location = getProbeLocation(context, context.locations().jobDirectory());
-        writeProbe(context, location);
+        for (int probe = 0; probe < CONTROL_PROBE_COUNT; probe++) {
+          writeProbe(context, location);
+        }
         context.storage().deleteRecursively(location);
         if (attempt == MAX_ATTEMPT_COUNT) {
           throw new JobFailedException(
