@@ -1,6 +1,7 @@
 package org.lorvik.engine.graph;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -52,7 +53,7 @@ public final class Adjacency implements AutoCloseable {
 
   /** Returns the width of a stored target. */
   public static int getTargetBitCount(long graphVertexCount) {
-    return Long.SIZE - Long.numberOfLeadingZeros(graphVertexCount - 1);
+    return BitPacking.countBits(graphVertexCount - 1);
   }
 
   /** Returns the index of a vertex's first edge, or the edge count for the vertex count. */
@@ -69,6 +70,18 @@ public final class Adjacency implements AutoCloseable {
     long bitOffset = (long) edge * targetBitCount;
     long word = NativeMemory.getLong(targetsAddress + (bitOffset >>> 3), 0);
     return (word >>> (bitOffset & 7)) & targetMask;
+  }
+
+  /** Fills {@code [0, count)} of the arrays with the edges from {@code firstEdge} on. */
+  public void getEdges(int firstEdge, int count, long[] targets, long[] weightBits) {
+    BitPacking.unpackValues(
+        targetsAddress, (long) firstEdge * targetBitCount, targetBitCount, targets, 0, count);
+    if (weightsAddress == 0) {
+      Arrays.fill(weightBits, 0, count, Double.doubleToRawLongBits(1));
+    } else {
+      BitPacking.unpackValues(
+          weightsAddress, (long) firstEdge * Long.SIZE, Long.SIZE, weightBits, 0, count);
+    }
   }
 
   /**

@@ -5,7 +5,7 @@ import org.lorvik.engine.memory.NativeMemory;
 
 /** Stores ascending int64 values as LEB128 differences, the first of them from 0. */
 public final class DeltaCoding {
-  private static final int MAX_DELTA_BYTES = 10;
+  public static final int MAX_DELTA_BYTES = 10;
 
   private DeltaCoding() {}
 

@@ -33,28 +33,29 @@ final class AdjacencyStage implements PreparationStage {
         IdBitmap smallIds = new IdBitmap();
         SectionWriter writer = new SectionWriter(task, "edges");
         AdjacencyWriter adjacency = new AdjacencyWriter(writer, targetBitCount, weighted)) {
-      smallIds.readWords(task);
-      RecordSink sink =
-          task.getState().getSmallIdLimit() == 0
-              ? edges
-              : (source, target, weight) ->
-                  edges.addRecord(source, smallIds.getIndex(target), weight);
+      smallIds.readWords(task, 0, task.getState().getSmallIdLimit());
+      smallIds.numberIds();
+      BatchSink sink =
+          batch -> {
+            smallIds.convertIdsToIndexes(batch.values, batch.count);
+            edges.addBatch(batch);
+          };
       task.forEachPartition(
           partition -> {
-            reader.readPartition(partition, sink);
+            reader.readBatches(partition, sink);
             SectionWriter.checkElementCount(edges.getRecordCount());
             adjacency.startPartition(table.getElementCount(SectionKind.VERTEX_IDS, partition));
             if (isOut) {
               try (VertexFinder finder = new VertexFinder(table, partition)) {
-                edges.scanRecords(
-                    (id, target, weight) ->
-                        adjacency.addEdge(finder.findVertex(id), target, weight));
+                edges.scanBatches(
+                    batch -> adjacency.addEdges(batch, 0, batch.count, finder::findVertex));
               }
             } else {
               long firstIndex = firstIndexes[partition];
-              edges.scanRecords(
-                  (index, source, weight) ->
-                      adjacency.addEdge((int) (index - firstIndex), source, weight));
+              edges.scanBatches(
+                  batch ->
+                      adjacency.addEdges(
+                          batch, 0, batch.count, index -> (int) (index - firstIndex)));
             }
             edges.clearRecords();
             adjacency.finishPartition(partition);

@@ -2,7 +2,9 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.LongToIntFunction;
 import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.BitPacking;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
@@ -18,8 +20,6 @@ final class AdjacencyWriter implements AutoCloseable {
   private long degreesAddress;
   private int vertexCount;
   private long edgeCount;
-  private long pendingBits;
-  private int pendingBitCount;
 
   AdjacencyWriter(SectionWriter writer, int targetBitCount, boolean weighted) {
     this.writer = writer;
@@ -30,28 +30,26 @@ final class AdjacencyWriter implements AutoCloseable {
   void startPartition(int newVertexCount) {
     vertexCount = newVertexCount;
     edgeCount = 0;
-    pendingBits = 0;
-    pendingBitCount = 0;
     degreesAddress = degrees.appendArray((vertexCount + 1L) * Integer.BYTES);
   }
 
-  /** Adds the next edge in sorted order. */
-  void addEdge(int vertex, long target, long weightBits) {
-    Objects.checkIndex(vertex, vertexCount);
-    NativeMemory.setInt(degreesAddress, vertex, NativeMemory.getInt(degreesAddress, vertex) + 1);
-    pendingBits |= target << pendingBitCount;
-    pendingBitCount += targetBitCount;
-    targets.appendBytes(pendingBits, pendingBitCount >>> 3);
-    pendingBits >>>= pendingBitCount & ~7;
-    pendingBitCount &= 7;
-    if (weighted) {
-      weights.appendBytes(weightBits, Long.BYTES);
+  /** Adds the next sorted records (source, target). {@code vertexOfSource} gives local indexes. */
+  void addEdges(RecordBatch edges, int start, int end, LongToIntFunction vertexOfSource) {
+    for (int first = start; first < end; ) {
+      int next = edges.findKeyEnd(first, end);
+      int vertex = Objects.checkIndex(vertexOfSource.applyAsInt(edges.keys[first]), vertexCount);
+      NativeMemory.setInt(
+          degreesAddress, vertex, NativeMemory.getInt(degreesAddress, vertex) + next - first);
+      first = next;
     }
-    edgeCount++;
+    appendColumn(edges.values, start, end, targets, targetBitCount);
+    if (weighted) {
+      appendColumn(edges.weights, start, end, weights, Long.SIZE);
+    }
+    edgeCount += end - start;
   }
 
   void finishPartition(int partition) throws IOException {
-    targets.appendBytes(pendingBits, Math.ceilDiv(pendingBitCount, Byte.SIZE));
     writer.writeSection(degrees, SectionKind.DEGREES, partition, vertexCount);
     writer.writeSection(targets, SectionKind.TARGETS, partition, edgeCount);
     if (weighted) {
@@ -64,5 +62,14 @@ final class AdjacencyWriter implements AutoCloseable {
     degrees.close();
     targets.close();
     weights.close();
+  }
+
+  private void appendColumn(
+      long[] column, int start, int end, SectionBuilder section, int bitCount) {
+    long oldBytes = Math.ceilDiv(edgeCount * bitCount, Byte.SIZE);
+    long newBytes = Math.ceilDiv((edgeCount + end - start) * bitCount, Byte.SIZE);
+    long address = section.reserveBytes(newBytes - oldBytes) - oldBytes;
+    BitPacking.packValues(column, start, end, address, edgeCount * bitCount, bitCount);
+    section.appendReservedBytes(address + newBytes);
   }
 }

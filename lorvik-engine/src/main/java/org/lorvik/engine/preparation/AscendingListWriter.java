@@ -18,6 +18,18 @@ final class AscendingListWriter {
     return count;
   }
 
+  void addValues(long[] values, int valueCount) {
+    long address = section.reserveBytes((long) valueCount * DeltaCoding.MAX_DELTA_BYTES);
+    for (int index = 0; index < valueCount; index++) {
+      if (count == 0 || values[index] != previousValue) {
+        address = DeltaCoding.writeNumber(address, values[index] - previousValue);
+        previousValue = values[index];
+        count++;
+      }
+    }
+    section.appendReservedBytes(address);
+  }
+
   void addValue(long value) {
     if (count == 0 || value != previousValue) {
       DeltaCoding.appendDelta(section, value - previousValue);

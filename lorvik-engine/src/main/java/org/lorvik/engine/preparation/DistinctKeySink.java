@@ -3,7 +3,7 @@ package org.lorvik.engine.preparation;
 import java.io.IOException;
 
 /** Counts records, and forwards those whose key differs from the previous record's. */
-final class DistinctKeySink implements RecordSink {
+final class DistinctKeySink implements BatchSink {
   private final RecordSink sink;
   private long recordCount;
   private long previousKey;
@@ -17,10 +17,12 @@ final class DistinctKeySink implements RecordSink {
   }
 
   @Override
-  public void addRecord(long key, long value, long weightBits) throws IOException {
-    if (recordCount++ == 0 || key != previousKey) {
-      previousKey = key;
-      sink.addRecord(key, 0, UNIT_WEIGHT);
+  public void addBatch(RecordBatch batch) throws IOException {
+    for (int index = 0; index < batch.count; index++) {
+      if (recordCount++ == 0 || batch.keys[index] != previousKey) {
+        previousKey = batch.keys[index];
+        sink.addRecord(previousKey, 0, RecordSink.UNIT_WEIGHT);
+      }
     }
   }
 }

@@ -19,6 +19,8 @@ final class EdgeSampleStage implements PreparationStage {
     PreparationResult.Builder result = PreparationResult.newBuilder();
     try (RecordSorter edges = RecordSorter.createForShuffle(task, 12);
         PartitionSampler sampler = new PartitionSampler(task, partitionCount)) {
+      RecordBatch unsampled = new RecordBatch();
+      BatchSink sample = sampler::addEdges;
       task.forEachPartition(
           chunk -> {
             long firstSource = generator.getFirstSource(chunk);
@@ -27,7 +29,7 @@ final class EdgeSampleStage implements PreparationStage {
                 generator,
                 chunk,
                 (source, target, weightBits) -> {
-                  sampler.addEdge(source, target);
+                  unsampled.addRecord(source, target, weightBits, sample);
                   if (source < firstSource || source >= endSource) {
                     edges.addRecord(source, target, weightBits);
                   } else if (weightBits != RecordSink.UNIT_WEIGHT) {
@@ -35,6 +37,7 @@ final class EdgeSampleStage implements PreparationStage {
                   }
                 });
           });
+      unsampled.flushRecords(sample);
       long vertexCount = generator.getDenseVertexCount();
       long idsPerChunk = Math.ceilDiv(vertexCount, generator.getChunkCount());
       LongStream.range(

@@ -20,11 +20,14 @@ final class ExportBuilder implements AutoCloseable {
   /** Per vertex: first whether it has a direct edge, and then its slot. */
   private final IntArray slots;
 
+  private final RecordBatch partialEdges = new RecordBatch();
+
   private long groupTarget = -1;
   private long groupSize;
   private long groupSourceCount;
   private long previousSource;
   private int nextPartial;
+  private long nextPartialTarget;
   private long maxPartialEntry;
 
   /** Takes {@code hubs} if and only if the layout is counted. */
@@ -42,20 +45,13 @@ final class ExportBuilder implements AutoCloseable {
    * @param references receives (target index, {@code firstSlot} + slot)
    */
   long buildExports(
-      RecordSource edges, SectionBuilder section, long firstSlot, RecordSink references)
+      RecordSource edges, SectionBuilder section, long firstSlot, RecordSorter references)
       throws IOException {
     if (key.getCombined() || key.getCounted()) {
-      edges.scanRecords((target, vertex, _) -> countEdge(target, vertex));
-      countEdge(-1, -1);
+      edges.scanBatches(this::countEdges);
+      finishGroup();
     }
-    edges.scanRecords(
-        (target, vertex, _) -> {
-          if (isPartial(target)) {
-            maxPartialEntry = Math.max(maxPartialEntry, vertex + 1);
-          } else {
-            slots.setValue((int) vertex, 1);
-          }
-        });
+    scanDividedEdges(edges, this::markDirectVertices, this::updateMaxPartialEntry);
     int directCount = appendDirectVertices(section);
     long partialWeight = key.getWeighted() ? SlicedRows.NO_WEIGHT_BITS : RecordSink.UNIT_WEIGHT;
     try (IntArray lengths = new IntArray(partials.getCount())) {
@@ -68,16 +64,14 @@ final class ExportBuilder implements AutoCloseable {
       if (key.getCounted()) {
         appendTargets(section);
       }
-      nextPartial = 0;
       try (RowWriter rows = new RowWriter(section, key, lengths, maxPartialEntry)) {
-        edges.scanRecords(
-            (target, vertex, weight) -> {
-              if (isPartial(target)) {
-                rows.addEntry(nextPartial, (int) vertex + 1, weight);
-              } else {
-                references.addRecord(target, firstSlot + slots.getValue((int) vertex), weight);
-              }
-            });
+        scanDividedEdges(
+            edges,
+            batch -> {
+              convertVerticesToSlots(batch, firstSlot);
+              references.addBatch(batch);
+            },
+            batch -> rows.addEntries(batch, 0));
       }
     }
     return (long) directCount + (key.getCombined() ? partials.getCount() : 0);
@@ -89,28 +83,80 @@ final class ExportBuilder implements AutoCloseable {
     partials.close();
   }
 
-  private void countEdge(long target, long vertex) {
-    if (target != groupTarget) {
-      if (hubs == null
-          ? groupSize >= MIN_PARTIAL_EDGE_COUNT
-          : hubs.isCounted(groupTarget, groupSourceCount, slots.getLength())) {
-        partials.addRecord(groupTarget, groupSize, RecordSink.UNIT_WEIGHT);
+  private void countEdges(RecordBatch edges) {
+    // Most groups are too small for a partial, and end without a branch.
+    long minSize = hubs == null ? MIN_PARTIAL_EDGE_COUNT : 1;
+    for (int index = 0; index < edges.count; index++) {
+      long sameTargetMask = ((edges.keys[index] - groupTarget) - 1) >> 63;
+      if ((groupSize & ~sameTargetMask) >= minSize) {
+        finishGroup();
       }
-      groupTarget = target;
-      groupSize = 0;
-      groupSourceCount = 0;
+      long sameSourceMask = sameTargetMask & ((edges.values[index] - previousSource) - 1) >> 63;
+      groupTarget = edges.keys[index];
+      previousSource = edges.values[index];
+      groupSize = (groupSize & sameTargetMask) + 1;
+      groupSourceCount = (groupSourceCount & sameTargetMask) + 1 + sameSourceMask;
     }
-    groupSourceCount += groupSize == 0 || vertex != previousSource ? 1 : 0;
-    previousSource = vertex;
-    groupSize++;
   }
 
-  /** Advances {@link #nextPartial} to {@code target}, and returns whether it has a partial. */
-  private boolean isPartial(long target) {
-    while (nextPartial < partials.getCount() && partials.getKey(nextPartial) < target) {
-      nextPartial++;
+  private void finishGroup() {
+    if (hubs == null
+        ? groupSize >= MIN_PARTIAL_EDGE_COUNT
+        : hubs.isCounted(groupTarget, groupSourceCount, slots.getLength())) {
+      partials.addRecord(groupTarget, groupSize, RecordSink.UNIT_WEIGHT);
     }
-    return nextPartial < partials.getCount() && partials.getKey(nextPartial) == target;
+  }
+
+  /** Passes on the direct edges unchanged, and the others as (partial, entry). */
+  private void scanDividedEdges(RecordSource edges, BatchSink directSink, BatchSink partialSink)
+      throws IOException {
+    nextPartial = -1;
+    nextPartialTarget = -1;
+    edges.scanBatches(
+        batch -> {
+          movePartialEdges(batch);
+          batch.flushRecords(directSink);
+          partialEdges.flushRecords(partialSink);
+        });
+  }
+
+  private void movePartialEdges(RecordBatch edges) {
+    int directCount = 0;
+    int partialCount = 0;
+    for (int index = 0; index < edges.count; index++) {
+      long target = edges.keys[index];
+      if (target > nextPartialTarget) {
+        nextPartial++;
+        nextPartialTarget =
+            nextPartial < partials.getCount() ? partials.getKey(nextPartial) : Long.MAX_VALUE;
+      }
+      if (target == nextPartialTarget) {
+        partialEdges.setRecord(
+            partialCount++, nextPartial, edges.values[index] + 1, edges.weights[index]);
+      } else {
+        edges.setRecord(directCount++, target, edges.values[index], edges.weights[index]);
+      }
+    }
+    edges.count = directCount;
+    partialEdges.count = partialCount;
+  }
+
+  private void markDirectVertices(RecordBatch edges) {
+    for (int index = 0; index < edges.count; index++) {
+      slots.setValue((int) edges.values[index], 1);
+    }
+  }
+
+  private void updateMaxPartialEntry(RecordBatch entries) {
+    for (int index = 0; index < entries.count; index++) {
+      maxPartialEntry = Math.max(maxPartialEntry, entries.values[index]);
+    }
+  }
+
+  private void convertVerticesToSlots(RecordBatch edges, long firstSlot) {
+    for (int index = 0; index < edges.count; index++) {
+      edges.values[index] = firstSlot + slots.getValue((int) edges.values[index]);
+    }
   }
 
   private void appendTargets(SectionBuilder section) {

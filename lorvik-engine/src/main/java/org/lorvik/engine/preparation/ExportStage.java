@@ -42,7 +42,7 @@ final class ExportStage implements PreparationStage {
     try (EdgePrefetcher prefetcher =
             new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
         RecordSorter sortedEdges = new RecordSorter(task, 4);
-        RecordSorter references = new RecordSorter(task, 8);
+        RecordSorter references = RecordSorter.createForShuffle(task, 8);
         SectionBuilder section = new SectionBuilder();
         SectionWriter writer = new SectionWriter(task, "exports")) {
       task.forEachPartition(
@@ -51,7 +51,7 @@ final class ExportStage implements PreparationStage {
                 ExportBuilder builder = new ExportBuilder(key, hubs, edges.getVertexCount())) {
               RecordSource remoteEdges = sink -> edges.scanEdges(sink, false, true);
               if (key.getCombined() || key.getCounted()) {
-                remoteEdges.scanRecords(sortedEdges);
+                remoteEdges.scanBatches(sortedEdges);
                 remoteEdges = sortedEdges;
               }
               long slotCount =

@@ -55,8 +55,8 @@ final class GeneratedAdjacencyStage implements PreparationStage {
                 }
               });
         }
-        reader.readPartition(range, edges);
-        edges.scanRecords(splitter);
+        reader.readBatches(range, edges);
+        edges.scanBatches(splitter);
         edges.clearRecords();
       }
       splitter.finishPartitions(endId);
@@ -84,7 +84,7 @@ final class GeneratedAdjacencyStage implements PreparationStage {
   }
 
   /** Divides sorted records (source, target) among a task's partitions. */
-  private static final class PartitionSplitter implements RecordSink {
+  private static final class PartitionSplitter implements BatchSink {
     private final long[] firstIds;
     private final int endPartition;
     private final AdjacencyWriter adjacency;
@@ -99,11 +99,14 @@ final class GeneratedAdjacencyStage implements PreparationStage {
     }
 
     @Override
-    public void addRecord(long source, long target, long weightBits) throws IOException {
-      if (source >= firstIds[partition + 1]) {
-        finishPartitions(source);
+    public void addBatch(RecordBatch edges) throws IOException {
+      for (int start = 0, end = 0; start < edges.count; start = end) {
+        finishPartitions(edges.keys[start]);
+        while (end < edges.count && edges.keys[end] < firstIds[partition + 1]) {
+          end++;
+        }
+        adjacency.addEdges(edges, start, end, source -> (int) (source - firstIds[partition]));
       }
-      adjacency.addEdge((int) (source - firstIds[partition]), target, weightBits);
     }
 
     /** Finishes the partitions whose ids are all below {@code endId}. */

@@ -11,6 +11,8 @@ import org.lorvik.engine.memory.NativeMemory;
 final class IdBitmap implements AutoCloseable {
   private static final int MAX_IDS_PER_EDGE = 16;
   private static final long MIN_ID_LIMIT = 1 << 24;
+  // Keeps the index of an entry within int32.
+  private static final long MAX_ID_LIMIT = 1L << 36;
 
   private NativeBuffer entries = NativeBuffer.allocate(0);
   private long address;
@@ -23,18 +25,49 @@ final class IdBitmap implements AutoCloseable {
   static long chooseIdLimit(TaskContext context, long edgeCount) {
     long edgesPerTask = edgeCount / TaskBounds.chooseTaskCount(context, edgeCount);
     return Math.min(
-        context.taskMemoryBytes() / 4, Math.max(MIN_ID_LIMIT, MAX_IDS_PER_EDGE * edgesPerTask));
+        context.taskMemoryBytes() / 4,
+        Math.clamp(MAX_IDS_PER_EDGE * edgesPerTask, MIN_ID_LIMIT, MAX_ID_LIMIT));
   }
 
-  void addId(long id) {
-    addWord(id >>> 6, 1L << id);
-  }
-
-  /** Adds the records that a {@link WordWriter} wrote, and numbers the ids. */
-  void readWords(PreparationTask task) throws IOException {
-    try (ShuffleReader reader = new ShuffleReader(task, task.getState().getIdRunsList())) {
-      reader.readPartition(0, (entry, bits, _) -> addWord(entry, bits));
+  /** Returns false, and adds nothing, unless every id is from 0 up to {@code idLimit}. */
+  boolean tryAddIds(long[] ids, int count, long idLimit) {
+    long maxEntry = findMaxEntry(ids, count);
+    if (maxEntry >= idLimit / Long.SIZE) {
+      return false;
     }
+    reserveEntry(maxEntry);
+    setBits(ids, count);
+    return true;
+  }
+
+  /**
+   * Adds the words of the task's id runs that cover the ids from {@code minId} to {@code maxId}.
+   */
+  void readWords(PreparationTask task, long minId, long maxId) throws IOException {
+    long[] bounds = {minId & -Long.SIZE, Math.min(maxId, Long.MAX_VALUE - 1) + 1};
+    try (ShuffleReader reader =
+        new ShuffleReader(task, task.getState().getIdRunsList(), bounds, 0, 1)) {
+      reader.readRecords(
+          0,
+          (firstId, bits, _) -> {
+            reserveEntry(firstId >>> 6);
+            addWord((int) (firstId >>> 6), bits);
+          });
+    }
+  }
+
+  /** Passes a record (first id, bits) for each word that is not 0 to {@code sink}. */
+  void scanWords(RecordSink sink) throws IOException {
+    for (long entry = 0; entry < entryCount; entry++) {
+      long bits = NativeMemory.getLong(address, entry);
+      if (bits != 0) {
+        sink.addRecord(entry * Long.SIZE, bits, RecordSink.UNIT_WEIGHT);
+      }
+    }
+  }
+
+  /** Prepares {@link #convertIdsToIndexes}. No id may be added afterwards. */
+  void numberIds() {
     NativeBuffer buffer = NativeBuffer.allocate(entries.getSize());
     long count = 0;
     long endId = 0;
@@ -51,19 +84,30 @@ final class IdBitmap implements AutoCloseable {
     }
   }
 
-  /** Returns the number of ids below {@code id}, which {@link #readWords} has added. */
-  long getIndex(long id) {
-    return counts == null
-        ? id
-        : NativeMemory.getLong(counts.getAddress(), id >>> 6)
-            + Long.bitCount(NativeMemory.getLong(address, id >>> 6) & ((1L << id) - 1));
+  /** Replaces each id by the number of ids below it. */
+  void convertIdsToIndexes(long[] ids, int count) {
+    if (counts == null) {
+      return;
+    }
+    long countsAddress = counts.getAddress();
+    for (int index = 0; index < count; index++) {
+      long id = ids[index];
+      int entry = (int) (id >>> 6);
+      ids[index] =
+          NativeMemory.getLong(countsAddress, entry)
+              + Long.bitCount(NativeMemory.getLong(address, entry) & ((1L << id) - 1));
+    }
   }
 
-  void forEachId(LongConsumer consumer) {
-    for (long entry = 0; entry < entryCount; entry++) {
-      long bits = NativeMemory.getLong(address, entry);
-      for (; bits != 0; bits &= bits - 1) {
-        consumer.accept(entry * Long.SIZE + Long.numberOfTrailingZeros(bits));
+  /** Passes the ids from {@code firstId} up to {@code endId} to {@code consumer}, ascending. */
+  void forEachId(long firstId, long endId, LongConsumer consumer) {
+    long endEntry = Math.min(entryCount, (endId >> 6) + 1);
+    for (long entry = Math.max(0, firstId >> 6); entry < endEntry; entry++) {
+      for (long bits = NativeMemory.getLong(address, entry); bits != 0; bits &= bits - 1) {
+        long id = entry * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if (id >= firstId && id < endId) {
+          consumer.accept(id);
+        }
       }
     }
   }
@@ -76,47 +120,34 @@ final class IdBitmap implements AutoCloseable {
     }
   }
 
-  private void addWord(long entry, long bits) {
-    if (entry >= entryCount) {
-      growEntries(entry + entry / 4 + 1);
+  private static long findMaxEntry(long[] ids, int count) {
+    long maxEntry = 0;
+    for (int index = 0; index < count; index++) {
+      maxEntry = Math.max(maxEntry, ids[index] >>> 6);
     }
+    return maxEntry;
+  }
+
+  private void setBits(long[] ids, int count) {
+    for (int index = 0; index < count; index++) {
+      addWord((int) (ids[index] >>> 6), 1L << ids[index]);
+    }
+  }
+
+  private void addWord(int entry, long bits) {
     NativeMemory.setLong(address, entry, NativeMemory.getLong(address, entry) | bits);
   }
 
-  private void growEntries(long newEntryCount) {
+  private void reserveEntry(long entry) {
+    if (entry < entryCount) {
+      return;
+    }
+    long newEntryCount = entry + entry / 4 + 1;
     NativeBuffer larger = NativeBuffer.allocate(newEntryCount * Long.BYTES);
     larger.getSegment().copyFrom(entries.getSegment()).asSlice(entries.getSize()).fill((byte) 0);
     entries.close();
     entries = larger;
     address = larger.getAddress();
     entryCount = newEntryCount;
-  }
-
-  /**
-   * Converts ascending ids to records (id / 64, bits), of which a full one takes a byte in a run.
-   */
-  static final class WordWriter {
-    private final RecordSink sink;
-    private long entry;
-    private long bits;
-
-    WordWriter(RecordSink sink) {
-      this.sink = sink;
-    }
-
-    void addId(long id) throws IOException {
-      if (id >>> 6 != entry) {
-        flushWord();
-        entry = id >>> 6;
-      }
-      bits |= 1L << id;
-    }
-
-    void flushWord() throws IOException {
-      if (bits != 0) {
-        sink.addRecord(entry, bits, RecordSink.UNIT_WEIGHT);
-        bits = 0;
-      }
-    }
   }
 }

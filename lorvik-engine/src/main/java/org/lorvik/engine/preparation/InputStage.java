@@ -1,6 +1,8 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.lorvik.engine.graph.StoredGraph;
@@ -22,7 +24,7 @@ import org.lorvik.formats.SplitSummary;
 
 /**
  * Parses, generates or numbers the edges. If the ids are small, it shuffles (source id, target id)
- * and the distinct ids. Otherwise it shuffles (target id, source id) and the other ids.
+ * and a bitmap of the ids. Otherwise it shuffles (target id, source id) and the other ids.
  */
 final class InputStage implements PreparationStage {
   /** Passes one split to a sink of the input's id type. */
@@ -59,7 +61,7 @@ final class InputStage implements PreparationStage {
       } else {
         readSplits(task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
       }
-      sink.finishIds();
+      sink.finishInput();
       sampler.finishSamples(result);
       return result.addAllEdgeRuns(edges.finishRuns()).addAllIdRuns(ids.finishRuns()).build();
     } catch (ShuffleSink.LargeIdException _) {
@@ -151,16 +153,12 @@ final class InputStage implements PreparationStage {
 
   static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
       throws IOException {
-    for (PreparationSplit split :
-        task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
-      InputSplit inputSplit =
-          new InputSplit(
-              split.getLocation(), split.getOffset(), split.getLength(), split.getFormat());
-      SplitSummary summary = reader.readSplit(inputSplit);
+    for (InputSplit split : joinAdjacentSplits(task)) {
+      SplitSummary summary = reader.readSplit(split);
       if (summary.declaredEdgeCount() >= 0) {
         result
             .addDeclaredSplitsBuilder()
-            .setLocation(split.getLocation())
+            .setLocation(split.location())
             .setDeclaredEdgeCount(summary.declaredEdgeCount())
             .setEdgeLineCount(summary.edgeLineCount());
       }
@@ -169,5 +167,23 @@ final class InputStage implements PreparationStage {
         result.addInvalidWeightMessages(message);
       }
     }
+  }
+
+  /**
+   * Returns the task's input as few splits, since each one opens its file and detects its format.
+   */
+  private static List<InputSplit> joinAdjacentSplits(PreparationTask task) {
+    List<InputSplit> splits = new ArrayList<>();
+    for (PreparationSplit split :
+        task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
+      // A split that does not start its file follows the file's previous split.
+      long offset =
+          split.getOffset() > 0 && !splits.isEmpty()
+              ? splits.removeLast().offset()
+              : split.getOffset();
+      long length = split.getOffset() + split.getLength() - offset;
+      splits.add(new InputSplit(split.getLocation(), offset, length, split.getFormat()));
+    }
+    return splits;
   }
 }

@@ -17,6 +17,10 @@ final class IntArray implements AutoCloseable {
     address = buffer.getAddress();
   }
 
+  long getAddress() {
+    return address;
+  }
+
   int getLength() {
     return length;
   }
@@ -29,8 +33,12 @@ final class IntArray implements AutoCloseable {
     NativeMemory.setInt(address, Objects.checkIndex(index, length), value);
   }
 
-  void incrementValue(int index) {
-    setValue(index, getValue(index) + 1);
+  /** Adds 1 to the element {@code key - firstKey} for each record's key. */
+  void countKeys(RecordBatch batch, long firstKey) {
+    for (int position = 0; position < batch.count; position++) {
+      int index = (int) (batch.keys[position] - firstKey);
+      setValue(index, getValue(index) + 1);
+    }
   }
 
   @Override

@@ -91,7 +91,7 @@ final class MergeStage implements PreparationStage {
             .toList();
     try (ShuffleReader reader = new ShuffleReader(task, group, firstKeys, range, range + 1);
         RecordSorter sorter = RecordSorter.createForShuffle(task, 14)) {
-      reader.readPartition(range, sorter);
+      reader.readBatches(range, sorter);
       return sorter.finishRuns();
     }
   }

@@ -31,7 +31,7 @@ final class NumberedEdges {
             try (NativeBuffer ids =
                 NativeBuffer.allocate(chunk.getIds().getStringCount() * Long.BYTES)) {
               long address = ids.getAddress();
-              positions.readPartition(
+              positions.readRecords(
                   chunkIndex,
                   (key, position, _) -> {
                     long id =
@@ -49,7 +49,7 @@ final class NumberedEdges {
   private static void readEdges(
       PreparationTask task, StringChunk chunk, long idsAddress, EdgeSink sink) throws IOException {
     try (ShuffleReader edges = new ShuffleReader(task, chunk.getEdgeRunsList())) {
-      edges.readPartition(
+      edges.readRecords(
           0,
           (source, target, weightBits) ->
               sink.addEdge(

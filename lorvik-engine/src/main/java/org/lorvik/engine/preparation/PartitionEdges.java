@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
@@ -9,8 +10,9 @@ import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SectionKind;
 
 /** The edges along which one partition's vertices send, as (target index, local source, weight). */
-final class PartitionEdges implements RecordSource, AutoCloseable {
+final class PartitionEdges implements AutoCloseable {
   private final List<Adjacency> adjacencies = new ArrayList<>();
+  private final RecordBatch batch = new RecordBatch();
   private final long firstIndex;
   private final int vertexCount;
 
@@ -44,41 +46,90 @@ final class PartitionEdges implements RecordSource, AutoCloseable {
     return vertexCount;
   }
 
+  /**
+   * Scans the edges whose targets are in this partition, in other partitions, or both. They are
+   * ordered by source, then target, then weight bits.
+   */
+  void scanEdges(BatchSink sink, boolean withLocal, boolean withRemote) throws IOException {
+    BatchSink filter =
+        edges -> {
+          selectEdges(withLocal ? 1 : 0, withRemote ? 1 : 0);
+          edges.flushRecords(sink);
+        };
+    if (adjacencies.size() > 1) {
+      mergeEdges(adjacencies.getFirst(), adjacencies.getLast(), filter);
+      return;
+    }
+    Adjacency adjacency = adjacencies.getFirst();
+    int edgeCount = adjacency.getFirstEdge(vertexCount);
+    for (int edge = 0, vertex = 0; edge < edgeCount; ) {
+      batch.count = Math.min(RecordBatch.CAPACITY, edgeCount - edge);
+      adjacency.getEdges(edge, batch.count, batch.keys, batch.weights);
+      vertex = setSources(adjacency, edge, vertex);
+      edge += batch.count;
+      batch.flushRecords(filter);
+    }
+  }
+
   @Override
-  public void scanRecords(RecordSink sink) throws IOException {
-    scanEdges(sink, true, true);
+  public void close() {
+    adjacencies.forEach(Adjacency::close);
   }
 
   /**
-   * Scans the edges whose targets are in this partition, in other partitions, or both, and returns
-   * their count. They are ordered by source, then target, then weight bits.
+   * Sets the sources of the batch, which are at least {@code firstVertex}, and returns the last.
    */
-  long scanEdges(RecordSink sink, boolean withLocal, boolean withRemote) throws IOException {
-    Adjacency first = adjacencies.getFirst();
-    Adjacency second = adjacencies.getLast();
-    long count = 0;
+  private int setSources(Adjacency adjacency, int firstEdge, int firstVertex) {
+    // Marking each row's start and then filling the gaps has no branch that depends on a degree.
+    long[] sources = batch.values;
+    Arrays.fill(sources, firstVertex);
+    int vertex = firstVertex;
+    for (int start; (start = adjacency.getFirstEdge(vertex + 1) - firstEdge) < batch.count; ) {
+      sources[start] = ++vertex;
+    }
+    computePrefixMaxima(sources);
+    return vertex;
+  }
+
+  private static void computePrefixMaxima(long[] values) {
+    for (int index = 0, max = 0; index < values.length; index++) {
+      max = Math.max(max, (int) values[index]);
+      values[index] = max;
+    }
+  }
+
+  /** Keeps the batch's local edges if {@code localStep} is 1, and likewise its remote edges. */
+  private void selectEdges(int localStep, int remoteStep) {
+    long[] targets = batch.keys;
+    long[] sources = batch.values;
+    long[] weights = batch.weights;
+    long lastIndex = firstIndex + vertexCount - 1;
+    int count = 0;
+    for (int index = 0; index < batch.count; index++) {
+      long target = targets[index];
+      targets[count] = target;
+      sources[count] = sources[index];
+      weights[count] = weights[index];
+      int remoteMask = (int) (((target - firstIndex) | (lastIndex - target)) >> 63);
+      count += localStep + (remoteMask & (remoteStep - localStep));
+    }
+    batch.count = count;
+  }
+
+  private void mergeEdges(Adjacency first, Adjacency second, BatchSink sink) throws IOException {
     for (int vertex = 0, firstEdge = 0, secondEdge = 0; vertex < vertexCount; vertex++) {
       int firstEnd = first.getFirstEdge(vertex + 1);
-      int secondEnd = adjacencies.size() == 1 ? 0 : second.getFirstEdge(vertex + 1);
+      int secondEnd = second.getFirstEdge(vertex + 1);
       while (firstEdge < firstEnd || secondEdge < secondEnd) {
         boolean isFirst =
             secondEdge == secondEnd
                 || (firstEdge < firstEnd && precedesEdge(first, firstEdge, second, secondEdge));
         Adjacency adjacency = isFirst ? first : second;
         int edge = isFirst ? firstEdge++ : secondEdge++;
-        long target = adjacency.getTarget(edge);
-        if (Long.compareUnsigned(target - firstIndex, vertexCount) < 0 ? withLocal : withRemote) {
-          sink.addRecord(target, vertex, getWeightBits(adjacency, edge));
-          count++;
-        }
+        batch.addRecord(adjacency.getTarget(edge), vertex, getWeightBits(adjacency, edge), sink);
       }
     }
-    return count;
-  }
-
-  @Override
-  public void close() {
-    adjacencies.forEach(Adjacency::close);
+    batch.flushRecords(sink);
   }
 
   private static boolean precedesEdge(

@@ -24,7 +24,6 @@ final class PartitionSampler implements AutoCloseable {
   private static final int MAX_EDGE_SAMPLE_FLOOR = 1 << 22;
   private static final int VERTEX_SAMPLE_COUNT = 1 << 14;
   private static final int EXPECTED_TASKS_PER_VERTEX = 32;
-  private static final int LIMIT_UPDATE_INTERVAL = 4096;
   private static final double EDGE_HASH_RANGE = 0x1p62;
   private static final long EDGE_TAG = 0;
   private static final long VERTEX_TAG = 1;
@@ -34,7 +33,6 @@ final class PartitionSampler implements AutoCloseable {
   private final RecordSorter edgeSample;
   private final RecordBuffer vertexSample;
   private long edgeCount;
-  private long edgeHashLimit;
   private long maxVertexHash = Long.MAX_VALUE;
 
   /** Creates a sampler for {@code requestedCount} partitions, or 0 for the default count. */
@@ -52,15 +50,16 @@ final class PartitionSampler implements AutoCloseable {
     return value ^ (value >>> 33);
   }
 
-  void addEdge(long source, long target) throws IOException {
-    if (edgeCount++ % LIMIT_UPDATE_INTERVAL == 0) {
-      task.checkCancellation();
-      long generatedEdgeCount = task.getContext().spec().getGenerate().getEdgeCount();
-      edgeHashLimit = getEdgeHashLimit(Math.max(edgeCount, generatedEdgeCount));
-    }
-    long hash = mixBits(mixBits(~source) + target) >>> 2;
-    if (hash < edgeHashLimit) {
-      edgeSample.addRecord(hash, source, RecordSink.UNIT_WEIGHT);
+  /** Samples records (source, target), which it leaves unchanged. */
+  void addEdges(RecordBatch edges) throws IOException {
+    task.checkCancellation();
+    edgeCount += edges.count;
+    long generatedEdgeCount = task.getContext().spec().getGenerate().getEdgeCount();
+    long hashLimit = getEdgeHashLimit(Math.max(edgeCount, generatedEdgeCount));
+    for (int index = findSample(edges, 0, hashLimit);
+        index < edges.count;
+        index = findSample(edges, index + 1, hashLimit)) {
+      edgeSample.addRecord(hashEdge(edges, index), edges.keys[index], RecordSink.UNIT_WEIGHT);
     }
   }
 
@@ -96,7 +95,7 @@ final class PartitionSampler implements AutoCloseable {
       try (ShuffleReader reader =
           new ShuffleReader(
               task, results.getEdgeSampleRunsList(), new long[] {0, hashLimit}, 0, 1)) {
-        reader.readPartition(0, (_, source, weight) -> samples.addRecord(source, EDGE_TAG, weight));
+        reader.readRecords(0, (_, source, weight) -> samples.addRecord(source, EDGE_TAG, weight));
       }
       readVertexSamples(results.getVertexSampleRunsList());
       vertexSample.scanRecords((_, id, weight) -> samples.addRecord(id, VERTEX_TAG, weight));
@@ -134,10 +133,22 @@ final class PartitionSampler implements AutoCloseable {
         range < firstHashes.length && vertexSample.getCount() < VERTEX_SAMPLE_COUNT;
         range++) {
       try (ShuffleReader reader = new ShuffleReader(task, runs, firstHashes, range, range + 1)) {
-        reader.readPartition(range, (_, id, _) -> addVertex(id));
+        reader.readRecords(range, (_, id, _) -> addVertex(id));
       }
       compactVertexSample();
     }
+  }
+
+  private static int findSample(RecordBatch edges, int start, long hashLimit) {
+    int index = start;
+    while (index < edges.count && hashEdge(edges, index) >= hashLimit) {
+      index++;
+    }
+    return index;
+  }
+
+  private static long hashEdge(RecordBatch edges, int index) {
+    return mixBits(mixBits(~edges.keys[index]) + edges.values[index]) >>> 2;
   }
 
   private static double getDefaultCount(long edgeCount) {

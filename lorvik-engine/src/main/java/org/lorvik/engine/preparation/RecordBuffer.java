@@ -5,9 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
-/** A growing off-heap list of records. Sorting doubles its memory. */
-final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
-  private static final int INITIAL_CAPACITY = 16;
+/** Holds any records, as two or three words each. */
+final class RecordBuffer implements RecordSink, SortBuffer {
 
   private final int fieldCount;
   private final int maxCount;
@@ -20,7 +19,7 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
   /** Creates a buffer that is full when it and its sort need {@code memoryBytes}. */
   RecordBuffer(boolean weighted, long memoryBytes) {
     fieldCount = weighted ? 3 : 2;
-    maxCount = Math.clamp(memoryBytes / getBytes(2), INITIAL_CAPACITY, Integer.MAX_VALUE);
+    maxCount = Math.clamp(memoryBytes / getBytes(2), MIN_CAPACITY, Integer.MAX_VALUE);
     records = NativeBuffer.allocate(0);
     address = records.getAddress();
   }
@@ -29,11 +28,13 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
     return fieldCount == 3;
   }
 
-  boolean isFull() {
-    return count == maxCount;
+  @Override
+  public int getMaxCount() {
+    return maxCount;
   }
 
-  int getCount() {
+  @Override
+  public int getCount() {
     return count;
   }
 
@@ -63,21 +64,37 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
   }
 
   @Override
-  public void scanRecords(RecordSink sink) throws IOException {
+  public boolean tryAddRecords(RecordBatch batch, int start, int end) {
+    if (!isWeighted() && batch.isWeighted()) {
+      return false;
+    }
+    for (int index = start; index < end; index++) {
+      addRecord(batch.keys[index], batch.values[index], batch.weights[index]);
+    }
+    return true;
+  }
+
+  @Override
+  public void getRecords(int first, RecordBatch batch) {
+    for (int index = 0; index < batch.count; index++) {
+      batch.keys[index] = getKey(first + index);
+      batch.values[index] = getValue(first + index);
+      batch.weights[index] = getWeightBits(first + index);
+    }
+  }
+
+  void scanRecords(RecordSink sink) throws IOException {
     for (int index = 0; index < count; index++) {
       sink.addRecord(getKey(index), getValue(index), getWeightBits(index));
     }
   }
 
-  /** Sorts by key, and if {@code sortsValues} is set also by value and weight. */
-  void sortRecords(boolean sortsValues) {
+  @Override
+  public void sortRecords(boolean sortsValues) {
     NativeBuffer buffer = scratch != null ? scratch : NativeBuffer.allocate(getBytes(capacity));
     scratch = buffer;
-    if (isWeighted()
-        || !PackedSort.trySortRecords(address, buffer.getAddress(), count, sortsValues)) {
-      new RadixSort(fieldCount, sortsValues ? fieldCount : 1)
-          .sortRecords(address, buffer.getAddress(), count);
-    }
+    new RadixSort(fieldCount, sortsValues ? fieldCount : 1)
+        .sortRecords(address, buffer.getAddress(), count);
   }
 
   /** Sorts the records, and keeps the first record of each of the first {@code limit} keys. */
@@ -92,7 +109,8 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
     }
   }
 
-  void clearRecords() {
+  @Override
+  public void clearRecords() {
     count = 0;
   }
 
@@ -103,11 +121,11 @@ final class RecordBuffer implements RecordSink, RecordSource, AutoCloseable {
   }
 
   private void growCapacity() {
-    if (isFull()) {
+    if (count == maxCount) {
       throw new IllegalStateException("the buffer is full at " + count + " records");
     }
     freeScratch();
-    int newCapacity = Math.clamp(capacity * 4L, INITIAL_CAPACITY, maxCount);
+    int newCapacity = Math.clamp(capacity * 4L, MIN_CAPACITY, maxCount);
     NativeBuffer larger = NativeBuffer.allocate(getBytes(newCapacity));
     NativeMemory.copyBytes(address, larger.getAddress(), getBytes(count));
     records.close();

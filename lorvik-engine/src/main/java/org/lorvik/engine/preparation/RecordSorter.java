@@ -9,7 +9,7 @@ import org.lorvik.engine.proto.SortedRun;
  * Sorts any number of records in bounded memory, spilling sorted runs to storage. The records are
  * either scanned in order by the same task, or handed to the next stage as runs.
  */
-final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
+final class RecordSorter implements RecordSink, BatchSink, RecordSource, AutoCloseable {
   // A larger buffer costs page faults and cache misses, and only saves the readers some requests.
   // In remote storage the requests cost more, so these limits do not apply.
   private static final long MIN_USEFUL_BYTES = 32 << 20;
@@ -19,7 +19,10 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
   private final long memoryBytes;
   private final boolean sortsValues;
   private final List<SortedRun> runs = new ArrayList<>();
-  private RecordBuffer records;
+  // Single records that are not yet in the buffer.
+  private final RecordBatch pending = new RecordBatch();
+  private final RecordBatch scanned = new RecordBatch();
+  private SortBuffer records;
   private long spilledCount;
   private boolean sorted;
 
@@ -35,7 +38,7 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
     long usefulBytes = Math.max(MIN_USEFUL_BYTES, readerCount * USEFUL_BYTES_PER_READER);
     long maxBytes = task.getMemoryBytes(memoryShare);
     memoryBytes = task.getRequestConcurrency() > 1 ? maxBytes : Math.min(maxBytes, usefulBytes);
-    records = new RecordBuffer(false, memoryBytes);
+    records = new PackedRecords(memoryBytes < maxBytes ? memoryBytes / 2 : memoryBytes);
   }
 
   /** Creates a sorter that orders only the keys, which is all that the next stage needs. */
@@ -45,29 +48,39 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
 
   @Override
   public void addRecord(long key, long value, long weightBits) throws IOException {
-    if (records.isFull()) {
-      spillRecords();
+    pending.addRecord(key, value, weightBits, this);
+  }
+
+  /** Leaves {@code batch} unchanged. */
+  @Override
+  public void addBatch(RecordBatch batch) throws IOException {
+    for (int start = 0; start < batch.count; ) {
+      if (records.getCount() == records.getMaxCount()) {
+        spillRecords();
+      }
+      int end = start + Math.min(batch.count - start, records.getMaxCount() - records.getCount());
+      if (records.tryAddRecords(batch, start, end)) {
+        sorted = false;
+        start = end;
+      } else {
+        spillRecords();
+        SortBuffer widerRecords = new RecordBuffer(batch.isWeighted(), memoryBytes);
+        records.close();
+        records = widerRecords;
+      }
     }
-    if (weightBits != UNIT_WEIGHT && !records.isWeighted()) {
-      spillRecords();
-      RecordBuffer weightedRecords = new RecordBuffer(true, memoryBytes);
-      records.close();
-      records = weightedRecords;
-    }
-    records.addRecord(key, value, weightBits);
-    sorted = false;
   }
 
   long getRecordCount() {
-    return spilledCount + records.getCount();
+    return spilledCount + records.getCount() + pending.count;
   }
 
   /** Scans the records in sorted order. */
   @Override
-  public void scanRecords(RecordSink sink) throws IOException {
+  public void scanBatches(BatchSink sink) throws IOException {
+    pending.flushRecords(this);
     if (runs.isEmpty()) {
-      sortRecords();
-      records.scanRecords(sink);
+      scanBuffer(sink);
     } else {
       try (ShuffleReader reader = new ShuffleReader(task, finishRuns())) {
         reader.mergeRuns(sink);
@@ -77,6 +90,7 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
 
   /** Writes the buffered records and returns every run. */
   List<SortedRun> finishRuns() throws IOException {
+    pending.flushRecords(this);
     spillRecords();
     return runs;
   }
@@ -96,6 +110,7 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
 
   /** Discards the records and deletes their runs, but keeps the memory. */
   void clearRecords() throws IOException {
+    pending.count = 0;
     records.clearRecords();
     for (SortedRun run : runs) {
       task.getStorage().deleteRecursively(run.getLocation());
@@ -109,10 +124,16 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
     records.close();
   }
 
-  private void sortRecords() {
+  private void scanBuffer(BatchSink sink) throws IOException {
     if (!sorted) {
       records.sortRecords(sortsValues);
       sorted = true;
+    }
+    for (int first = 0; first < records.getCount(); ) {
+      scanned.count = Math.min(RecordBatch.CAPACITY, records.getCount() - first);
+      records.getRecords(first, scanned);
+      first += scanned.count;
+      scanned.flushRecords(sink);
     }
   }
 
@@ -121,9 +142,10 @@ final class RecordSorter implements RecordSink, RecordSource, AutoCloseable {
       return;
     }
     task.checkCancellation();
-    sortRecords();
     int blockBytes = getBlockBytes(memoryBytes);
-    runs.add(RunFiles.writeRun(task.getStorage(), task.createRunLocation(), records, blockBytes));
+    runs.add(
+        RunWriter.writeRun(
+            task.getStorage(), task.createRunLocation(), this::scanBuffer, blockBytes));
     spilledCount += records.getCount();
     records.clearRecords();
   }

@@ -38,6 +38,7 @@ final class RowStage implements PreparationStage {
 
     private final SectionBuilder section;
     private int exportingPartition;
+    private long entryCount;
     private long maxEntry;
     private long previousSlot;
     private int importEntry;
@@ -49,7 +50,9 @@ final class RowStage implements PreparationStage {
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
       firstSlots = task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
       prefetcher = new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
-      rowsBySlot = new RecordSorter(task, 10);
+      // Only weights distinguish the entries of parallel edges, and so need an order.
+      rowsBySlot =
+          key.getWeighted() ? new RecordSorter(task, 10) : RecordSorter.createForShuffle(task, 10);
 
       section = new SectionBuilder();
     }
@@ -59,43 +62,51 @@ final class RowStage implements PreparationStage {
       int vertexCount = (int) (graph.getFirstVertexIndexes()[partition + 1] - firstIndex);
       exportingPartition = 0;
       maxEntry = 0;
-      reader.readPartition(
+      reader.readBatches(
           partition,
-          (target, slot, weight) -> rowsBySlot.addRecord(slot, target - firstIndex, weight));
+          batch -> {
+            batch.swapKeysAndValues();
+            rowsBySlot.addBatch(batch);
+          });
+      entryCount = rowsBySlot.getRecordCount();
       // Entries ascend in both scans, so one counts each row's entries and the other places them.
       try (IntArray lengths = new IntArray(vertexCount);
           PartitionEdges edges = prefetcher.takeEdges()) {
-        SectionWriter.checkElementCount(rowsBySlot.getRecordCount() + vertexCount);
-        long localCount =
-            edges.scanEdges(
-                (target, vertex, _) -> {
-                  lengths.incrementValue((int) (target - firstIndex));
-                  maxEntry = vertex + 1;
-                },
-                true,
-                false);
-        int entryCount = SectionWriter.checkElementCount(localCount + rowsBySlot.getRecordCount());
+        SectionWriter.checkElementCount(entryCount + vertexCount);
+        edges.scanEdges(
+            batch -> {
+              lengths.countKeys(batch, firstIndex);
+              maxEntry = batch.values[batch.count - 1] + 1;
+              entryCount += batch.count;
+            },
+            true,
+            false);
+        SectionWriter.checkElementCount(entryCount);
         AscendingListWriter imports = new AscendingListWriter(section);
-        rowsBySlot.scanRecords(
-            (slot, row, _) -> {
-              imports.addValue(toGlobalSlot(slot));
-              lengths.incrementValue((int) row);
+        rowsBySlot.scanBatches(
+            batch -> {
+              convertToGlobalSlots(batch.keys, batch.count);
+              imports.addValues(batch.keys, batch.count);
+              batch.swapKeysAndValues();
+              lengths.countKeys(batch, firstIndex);
               maxEntry = vertexCount + imports.getCount();
             });
         writer.writeSection(section, SectionKind.IMPORTS, partition, imports.getCount());
         try (RowWriter rows = new RowWriter(section, key, lengths, maxEntry)) {
           edges.scanEdges(
-              (target, vertex, weight) ->
-                  rows.addEntry((int) (target - firstIndex), (int) vertex + 1, weight),
+              batch -> {
+                batch.addToColumn(batch.values, 1);
+                rows.addEntries(batch, firstIndex);
+              },
               true,
               false);
           previousSlot = -1;
           importEntry = vertexCount;
-          rowsBySlot.scanRecords(
-              (slot, row, weight) -> {
-                importEntry += slot == previousSlot ? 0 : 1;
-                previousSlot = slot;
-                rows.addEntry((int) row, importEntry, weight);
+          rowsBySlot.scanBatches(
+              batch -> {
+                convertSlotsToEntries(batch.keys, batch.count);
+                batch.swapKeysAndValues();
+                rows.addEntries(batch, firstIndex);
               });
         }
         rowsBySlot.clearRecords();
@@ -111,11 +122,24 @@ final class RowStage implements PreparationStage {
     }
 
     /** Converts ascending provisional slots. */
-    private long toGlobalSlot(long slot) {
-      while (slot >= provisionalFirstSlots[exportingPartition + 1]) {
-        exportingPartition++;
+    private void convertToGlobalSlots(long[] slots, int count) {
+      int partition = exportingPartition;
+      for (int index = 0; index < count; index++) {
+        while (slots[index] >= provisionalFirstSlots[partition + 1]) {
+          partition++;
+        }
+        slots[index] += firstSlots[partition] - provisionalFirstSlots[partition];
       }
-      return slot - provisionalFirstSlots[exportingPartition] + firstSlots[exportingPartition];
+      exportingPartition = partition;
+    }
+
+    /** Numbers the distinct slots of an ascending sequence. */
+    private void convertSlotsToEntries(long[] slots, int count) {
+      for (int index = 0; index < count; index++) {
+        importEntry += Long.signum(slots[index] - previousSlot);
+        previousSlot = slots[index];
+        slots[index] = importEntry;
+      }
     }
   }
 }

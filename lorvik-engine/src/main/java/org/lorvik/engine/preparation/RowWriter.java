@@ -1,6 +1,5 @@
 package org.lorvik.engine.preparation;
 
-import java.util.function.IntUnaryOperator;
 import org.lorvik.engine.graph.PlainRows;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.SlicedRows;
@@ -13,16 +12,16 @@ final class RowWriter implements AutoCloseable {
   private static final int MAX_SHORT_LENGTH = SlicedRows.MAX_SHORT_ROW_LENGTH;
 
   private final IntArray lengths;
-  private final boolean sliced;
   private final int entryBytes;
+  // Each row's next entry. The sign bit marks a row that is interleaved with others.
   private final IntArray positions;
   private long entriesAddress;
   private long weightsAddress;
 
-  /** Appends the arrays. Nothing else may be appended until the last {@link #addEntry}. */
+  /** Appends the arrays. Nothing else may be appended until the last {@link #addEntries}. */
   RowWriter(SectionBuilder section, LayoutKey key, IntArray lengths, long maxEntry) {
     this.lengths = lengths;
-    sliced = key.getCombined();
+    boolean sliced = key.getCombined();
     entryBytes = maxEntry > Character.MAX_VALUE ? Integer.BYTES : Character.BYTES;
     positions = new IntArray(lengths.getLength());
     try {
@@ -42,18 +41,21 @@ final class RowWriter implements AutoCloseable {
     }
   }
 
-  /** Adds the next entry of {@code row}. */
-  void addEntry(int row, int entry, long weightBits) {
-    int position = positions.getValue(row);
-    boolean isInterleaved = sliced && lengths.getValue(row) <= MAX_SHORT_LENGTH;
-    positions.setValue(row, position + (isInterleaved ? LANE_COUNT : 1));
-    if (entryBytes == Integer.BYTES) {
-      NativeMemory.setInt(entriesAddress, position, entry);
-    } else {
-      NativeMemory.setUnsignedShort(entriesAddress, position, entry);
-    }
-    if (weightsAddress != 0) {
-      NativeMemory.setLong(weightsAddress, position, weightBits);
+  /** Adds each record's value as the next entry of the row {@code key - firstKey}. */
+  void addEntries(RecordBatch batch, long firstKey) {
+    for (int index = 0; index < batch.count; index++) {
+      int row = (int) (batch.keys[index] - firstKey);
+      int marked = positions.getValue(row);
+      positions.setValue(row, marked + 1 + (marked >> 31 & (LANE_COUNT - 1)));
+      int position = marked & Integer.MAX_VALUE;
+      if (entryBytes == Integer.BYTES) {
+        NativeMemory.setInt(entriesAddress, position, (int) batch.values[index]);
+      } else {
+        NativeMemory.setUnsignedShort(entriesAddress, position, (int) batch.values[index]);
+      }
+      if (weightsAddress != 0) {
+        NativeMemory.setLong(weightsAddress, position, batch.weights[index]);
+      }
     }
   }
 
@@ -80,10 +82,7 @@ final class RowWriter implements AutoCloseable {
   private int appendSlices(SectionBuilder section) {
     int rowCount = lengths.getLength();
     // A counting sort by rank: long rows, short rows by descending length, and then empty rows.
-    int[] rankStarts = new int[MAX_SHORT_LENGTH + 3];
-    for (int row = 0; row < rowCount; row++) {
-      rankStarts[getRank(row) + 1]++;
-    }
+    int[] rankStarts = countRanks();
     for (int rank = 1; rank < rankStarts.length; rank++) {
       rankStarts[rank] += rankStarts[rank - 1];
     }
@@ -92,38 +91,59 @@ final class RowWriter implements AutoCloseable {
     int shortSliceCount = Math.ceilDiv(usedCount - longCount, LANE_COUNT);
     try (IntArray order = new IntArray(rowCount);
         IntArray sliceLengths = new IntArray(longCount + shortSliceCount)) {
-      for (int row = 0; row < rowCount; row++) {
-        order.setValue(rankStarts[getRank(row)]++, row);
-      }
-      int entryCount = 0;
-      for (int slice = 0, first = 0; slice < sliceLengths.getLength(); slice++) {
-        boolean isLong = slice < longCount;
-        int rowLength = lengths.getValue(order.getValue(first));
-        int sliceLength = isLong ? Math.ceilDiv(rowLength, LANE_COUNT) : rowLength;
-        sliceLengths.setValue(slice, sliceLength);
-        for (int lane = 0; lane < (isLong ? 1 : LANE_COUNT) && first < usedCount; lane++) {
-          positions.setValue(order.getValue(first++), entryCount + lane);
-        }
-        entryCount = SectionWriter.checkElementCount(entryCount + (long) sliceLength * LANE_COUNT);
-      }
+      orderRows(rankStarts, order);
+      int entryCount = assignLanes(order, longCount, usedCount, sliceLengths);
       section.appendInts(rowCount, sliceLengths.getLength(), longCount, entryBytes, entryCount);
-      appendInts(section, sliceLengths.getLength(), sliceLengths::getValue);
-      appendInts(
-          section,
-          longCount + shortSliceCount * LANE_COUNT,
-          index -> index < usedCount ? order.getValue(index) : -1);
+      appendInts(section, sliceLengths.getLength(), sliceLengths, sliceLengths.getLength());
+      appendInts(section, longCount + shortSliceCount * LANE_COUNT, order, usedCount);
       return entryCount;
     }
+  }
+
+  /** Returns the row count of each rank, at the index after it. */
+  private int[] countRanks() {
+    int[] counts = new int[MAX_SHORT_LENGTH + 3];
+    for (int row = 0; row < lengths.getLength(); row++) {
+      counts[getRank(row) + 1]++;
+    }
+    return counts;
+  }
+
+  private void orderRows(int[] rankStarts, IntArray order) {
+    for (int row = 0; row < lengths.getLength(); row++) {
+      order.setValue(rankStarts[getRank(row)]++, row);
+    }
+  }
+
+  /** Sets the slices' lengths and the rows' positions, and returns the padded entry count. */
+  private int assignLanes(IntArray order, int longCount, int usedCount, IntArray sliceLengths) {
+    int entryCount = 0;
+    int sliceStart = 0;
+    for (int index = 0, slice = 0; index < usedCount; index++) {
+      int row = order.getValue(index);
+      boolean isLong = index < longCount;
+      int lane = isLong ? 0 : (index - longCount) % LANE_COUNT;
+      if (lane == 0) {
+        int sliceLength = Math.ceilDiv(lengths.getValue(row), isLong ? LANE_COUNT : 1);
+        sliceLengths.setValue(slice++, sliceLength);
+        sliceStart = entryCount;
+        entryCount = SectionWriter.checkElementCount(entryCount + (long) sliceLength * LANE_COUNT);
+      }
+      positions.setValue(row, (sliceStart + lane) | (isLong ? 0 : Integer.MIN_VALUE));
+    }
+    return entryCount;
   }
 
   private int getRank(int row) {
     return Math.max(0, MAX_SHORT_LENGTH + 1 - lengths.getValue(row));
   }
 
-  private static void appendInts(SectionBuilder section, int count, IntUnaryOperator values) {
-    long address = section.appendArray((long) count * Integer.BYTES);
-    for (int index = 0; index < count; index++) {
-      NativeMemory.setInt(address, index, values.applyAsInt(index));
-    }
+  /** Appends the first {@code valueCount} values, and -1 up to {@code count}. */
+  private static void appendInts(
+      SectionBuilder section, int count, IntArray values, int valueCount) {
+    long byteCount = (long) count * Integer.BYTES;
+    long address = section.appendArray(byteCount);
+    NativeMemory.getSegment(address, byteCount).fill((byte) -1);
+    NativeMemory.copyBytes(values.getAddress(), address, (long) valueCount * Integer.BYTES);
   }
 }

@@ -1,7 +1,6 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.util.stream.LongStream;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -11,32 +10,30 @@ import org.lorvik.storage.Storage;
 
 /** Reads the records of a key range from one run, a window of whole blocks at a time. */
 final class RunCursor implements AutoCloseable {
-  private static final long[] BYTE_MASKS =
-      LongStream.rangeClosed(0, 8).map(count -> count == 8 ? -1 : (1L << 8 * count) - 1).toArray();
-
   private final Storage storage;
   private final SortedRun run;
-  private final boolean weighted;
   private final int firstBlock;
-  private final long[] firstKeys;
   private final long[] offsets;
   private final int[] checksums;
   private final NativeBuffer window;
+  private final PackedColumn keys = new PackedColumn();
+  private final PackedColumn values = new PackedColumn();
+  private final PackedColumn weights = new PackedColumn();
+  private final PackedColumn[] columns = {keys, values, weights};
   private int nextBlock;
   private int windowEndBlock;
-  private long address;
+  private long frameEndAddress;
   private long blockEndAddress;
-  private boolean hasRecord = true;
+  private int frameRecordCount;
+  private int position;
+  // The key at the position, if that is within the frame.
   private long key;
-  private long value;
-  private long weightBits = RecordSink.UNIT_WEIGHT;
 
-  /** Selects the blocks that may hold keys in a range. Call {@link #readNextRecord} first. */
+  /** Selects the blocks that may hold keys in a range. Call {@link #seekKey} first. */
   RunCursor(Storage storage, SortedRun run, long minKey, long maxKey, long windowBytes)
       throws IOException {
     this.storage = storage;
     this.run = run;
-    weighted = run.getWeighted();
     try (NativeBuffer section =
         Sections.readSection(
             storage::readImmutableRange,
@@ -56,58 +53,60 @@ final class RunCursor implements AutoCloseable {
         end++;
       }
       firstBlock = first;
-      firstKeys = new long[end - first];
       checksums = new int[end - first];
       offsets = new long[end - first + 1];
       offsets[0] = first == 0 ? 0 : getIndexField(index, first - 1, 1);
-      for (int block = 0; block < firstKeys.length; block++) {
-        firstKeys[block] = getIndexField(index, first + block, 0);
+      for (int block = 0; block < checksums.length; block++) {
         offsets[block + 1] = getIndexField(index, first + block, 1);
         checksums[block] = (int) getIndexField(index, first + block, 2);
         windowBytes = Math.max(windowBytes, offsets[block + 1] - offsets[block]);
       }
     }
-    window = NativeBuffer.allocate(Math.min(windowBytes, offsets[firstKeys.length] - offsets[0]));
+    window = NativeBuffer.allocate(Math.min(windowBytes, offsets[checksums.length] - offsets[0]));
   }
 
   static int compareRecords(RunCursor left, RunCursor right) {
     if (left.key != right.key) {
       return Long.compare(left.key, right.key);
     }
-    return left.value != right.value
-        ? Long.compare(left.value, right.value)
-        : Long.compare(left.weightBits, right.weightBits);
+    int order =
+        Long.compare(left.values.getValue(left.position), right.values.getValue(right.position));
+    return order != 0
+        ? order
+        : Long.compare(
+            left.weights.getValue(left.position), right.weights.getValue(right.position));
+  }
+
+  /** Moves to the first record whose key is at least {@code minKey}. */
+  void seekKey(long minKey) throws IOException {
+    moveToPosition(0);
+    while (position < frameRecordCount && key < minKey) {
+      moveToPosition(findEndPosition(minKey - 1, frameRecordCount));
+    }
   }
 
   boolean hasRecordUpTo(long maxKey) {
-    return hasRecord && key <= maxKey;
+    return position < frameRecordCount && key <= maxKey;
   }
 
-  /** Passes the current record to {@code sink} and advances. */
-  void transferRecord(RecordSink sink) throws IOException {
-    sink.addRecord(key, value, weightBits);
-    readNextRecord();
+  /** Moves the current record to {@code batch}. */
+  void transferRecord(RecordBatch batch, BatchSink sink) throws IOException {
+    batch.addRecord(key, values.getValue(position), weights.getValue(position), sink);
+    moveToPosition(position + 1);
   }
 
-  void readNextRecord() throws IOException {
-    if (address == blockEndAddress && !startNextBlock()) {
-      hasRecord = false;
-      return;
+  /** Moves the current record, and some later ones up to {@code maxKey}, to {@code batch}. */
+  void transferRecords(long maxKey, RecordBatch batch) throws IOException {
+    int start = batch.count;
+    int endPosition =
+        findEndPosition(
+            maxKey, Math.min(frameRecordCount, position + RecordBatch.CAPACITY - start));
+    batch.count += endPosition - position;
+    long[][] targets = {batch.keys, batch.values, batch.weights};
+    for (int column = 0; column < columns.length; column++) {
+      columns[column].getValues(position, targets[column], start, batch.count);
     }
-    long position = address;
-    int control = NativeMemory.getByte(position, 0) & 255;
-    int keyCode = control >>> 4;
-    int keyBytes = Math.max(0, keyCode - RunFiles.MAX_INLINE_KEY_DELTA);
-    key += readBytes(position + 1, keyBytes) | (keyBytes == 0 ? keyCode : 0);
-    long valueCode = readBytes(position + 1 + keyBytes, control & 15);
-    value += (valueCode >>> 1) ^ -(valueCode & 1);
-    position += 1 + keyBytes + (control & 15);
-    if (weighted) {
-      int weightBytes = NativeMemory.getByte(position, 0);
-      weightBits = Long.reverseBytes(readBytes(position + 1, weightBytes));
-      position += 1 + weightBytes;
-    }
-    address = position;
+    moveToPosition(endPosition);
   }
 
   @Override
@@ -115,12 +114,41 @@ final class RunCursor implements AutoCloseable {
     window.close();
   }
 
+  /** Returns the first position with a key above {@code maxKey}, but at most {@code limit}. */
+  private int findEndPosition(long maxKey, int limit) {
+    int low = position + 1;
+    for (int high = limit, middle = limit - 1; low < high; middle = (low + high) >>> 1) {
+      if (keys.getValue(middle) <= maxKey) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private void moveToPosition(int newPosition) throws IOException {
+    position = newPosition;
+    if (position == frameRecordCount) {
+      if (frameEndAddress == blockEndAddress && !startNextBlock()) {
+        return;
+      }
+      position = 0;
+      frameRecordCount = NativeMemory.getUnsignedShort(frameEndAddress, 0);
+      frameEndAddress += Character.BYTES;
+      for (PackedColumn column : columns) {
+        frameEndAddress = column.openColumn(frameEndAddress, frameRecordCount);
+      }
+    }
+    key = keys.getValue(position);
+  }
+
   private boolean startNextBlock() throws IOException {
-    if (nextBlock == firstKeys.length) {
+    if (nextBlock == checksums.length) {
       return false;
     }
     if (nextBlock == windowEndBlock) {
-      while (windowEndBlock < firstKeys.length
+      while (windowEndBlock < checksums.length
           && offsets[windowEndBlock + 1] - offsets[nextBlock] <= window.getSize()) {
         windowEndBlock++;
       }
@@ -138,18 +166,13 @@ final class RunCursor implements AutoCloseable {
         SectionKind.RUN_BLOCK,
         firstBlock + nextBlock,
         checksums[nextBlock]);
-    address = Sections.getPayloadAddress(blockEndAddress);
+    frameEndAddress = Sections.getPayloadAddress(blockEndAddress);
     blockEndAddress += length;
-    key = firstKeys[nextBlock++];
-    value = 0;
+    nextBlock++;
     return true;
   }
 
-  private static long readBytes(long address, int byteCount) {
-    return NativeMemory.getLong(address, 0) & BYTE_MASKS[byteCount];
-  }
-
   private static long getIndexField(long indexAddress, int block, int field) {
-    return NativeMemory.getLong(indexAddress, (long) block * RunFiles.INDEX_FIELD_COUNT + field);
+    return NativeMemory.getLong(indexAddress, (long) block * RunWriter.INDEX_FIELD_COUNT + field);
   }
 }

@@ -14,6 +14,7 @@ final class ShuffleReader implements AutoCloseable {
 
   private final long[] firstKeys;
   private final Map<Integer, RunCursor> cursors = new TreeMap<>();
+  private final RecordBatch batch = new RecordBatch();
 
   /**
    * Opens the runs for the partitions from {@code first} up to {@code end}.
@@ -44,9 +45,7 @@ final class ShuffleReader implements AutoCloseable {
             synchronized (cursors) {
               cursors.put(index, cursor);
             }
-            do {
-              cursor.readNextRecord();
-            } while (minKey != Long.MIN_VALUE && cursor.hasRecordUpTo(minKey - 1));
+            cursor.seekKey(minKey);
           });
     } catch (RuntimeException exception) {
       close();
@@ -59,21 +58,30 @@ final class ShuffleReader implements AutoCloseable {
     this(task, runs, new long[] {Long.MIN_VALUE}, 0, 1);
   }
 
+  /** Like {@link #readBatches}, but one record at a time. */
+  void readRecords(int partition, RecordSink sink) throws IOException {
+    readBatches(partition, records -> records.scanRecords(sink));
+  }
+
   /** Reads the next partition's records run by run, so they are sorted only within a run. */
-  void readPartition(int partition, RecordSink sink) throws IOException {
+  void readBatches(int partition, BatchSink sink) throws IOException {
     if (isEmpty(partition, partition + 1)) {
       return;
     }
     long maxKey = getMaxKey(partition + 1);
     for (RunCursor cursor : cursors.values()) {
       while (cursor.hasRecordUpTo(maxKey)) {
-        cursor.transferRecord(sink);
+        cursor.transferRecords(maxKey, batch);
+        if (batch.count > RecordBatch.CAPACITY / 2) {
+          batch.flushRecords(sink);
+        }
       }
     }
+    batch.flushRecords(sink);
   }
 
   /** Reads all remaining records in sorted order. */
-  void mergeRuns(RecordSink sink) throws IOException {
+  void mergeRuns(BatchSink sink) throws IOException {
     PriorityQueue<RunCursor> queue = new PriorityQueue<>(RunCursor::compareRecords);
     queue.addAll(cursors.values());
     for (RunCursor cursor = queue.poll(); cursor != null; cursor = queue.poll()) {
@@ -83,9 +91,10 @@ final class ShuffleReader implements AutoCloseable {
           queue.add(cursor);
           break;
         }
-        cursor.transferRecord(sink);
+        cursor.transferRecord(batch, sink);
       }
     }
+    batch.flushRecords(sink);
   }
 
   @Override

@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import org.lorvik.formats.EdgeSink;
 
 /** Samples the input's edges and ids, and passes them to the sorters of {@link InputStage}. */
-final class ShuffleSink implements EdgeSink, AutoCloseable {
+final class ShuffleSink implements EdgeSink, BatchSink, AutoCloseable {
   /** Ends a task that assumed small ids. */
   static final class LargeIdException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -17,6 +17,7 @@ final class ShuffleSink implements EdgeSink, AutoCloseable {
   private final boolean undirected;
   private final long smallIdLimit;
   private final IdBitmap smallIds = new IdBitmap();
+  private final RecordBatch pending = new RecordBatch();
   private boolean hasPreviousId;
   private long previousId;
 
@@ -36,20 +37,35 @@ final class ShuffleSink implements EdgeSink, AutoCloseable {
 
   @Override
   public void addEdge(long source, long target, double weight) {
-    // This conversion maps every NaN to one value, which is not SlicedRows.NO_WEIGHT_BITS.
-    long weightBits = Double.doubleToLongBits(weight);
-    addDirectedEdge(source, target, weightBits);
+    try {
+      // This conversion maps every NaN to one value, which is not SlicedRows.NO_WEIGHT_BITS.
+      pending.addRecord(source, target, Double.doubleToLongBits(weight), this);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Adds records (source, target). */
+  @Override
+  public void addBatch(RecordBatch batch) throws IOException {
+    if (smallIdLimit > 0) {
+      addSmallIds(batch.keys, batch.count);
+      addSmallIds(batch.values, batch.count);
+    } else if (!undirected) {
+      for (int index = 0; index < batch.count; index++) {
+        addVertex(batch.keys[index]);
+      }
+    }
+    addAndReverseEdges(batch);
     if (undirected) {
-      addDirectedEdge(/* source= */ target, /* target= */ source, weightBits);
-    } else {
-      addVertex(source);
+      addAndReverseEdges(batch);
     }
   }
 
   @Override
   public void addVertex(long id) {
     if (smallIdLimit > 0) {
-      addSmallId(id);
+      addSmallIds(new long[] {id}, 1);
     } else if (!hasPreviousId || id != previousId) {
       hasPreviousId = true;
       previousId = id;
@@ -57,9 +73,11 @@ final class ShuffleSink implements EdgeSink, AutoCloseable {
     }
   }
 
-  /** Passes on the small ids. */
-  void finishIds() {
-    smallIds.forEachId(this::shuffleId);
+  /** Passes on the last edges, and the small ids as the words of their bitmap. */
+  void finishInput() throws IOException {
+    pending.flushRecords(this);
+    smallIds.forEachId(0, smallIdLimit, sampler::addVertex);
+    smallIds.scanWords(ids);
   }
 
   @Override
@@ -67,26 +85,24 @@ final class ShuffleSink implements EdgeSink, AutoCloseable {
     smallIds.close();
   }
 
-  private void addDirectedEdge(long source, long target, long weightBits) {
-    try {
-      sampler.addEdge(source, target);
-      if (smallIdLimit > 0) {
-        addSmallId(target);
-        edges.addRecord(source, target, weightBits);
-      } else {
-        sampler.addVertex(target);
-        edges.addRecord(target, source, weightBits);
+  private void addAndReverseEdges(RecordBatch batch) throws IOException {
+    sampler.addEdges(batch);
+    if (smallIdLimit > 0) {
+      edges.addBatch(batch);
+      batch.swapKeysAndValues();
+    } else {
+      batch.swapKeysAndValues();
+      for (int index = 0; index < batch.count; index++) {
+        sampler.addVertex(batch.keys[index]);
       }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      edges.addBatch(batch);
     }
   }
 
-  private void addSmallId(long id) {
-    if (id < 0 || id >= smallIdLimit) {
+  private void addSmallIds(long[] column, int count) {
+    if (!smallIds.tryAddIds(column, count, smallIdLimit)) {
       throw new LargeIdException();
     }
-    smallIds.addId(id);
   }
 
   private void shuffleId(long id) {

@@ -19,10 +19,15 @@ final class TargetIndexStage implements PreparationStage {
           partition -> {
             long firstIndex = firstIndexes[partition];
             try (VertexFinder finder = new VertexFinder(table, partition)) {
-              reader.readPartition(
+              reader.readBatches(
                   partition,
-                  (target, source, weight) ->
-                      edges.addRecord(source, firstIndex + finder.findVertex(target), weight));
+                  batch -> {
+                    for (int index = 0; index < batch.count; index++) {
+                      batch.keys[index] = firstIndex + finder.findVertex(batch.keys[index]);
+                    }
+                    batch.swapKeysAndValues();
+                    edges.addBatch(batch);
+                  });
             }
           });
       return PreparationResult.newBuilder().addAllEdgeRuns(edges.finishRuns()).build();

@@ -16,9 +16,13 @@ final class TransposeStage implements PreparationStage {
       task.forEachPartition(
           _ -> {
             try (PartitionEdges edges = prefetcher.takeEdges()) {
-              edges.scanRecords(
-                  (target, vertex, weight) ->
-                      sorter.addRecord(target, edges.getFirstIndex() + vertex, weight));
+              edges.scanEdges(
+                  batch -> {
+                    batch.addToColumn(batch.values, edges.getFirstIndex());
+                    sorter.addBatch(batch);
+                  },
+                  true,
+                  true);
             }
           });
       return PreparationResult.newBuilder().addAllEdgeRuns(sorter.finishRuns()).build();

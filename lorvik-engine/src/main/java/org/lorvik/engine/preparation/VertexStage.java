@@ -2,7 +2,9 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
@@ -17,37 +19,11 @@ import org.lorvik.engine.proto.SortedRun;
 final class VertexStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
-    long[] firstIds = task.getFirstVertexIds();
-    List<Long> inEdgeCounts = new ArrayList<>();
-    boolean hasSmallIds = task.getState().getSmallIdLimit() > 0;
-    try (ShuffleReader edges =
-            task.openRuns(hasSmallIds ? List.of() : task.getState().getEdgeRunsList(), firstIds);
-        RecordSorter words = RecordSorter.createForShuffle(task, 2);
-        ShuffleReader otherIds = task.openRuns(task.getState().getIdRunsList(), firstIds);
-        RecordSorter ids = new RecordSorter(task, 10);
-        SectionBuilder section = new SectionBuilder();
+    try (SectionBuilder section = new SectionBuilder();
         SectionWriter writer = new SectionWriter(task, "ids")) {
-      IdBitmap.WordWriter bitmap = new IdBitmap.WordWriter(words);
-      task.forEachPartition(
-          partition -> {
-            DistinctKeySink sink = new DistinctKeySink(ids);
-            edges.readPartition(partition, sink);
-            inEdgeCounts.add(sink.getRecordCount());
-            otherIds.readPartition(partition, sink);
-            AscendingListWriter list = new AscendingListWriter(section);
-            ids.scanRecords(
-                (id, _, _) -> {
-                  list.addValue(id);
-                  if (hasSmallIds) {
-                    bitmap.addId(id);
-                  }
-                });
-            ids.clearRecords();
-            writer.writeSection(section, SectionKind.VERTEX_IDS, partition, list.getCount());
-          });
-      bitmap.flushWord();
-      List<SortedRun> runs = words.finishRuns();
-      return writer.commitFile().addAllEdgeCounts(inEdgeCounts).addAllIdRuns(runs).build();
+      return task.getState().getSmallIdLimit() > 0
+          ? writeSmallIds(task, section, writer)
+          : writeSortedIds(task, section, writer);
     }
   }
 
@@ -65,5 +41,47 @@ final class VertexStage implements PreparationStage {
     state.clearRunDirectories().addAllRunDirectories(planner.getState().getRunDirectoriesList());
     return TaskBounds.assignTasks(
         planner.getContext(), state, results.getEdgeCountsCount(), results::getEdgeCounts);
+  }
+
+  private static PreparationResult writeSmallIds(
+      PreparationTask task, SectionBuilder section, SectionWriter writer) throws IOException {
+    long[] firstIds =
+        LongStream.concat(Arrays.stream(task.getFirstVertexIds()), LongStream.of(Long.MAX_VALUE))
+            .toArray();
+    try (IdBitmap ids = new IdBitmap();
+        RecordSorter words = RecordSorter.createForShuffle(task, 2)) {
+      ids.readWords(task, firstIds[task.getFirstItem()], firstIds[task.getEndItem()]);
+      task.forEachPartition(
+          partition -> {
+            AscendingListWriter list = new AscendingListWriter(section);
+            ids.forEachId(firstIds[partition], firstIds[partition + 1], list::addValue);
+            writer.writeSection(section, SectionKind.VERTEX_IDS, partition, list.getCount());
+          });
+      ids.scanWords(words);
+      List<SortedRun> runs = words.finishRuns();
+      return writer.commitFile().addAllIdRuns(runs).build();
+    }
+  }
+
+  private static PreparationResult writeSortedIds(
+      PreparationTask task, SectionBuilder section, SectionWriter writer) throws IOException {
+    long[] firstIds = task.getFirstVertexIds();
+    List<Long> inEdgeCounts = new ArrayList<>();
+    try (ShuffleReader edges = task.openRuns(task.getState().getEdgeRunsList(), firstIds);
+        ShuffleReader otherIds = task.openRuns(task.getState().getIdRunsList(), firstIds);
+        RecordSorter ids = new RecordSorter(task, 10)) {
+      task.forEachPartition(
+          partition -> {
+            DistinctKeySink sink = new DistinctKeySink(ids);
+            edges.readBatches(partition, sink);
+            inEdgeCounts.add(sink.getRecordCount());
+            otherIds.readBatches(partition, sink);
+            AscendingListWriter list = new AscendingListWriter(section);
+            ids.scanBatches(batch -> list.addValues(batch.keys, batch.count));
+            ids.clearRecords();
+            writer.writeSection(section, SectionKind.VERTEX_IDS, partition, list.getCount());
+          });
+      return writer.commitFile().addAllEdgeCounts(inEdgeCounts).build();
+    }
   }
 }

@@ -49,9 +49,12 @@ class AdjacencyWriterTest {
         AdjacencyWriter writer =
             new AdjacencyWriter(sections, Adjacency.getTargetBitCount(vertexCount), false)) {
       writer.startPartition(1);
+      RecordBatch batch = new RecordBatch();
+      BatchSink sink = edges -> writer.addEdges(edges, 0, edges.count, _ -> 0);
       for (long target : targets) {
-        writer.addEdge(0, target, 0);
+        batch.addRecord(0, target, 0, sink);
       }
+      batch.flushRecords(sink);
       writer.finishPartition(0);
       manifest.addAllColumns(sections.commitFile().getColumnsList());
     }

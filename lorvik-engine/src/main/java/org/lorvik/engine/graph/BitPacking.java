@@ -1,0 +1,61 @@
+package org.lorvik.engine.graph;
+
+import org.lorvik.engine.memory.NativeMemory;
+
+/**
+ * Converts between a long[] and off-heap fields of equal width, least significant bit first. A
+ * field has at most {@link #MAX_UNALIGNED_BITS} bits, or 64.
+ */
+public final class BitPacking {
+  public static final int MAX_UNALIGNED_BITS = 56;
+
+  private BitPacking() {}
+
+  /**
+   * Writes {@code values[start, end)} from {@code bitOffset} on. Keeps the earlier bits, and clears
+   * up to 8 bytes after the last field.
+   */
+  public static void packValues(
+      long[] values, int start, int end, long address, long bitOffset, int bitCount) {
+    long position = bitOffset >>> 3;
+    int pendingCount = (int) bitOffset & 7;
+    long pending = NativeMemory.getByte(address, position) & ((1L << pendingCount) - 1);
+    long carryMask = bitCount == Long.SIZE ? 0 : -1;
+    for (int index = start; index < end; index++) {
+      pending |= values[index] << pendingCount;
+      pendingCount += bitCount;
+      NativeMemory.setLongAtOffset(address, position, pending);
+      position += pendingCount >>> 3;
+      pending = pending >>> (pendingCount & ~7) & carryMask;
+      pendingCount &= 7;
+    }
+  }
+
+  /** Reads the fields from {@code bitOffset} on into {@code values[start, end)}. */
+  public static void unpackValues(
+      long address, long bitOffset, int bitCount, long[] values, int start, int end) {
+    long mask = getMask(bitCount);
+    long offset = bitOffset;
+    for (int index = start; index < end; index++, offset += bitCount) {
+      values[index] = getBits(address, offset) & mask;
+    }
+  }
+
+  /** Reads one field. */
+  public static long getValue(long address, long bitOffset, int bitCount) {
+    return getBits(address, bitOffset) & getMask(bitCount);
+  }
+
+  /** Returns the width of an unsigned value. */
+  public static int countBits(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  private static long getBits(long address, long bitOffset) {
+    return NativeMemory.getLongAtOffset(address, bitOffset >>> 3) >>> (bitOffset & 7);
+  }
+
+  private static long getMask(int bitCount) {
+    return bitCount == Long.SIZE ? -1 : (1L << bitCount) - 1;
+  }
+}
