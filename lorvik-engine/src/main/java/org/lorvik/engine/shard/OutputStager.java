@@ -49,14 +49,28 @@ final class OutputStager {
     partitions.forEach(each -> ownPartitions.put(each.getTopology().getPartition(), each));
   }
 
+  /** The second round writes the files that need rows from the other workers' first round. */
   OutputManifest runRound(boolean isSecondRound) {
+    List<Integer> ownFiles =
+        IntStream.range(0, getFileCount()).filter(this::isOwnFile).boxed().toList();
+    List<Integer> files =
+        ownFiles.stream().filter(file -> isSharedFile(file) == isSecondRound).toList();
+    List<SortedMap<Integer, Partition>> runs =
+        isSecondRound ? List.of() : listRunsForOtherWorkers();
+    context.runStorageLoop(
+        directory,
+        runs.size() + files.size(),
+        (_, index) -> {
+          if (index < runs.size()) {
+            writeRows(runs.get(index));
+          } else {
+            writeFile(files.get(index - runs.size()));
+          }
+        });
     if (!isSecondRound) {
-      writeRowsForOtherWorkers();
       return OutputManifest.getDefaultInstance();
     }
-    int[] files = IntStream.range(0, getFileCount()).filter(this::isOwnFile).toArray();
-    context.runStorageLoop(directory, files.length, (_, index) -> writeFile(files[index]));
-    List<String> names = IntStream.of(files).mapToObj(this::getFileName).toList();
+    List<String> names = ownFiles.stream().map(this::getFileName).toList();
     return OutputManifest.newBuilder()
         .addDirectories(StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
         .putSummary("id_type", context.graph.getIdType().getName())
@@ -64,8 +78,8 @@ final class OutputStager {
         .build();
   }
 
-  /** Writes a rows file for each run of own partitions in another worker's output file. */
-  private void writeRowsForOtherWorkers() {
+  /** Returns each run of own partitions in another worker's output file. */
+  private List<SortedMap<Integer, Partition>> listRunsForOtherWorkers() {
     List<SortedMap<Integer, Partition>> runs = new ArrayList<>();
     for (int file = 0; file < getFileCount(); file++) {
       if (isOwnFile(file)) {
@@ -81,7 +95,7 @@ final class OutputStager {
                 runs.getLast().put(id, partition);
               });
     }
-    context.runStorageLoop(directory, runs.size(), (_, index) -> writeRows(runs.get(index)));
+    return runs;
   }
 
   private void writeRows(SortedMap<Integer, Partition> run) throws IOException {
@@ -120,6 +134,11 @@ final class OutputStager {
 
   private boolean isOwnFile(int file) {
     return ownPartitions.containsKey(firstPartitions[file]);
+  }
+
+  private boolean isSharedFile(int file) {
+    return !IntStream.range(firstPartitions[file], firstPartitions[file + 1])
+        .allMatch(ownPartitions::containsKey);
   }
 
   private boolean hasVertices(int partition) {
