@@ -32,6 +32,20 @@ public final class JavaCommands {
        {match: "*.*", c1: {inline: "-org/lorvik/engine/memory/NativeMemory.*"}}]
       """;
 
+  /** Inlining these delays the compilation of the hot loops (journal/import-batches.md). */
+  private static final List<String> NOT_INLINED_METHODS =
+      List.of(
+          "com.google.protobuf.*::*",
+          "sun.nio.*::*",
+          "org.lorvik.storage.*::*",
+          "org.lorvik.engine.proto.*::*",
+          "org.lorvik.engine.graph.Section*::*",
+          "org.lorvik.engine.preparation.WordSort*::*",
+          "org.lorvik.engine.preparation.PackedColumn*::*",
+          "org.lorvik.engine.preparation.*::*Batch",
+          "org.lorvik.engine.preparation.*::*Batches",
+          "org.lorvik.engine.preparation.*::*Records");
+
   private JavaCommands() {}
 
   /** Returns the command that runs the command line with {@code arguments}. */
@@ -63,6 +77,7 @@ public final class JavaCommands {
     command.add("-XX:MaxDirectMemorySize=" + Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes));
     // Sizes the compiler's and the libraries' thread pools for this worker's share.
     command.add("-XX:ActiveProcessorCount=" + Math.max(2, resources.threadCount()));
+    NOT_INLINED_METHODS.forEach(pattern -> command.add("-XX:CompileCommand=dontinline," + pattern));
     boolean isOversubscribed = settings.getOversubscription() > 0;
     if (isOversubscribed) {
       addOversubscriptionOptions(command, Path.of(optionsFile + ".directives"));
