@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,13 +49,27 @@ public final class FileLogDisk implements LogDisk {
   public synchronized void deleteUnusedFiles() {
     for (DiskFile file : unusedFiles) {
       try {
-        file.channel.close();
         Files.deleteIfExists(file.path);
       } catch (IOException exception) {
         LOGGER.warn("cannot delete log file {}: {}", file.path, exception.toString());
       }
     }
+    if (!unusedFiles.isEmpty()) {
+      // Closing frees a deleted file's cached pages, which is slow.
+      List<DiskFile> deletedFiles = List.copyOf(unusedFiles);
+      Thread.ofPlatform().name("log-close").daemon().start(() -> closeFiles(deletedFiles));
+    }
     unusedFiles.clear();
+  }
+
+  private static void closeFiles(List<DiskFile> files) {
+    for (DiskFile file : files) {
+      try {
+        file.channel.close();
+      } catch (IOException exception) {
+        LOGGER.warn("cannot close log file {}: {}", file.path, exception.toString());
+      }
+    }
   }
 
   private final class DiskFile implements LogFile {

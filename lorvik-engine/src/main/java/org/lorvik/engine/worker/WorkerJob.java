@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -165,16 +166,27 @@ final class WorkerJob {
                   standbyCopies.close();
                   resources.logDisk().deleteUnusedFiles();
                   resources.pool().freeUnusedBuffers();
-                  NativeAllocator.releaseFreePages();
                   return true;
                 },
-                _ -> onStopped.run(),
+                _ -> {
+                  onStopped.run();
+                  releaseFreePages();
+                },
                 WorkerJob::rethrowFailure));
     closeEpoch();
     retainSubscriptions(new BitSet());
     loader.retainLoads(List.of());
     preloader.retainPreloads(List.of());
     runCleanup(shards::close);
+  }
+
+  /** Takes tens of milliseconds, so the job's end does not wait for it. */
+  private void releaseFreePages() {
+    channel.scheduler.submitWork(
+        Scheduler.Lane.LOG,
+        Executors.callable(NativeAllocator::releaseFreePages, true),
+        _ -> {},
+        WorkerJob::rethrowFailure);
   }
 
   private void startEpoch(CoordinatorMessage message) {
