@@ -22,7 +22,13 @@ import org.lorvik.testing.cluster.JobOutput;
 final class Benchmark {
   /** The programs that are not built in. They have no reference implementation. */
   static final Map<String, Class<?>> PROGRAMS =
-      Map.of("oscillators", CoupledOscillators.class, "idle", TokenPassing.class);
+      Map.of(
+          "oscillators",
+          CoupledOscillators.class,
+          "idle",
+          TokenPassing.class,
+          "messages",
+          EdgeMessages.class);
 
   private final BenchmarkOptions options;
   private final BenchmarkCluster cluster;

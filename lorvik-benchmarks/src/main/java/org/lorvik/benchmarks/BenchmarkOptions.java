@@ -44,13 +44,13 @@ final class BenchmarkOptions {
 
   @Option(
       names = "--algorithm",
-      description = "pagerank, sssp, bfs, wcc, cdlp, oscillators or idle.",
+      description = "pagerank, sssp, bfs, wcc, cdlp, oscillators, messages or idle.",
       split = ",")
   List<String> algorithms = List.of("pagerank");
 
   @Option(
       names = "--iterations",
-      description = "The iteration count of pagerank, cdlp, oscillators and idle.")
+      description = "The iteration count of pagerank, cdlp, oscillators, messages and idle.")
   int iterationCount = 50;
 
   @Option(
