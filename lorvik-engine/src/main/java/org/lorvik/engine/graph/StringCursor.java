@@ -91,11 +91,13 @@ public final class StringCursor {
     if (index.getFirstStringsCount() == 0) {
       return false;
     }
-    startBlock(
-        Math.max(
-            0,
-            convertToFloor(
-                Collections.binarySearch(index.getFirstStringsList(), target, STRING_ORDER))));
+    int firstBlock =
+        convertToFloor(Collections.binarySearch(index.getFirstStringsList(), target, STRING_ORDER));
+    // Copies of the target can end the block before one that starts with it.
+    while (firstBlock > 0 && index.getFirstStrings(firstBlock).equals(target)) {
+      firstBlock--;
+    }
+    startBlock(Math.max(0, firstBlock));
     // A merge has a cursor per run, and the first strings take most of an index's memory.
     index = index.toBuilder().clearFirstStrings().build();
     byte[] targetBytes = target.toByteArray();

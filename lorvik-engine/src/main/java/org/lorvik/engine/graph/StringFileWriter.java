@@ -14,7 +14,7 @@ import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 
 /**
- * Writes strictly ascending strings, each with a non-negative number, in front-coded blocks.
+ * Writes ascending strings, each with a non-negative number, in front-coded blocks.
  *
  * <p>A record is three LEB128 values (the length of the prefix that it shares with the block's
  * previous string, the suffix's length, the number) and the suffix. The index is a protobuf
@@ -56,6 +56,7 @@ public final class StringFileWriter implements AutoCloseable {
       index.addFirstStrings(ByteString.copyFrom(bytes, 0, length)).addFirstPositions(stringCount);
     } else {
       prefixLength = Arrays.mismatch(previous, 0, previousLength, bytes, 0, length);
+      prefixLength = prefixLength < 0 ? length : prefixLength;
     }
     int suffixLength = length - prefixLength;
     DeltaCoding.appendDelta(block, prefixLength);

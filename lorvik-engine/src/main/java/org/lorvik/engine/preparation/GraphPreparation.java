@@ -96,7 +96,8 @@ public final class GraphPreparation implements StageRunner {
     PreparationTask planner = new PreparationTask(context, state, PreparationTask.PLANNING_INDEX);
     NextStep next = getStage(state).finishStage(planner, results);
     boolean hasNewRuns =
-        results.getEdgeRunsCount() > 0 && state.getPhase() != PreparationPhase.MERGE_RUNS;
+        state.getPhase() == PreparationPhase.SORT_STRING_IDS
+            || (results.getEdgeRunsCount() > 0 && state.getPhase() != PreparationPhase.MERGE_RUNS);
     return hasNewRuns && next instanceof NextStep.RunStage(var readerState)
         ? new NextStep.RunStage(MergeStage.insertMerge(context, readerState))
         : next;
@@ -136,6 +137,7 @@ public final class GraphPreparation implements StageRunner {
       case GENERATE_ADJACENCY -> new GeneratedAdjacencyStage();
       case MERGE_RUNS -> new MergeStage();
       case READ_STRING_INPUT -> new StringInputStage();
+      case MERGE_STRING_IDS -> new StringMergeStage();
       case SORT_STRING_IDS -> new StringSortStage();
       case COLLECT_VERTICES -> new VertexStage();
       case INDEX_TARGETS -> new TargetIndexStage();

@@ -28,34 +28,58 @@ final class MergeStage implements PreparationStage {
   static PreparationState.Builder insertMerge(TaskContext context, PreparationState.Builder reader)
       throws IOException {
     int readerCount = reader.getTaskBoundsCount() - 1;
-    int runCount = reader.getEdgeRunsCount();
-    int rangeCount = (int) (readerCount / Math.sqrt(runCount));
+    boolean readsPositions = reader.getPhase() == PreparationPhase.NUMBER_EDGES;
+    int runCount = readsPositions ? reader.getIdRunsCount() : reader.getEdgeRunsCount();
     long totalBytes =
         Stream.concat(reader.getEdgeRunsList().stream(), reader.getIdRunsList().stream())
             .mapToLong(SortedRun::getIndexOffset)
             .sum();
-    boolean isRemote =
-        context.storage().getRequestConcurrency(context.locations().jobDirectory()) > 1;
-    long bytesPerRead = isRemote ? REMOTE_BYTES_PER_READ : LOCAL_BYTES_PER_READ;
-    if (runCount < MIN_RUN_COUNT
-        || rangeCount < MIN_RANGE_COUNT
-        || totalBytes > bytesPerRead * runCount * readerCount) {
+    int rangeCount = chooseRangeCount(context, readerCount, runCount, totalBytes);
+    if (rangeCount == 0) {
       return reader;
     }
     PreparationTask task =
         new PreparationTask(context, reader.build(), PreparationTask.PLANNING_INDEX);
     long[] firstKeys =
-        reader.hasGraph() ? task.openGraph().getFirstVertexIndexes() : task.getFirstVertexIds();
+        readsPositions
+            ? NumberedEdges.getFirstKeys(reader.getStringChunksCount())
+            : reader.hasGraph()
+                ? task.openGraph().getFirstVertexIndexes()
+                : task.getFirstVertexIds();
     PreparationState.Builder state =
         PreparationState.newBuilder()
             .setPhase(PreparationPhase.MERGE_RUNS)
             .addAllEdgeRuns(reader.getEdgeRunsList())
             .addAllIdRuns(reader.getIdRunsList())
-            .addAllRunDirectories(reader.getRunDirectoriesList())
-            .setReaderState(reader.clearEdgeRuns().clearIdRuns().clearRunDirectories());
+            .addAllRunDirectories(reader.getRunDirectoriesList());
+    // The chunks of string ids are not merged, so their directory stays in use.
+    if (!readsPositions) {
+      reader.clearRunDirectories();
+    }
+    state.setReaderState(reader.clearEdgeRuns().clearIdRuns());
     for (int range = 0; range < rangeCount; range++) {
       state.addFirstMergeKeys(firstKeys[reader.getTaskBounds(range * readerCount / rangeCount)]);
     }
+    return assignTasks(state, readerCount, rangeCount);
+  }
+
+  /** Returns the number of ranges in a merge of {@code runCount} files, or 0 if it does not pay. */
+  static int chooseRangeCount(TaskContext context, int readerCount, int runCount, long totalBytes) {
+    int rangeCount = (int) (readerCount / Math.sqrt(runCount));
+    boolean isRemote =
+        context.storage().getRequestConcurrency(context.locations().jobDirectory()) > 1;
+    long bytesPerRead = isRemote ? REMOTE_BYTES_PER_READ : LOCAL_BYTES_PER_READ;
+    return runCount < MIN_RUN_COUNT
+            || rangeCount < MIN_RANGE_COUNT
+            || totalBytes > bytesPerRead * runCount * readerCount
+        ? 0
+        : rangeCount;
+  }
+
+  /** Creates a task for each range and group. */
+  static PreparationState.Builder assignTasks(
+      PreparationState.Builder state, int readerCount, int rangeCount) {
+    state.clearTaskBounds();
     IntStream.rangeClosed(0, readerCount / rangeCount * rangeCount).forEach(state::addTaskBounds);
     return state;
   }

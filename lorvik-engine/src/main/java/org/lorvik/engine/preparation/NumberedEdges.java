@@ -11,19 +11,21 @@ import org.lorvik.formats.EdgeSink;
 
 /** Reads the chunks of an input with string ids as edges between the ids' sorted positions. */
 final class NumberedEdges {
-  private static final long SECOND_MEMBER_MASK = (1L << StringSortStage.PAIR_SHIFT) - 1;
+  private static final long SECOND_MEMBER_MASK = (1L << StringMerger.PAIR_SHIFT) - 1;
 
   private NumberedEdges() {}
+
+  /** Returns each chunk's first key in the runs of {@link StringSortStage}. */
+  static long[] getFirstKeys(int chunkCount) {
+    return LongStream.range(0, chunkCount).map(chunk -> chunk << StringMerger.PAIR_SHIFT).toArray();
+  }
 
   static void readChunks(PreparationTask task, EdgeSink sink) throws IOException {
     PreparationState state = task.getState();
     long[] firstIds =
         StringDictionary.computeFirstIds(
             state.getManifest().getProperties().getDictionaryFilesList());
-    long[] firstKeys =
-        LongStream.range(0, state.getStringChunksCount())
-            .map(chunk -> chunk << StringSortStage.PAIR_SHIFT)
-            .toArray();
+    long[] firstKeys = getFirstKeys(state.getStringChunksCount());
     try (ShuffleReader positions = task.openRuns(state.getIdRunsList(), firstKeys)) {
       task.forEachPartition(
           chunkIndex -> {
@@ -35,7 +37,7 @@ final class NumberedEdges {
                   chunkIndex,
                   (key, position, _) -> {
                     long id =
-                        firstIds[(int) (position >>> StringSortStage.PAIR_SHIFT)]
+                        firstIds[(int) (position >>> StringMerger.PAIR_SHIFT)]
                             + (position & SECOND_MEMBER_MASK);
                     NativeMemory.setLong(address, key & SECOND_MEMBER_MASK, id);
                     sink.addVertex(id);

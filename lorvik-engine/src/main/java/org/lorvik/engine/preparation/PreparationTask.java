@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.TaskContext;
@@ -47,6 +48,13 @@ final class PreparationTask {
   /** Returns the useful number of concurrent reads of runs, which is 1 unless they are remote. */
   int getRequestConcurrency() {
     return getStorage().getRequestConcurrency(state.getTemporaryDirectory());
+  }
+
+  /** Runs a loop whose iterations mostly wait for storage. */
+  void runRequests(int count, ParallelExecutor.LoopBody body) {
+    try (ParallelExecutor executor = ParallelExecutor.create(getRequestConcurrency())) {
+      executor.runLoop(count, body);
+    }
   }
 
   int getTaskIndex() {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
-import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.proto.SortedRun;
 
 /** Reads consecutive key ranges, one per partition, from a set of sorted runs. */
@@ -35,8 +34,8 @@ final class ShuffleReader implements AutoCloseable {
             .toList();
     long windowBytes =
         Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / Math.max(1, overlappingRuns.size()));
-    try (ParallelExecutor executor = ParallelExecutor.create(task.getRequestConcurrency())) {
-      executor.runLoop(
+    try {
+      task.runRequests(
           overlappingRuns.size(),
           (_, index) -> {
             RunCursor cursor =

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.lorvik.engine.graph.StringCursor;
@@ -14,6 +15,7 @@ import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.StringChunk;
+import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
 import org.lorvik.formats.GraphInput;
 import org.lorvik.formats.StringEdgeSink;
@@ -38,8 +40,7 @@ final class StringInputStage implements PreparationStage {
   }
 
   @Override
-  public NextStep finishStage(PreparationTask planner, PreparationResult results)
-      throws IOException {
+  public NextStep finishStage(PreparationTask planner, PreparationResult results) {
     TaskContext context = planner.getContext();
     List<StringChunk> chunks = results.getStringChunksList();
     InputStage.checkNotEmpty(context, chunks.size());
@@ -53,7 +54,7 @@ final class StringInputStage implements PreparationStage {
             .addAllFirstStrings(
                 chooseBounds(planner, chunks, TaskBounds.chooseTaskCount(context, recordCount)));
     InputStage.startManifest(context, state, properties);
-    return TaskBounds.assignTasks(context, state, state.getFirstStringsCount(), _ -> 1);
+    return StringMergeStage.planSort(context, state);
   }
 
   static long countRecords(StringChunk chunk) {
@@ -62,21 +63,20 @@ final class StringInputStage implements PreparationStage {
 
   /** Returns the lower bounds of at most {@code rangeCount} ranges with similar block counts. */
   private static List<ByteString> chooseBounds(
-      PreparationTask planner, List<StringChunk> chunks, int rangeCount) throws IOException {
+      PreparationTask planner, List<StringChunk> chunks, int rangeCount) {
     long blockCount = chunks.stream().mapToLong(chunk -> chunk.getIds().getBlockCount()).sum();
     long stride = 1 + blockCount / ((long) rangeCount * SAMPLES_PER_RANGE);
-    List<ByteString> samples = new ArrayList<>();
-    long blockIndex = 0;
-    for (StringChunk chunk : chunks) {
-      planner.checkCancellation();
-      StringIndex index =
-          StringCursor.readIndex(planner.getStorage(), chunk.getIds().getName(), chunk.getIds());
-      for (ByteString firstString : index.getFirstStringsList()) {
-        if (blockIndex++ % stride == 0) {
-          samples.add(firstString);
-        }
-      }
-    }
+    List<ByteString> samples = Collections.synchronizedList(new ArrayList<>());
+    planner.runRequests(
+        chunks.size(),
+        (_, chunk) -> {
+          planner.checkCancellation();
+          StringFile file = chunks.get(chunk).getIds();
+          StringIndex index = StringCursor.readIndex(planner.getStorage(), file.getName(), file);
+          for (long block = chunk % stride; block < file.getBlockCount(); block += stride) {
+            samples.add(index.getFirstStrings((int) block));
+          }
+        });
     samples.sort(StringCursor.STRING_ORDER);
     return IntStream.range(0, rangeCount)
         .mapToObj(

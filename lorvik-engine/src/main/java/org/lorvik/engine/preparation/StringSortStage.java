@@ -1,17 +1,13 @@
 package org.lorvik.engine.preparation;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
-import java.util.PriorityQueue;
-import org.lorvik.engine.graph.StringCursor;
 import org.lorvik.engine.graph.StringFileWriter;
+import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
-import org.lorvik.engine.proto.StringChunk;
 import org.lorvik.engine.proto.StringFile;
-import org.lorvik.engine.proto.StringIndex;
 import org.lorvik.storage.Durability;
 
 /**
@@ -19,18 +15,11 @@ import org.lorvik.storage.Durability;
  * ids are: records ((chunk, number in the chunk), (range, position in the range)).
  */
 final class StringSortStage implements PreparationStage {
-  /** The bits of a pair's second member, which is below 2^40. */
-  static final int PAIR_SHIFT = 40;
-
   private static final int DICTIONARY_BLOCK_BYTES = 32 << 10;
-  private static final long MAX_WINDOW_BYTES = 1 << 20;
 
-  private record ChunkCursor(long chunkIndex, StringCursor cursor)
-      implements Comparable<ChunkCursor> {
-    @Override
-    public int compareTo(ChunkCursor other) {
-      return StringCursor.compareStrings(cursor, other.cursor);
-    }
+  static NextStep planStage(TaskContext context, PreparationState.Builder state) {
+    state.setPhase(PreparationPhase.SORT_STRING_IDS);
+    return TaskBounds.assignTasks(context, state, state.getFirstStringsCount(), _ -> 1);
   }
 
   @Override
@@ -54,6 +43,11 @@ final class StringSortStage implements PreparationStage {
         .getManifestBuilder()
         .getPropertiesBuilder()
         .addAllDictionaryFiles(results.getDictionaryFilesList());
+    long idCount =
+        results.getDictionaryFilesList().stream().mapToLong(StringFile::getStringCount).sum();
+    if (idCount > state.getSmallIdLimit()) {
+      state.clearSmallIdLimit();
+    }
     return TaskBounds.assignTasks(
         planner.getContext(),
         state,
@@ -64,51 +58,27 @@ final class StringSortStage implements PreparationStage {
   private static StringFile mergeRange(PreparationTask task, int range, RecordSink positions)
       throws IOException {
     PreparationState state = task.getState();
-    byte[] endString =
-        range + 1 < state.getFirstStringsCount()
-            ? state.getFirstStrings(range + 1).toByteArray()
-            : null;
-    PriorityQueue<ChunkCursor> queue = openCursors(task, state.getFirstStrings(range));
+    StringMerger merger = new StringMerger(task, range, range + 1);
+    if (state.getMergedStringsCount() == 0) {
+      merger.addChunks(0, 1);
+    } else {
+      merger.addMergedFiles(
+          StringMergeStage.findMergedRange(state, range), state.getStringMergeRangeCount());
+    }
     String name = SectionWriter.createFileName(task, "strings", range);
     String location = state.getDestination().getDataDirectory() + "/" + name;
     try (StringFileWriter writer =
         new StringFileWriter(
             task.getStorage(), location, Durability.DURABLE, DICTIONARY_BLOCK_BYTES)) {
-      ChunkCursor smallest = queue.poll();
-      while (smallest != null
-          && (endString == null || smallest.cursor().compareString(endString) < 0)) {
-        StringCursor cursor = smallest.cursor();
-        if (!writer.isLastString(cursor.getBytes(), cursor.getLength())) {
-          writer.addString(cursor.getBytes(), cursor.getLength(), 0);
-        }
-        positions.addRecord(
-            smallest.chunkIndex() << PAIR_SHIFT | cursor.getNumber(),
-            (long) range << PAIR_SHIFT | (writer.getStringCount() - 1),
-            RecordSink.UNIT_WEIGHT);
-        if (!cursor.readNextString()) {
-          smallest = queue.poll();
-        } else if (!queue.isEmpty() && smallest.compareTo(queue.element()) > 0) {
-          queue.add(smallest);
-          smallest = queue.poll();
-        }
-      }
+      merger.mergeStrings(
+          (bytes, length, origin) -> {
+            if (!writer.isLastString(bytes, length)) {
+              writer.addString(bytes, length, 0);
+            }
+            long position = (long) range << StringMerger.PAIR_SHIFT | (writer.getStringCount() - 1);
+            positions.addRecord(origin, position, RecordSink.UNIT_WEIGHT);
+          });
       return writer.commitFile(name);
     }
-  }
-
-  private static PriorityQueue<ChunkCursor> openCursors(
-      PreparationTask task, ByteString firstString) throws IOException {
-    List<StringChunk> chunks = task.getState().getStringChunksList();
-    long windowBytes = Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / chunks.size());
-    PriorityQueue<ChunkCursor> queue = new PriorityQueue<>();
-    for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
-      StringFile file = chunks.get(chunkIndex).getIds();
-      StringIndex index = StringCursor.readIndex(task.getStorage(), file.getName(), file);
-      StringCursor cursor = new StringCursor(task.getStorage(), file.getName(), index, windowBytes);
-      if (cursor.seekString(firstString)) {
-        queue.add(new ChunkCursor(chunkIndex, cursor));
-      }
-    }
-    return queue;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,6 +87,32 @@ class StringIdsTest {
         .hasSizeGreaterThan(1)
         .anyMatch(file -> file.getBlockCount() > 3);
     assertDictionary(graph, ids, random);
+  }
+
+  @Test
+  void manyTasksMergeIdsAndPositionsInTwoLevels() throws IOException {
+    Random random = new Random(4);
+    List<String> ids = createSortedIds(random, 4000);
+    List<int[]> edges =
+        IntStream.range(0, 8000)
+            .mapToObj(_ -> new int[] {random.nextInt(ids.size()), random.nextInt(ids.size()), 1})
+            .toList();
+    TestCluster cluster = new TestCluster();
+    InputSpec input = writeGraph(cluster, InputSpec.newBuilder(), edges, ids);
+    Map<String, ByteString> expected =
+        cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS));
+    List<String> stageNames = new ArrayList<>();
+    cluster.stageListener = stage -> stageNames.add(stage.getName());
+    cluster.threadCount = 300;
+    cluster.taskMemoryBytes = 2500;
+    cluster.useRemoteStorage();
+
+    PreparedGraph actual = cluster.prepareGraph(input, REQUIREMENTS);
+
+    assertThat(cluster.readSections(actual)).isEqualTo(expected);
+    assertDictionary(cluster.openGraph(actual), ids, random);
+    assertThat(stageNames)
+        .containsSequence("merge string ids", "sort string ids", "merge runs", "number edges");
   }
 
   @Test
