@@ -118,9 +118,13 @@ public final class CandidateTable implements AutoCloseable {
     int start = (int) (startIndex - firstIndex);
     int end = (int) (endIndex - firstIndex);
     int endWord = Math.ceilDiv(end, Long.SIZE);
-    long keys = scratch.reserveLongs(2L * (end - start));
-    int count = 0;
+    long maxCount = 0;
     for (int word = start >>> 6; word < endWord; word++) {
+      maxCount += Long.bitCount(getLong(changedBits, word));
+    }
+    long keys = scratch.reserveLongs(2 * maxCount);
+    int count = 0;
+    for (int word = start >>> 6; word < endWord && count < maxCount; word++) {
       long wordIndex = firstIndex + (long) word * Long.SIZE;
       for (long bits = takeChangedBits(word, start, end); bits != 0; bits &= bits - 1) {
         setLong(keys, count++, wordIndex + Long.numberOfTrailingZeros(bits));

@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 
@@ -15,6 +16,7 @@ public final class MonotoneReader extends CombinedReader {
   // Between partitions, this many results are absent.
   private int clearedCount;
   private int capacity;
+  private @Nullable Partition currentPartition;
   private int vertexCount;
   private long firstIndex;
   private long bounds;
@@ -42,21 +44,54 @@ public final class MonotoneReader extends CombinedReader {
     }
   }
 
-  /** Offers {@code rank} to the vertices of a bitmap word. */
-  public void offerWord(int word, long vertexBits, long rank) {
-    long received = getLong(receivedBits, word);
-    for (long bits = vertexBits & received; bits != 0; bits &= bits - 1) {
-      offerRank(word * Long.SIZE + Long.numberOfTrailingZeros(bits), rank);
+  /**
+   * Offers {@code rank} to each vertex whose bit is set, counting from {@code firstBit}, below 64.
+   */
+  public void offerBitmap(long bitmap, int firstBit, long rank) {
+    long[] settled = getSettledWords(rank);
+    for (int word = 0; word < settled.length; word++) {
+      long vertexBits =
+          getLong(bitmap, word) >>> firstBit
+              | getLong(bitmap, word + 1) << 1 << (Long.SIZE - 1 - firstBit);
+      long offered = vertexBits & getVertexMask(word) & ~settled[word];
+      settled[word] |= offered;
+      long received = getLong(receivedBits, word);
+      for (long bits = offered & received; bits != 0; bits &= bits - 1) {
+        offerRank(word * Long.SIZE + Long.numberOfTrailingZeros(bits), rank);
+      }
+      acceptWord(word, selectImprovable(word, offered & ~received, rank), rank);
     }
-    acceptRank(word, selectImprovable(word, vertexBits & ~received, rank), rank);
   }
 
   /** Writes a bitmap of the vertices whose property {@code rank} improves. */
   public void findImprovable(long rank, long bitmap) {
-    for (int start = 0; start < vertexCount; start += Long.SIZE) {
-      long vertexBits = -1L >>> -Math.min(Long.SIZE, vertexCount - start);
-      setLong(bitmap, start >>> 6, selectImprovable(start >>> 6, vertexBits, rank));
+    long[] settled = getSettledWords(rank);
+    for (int word = 0; word < settled.length; word++) {
+      long improvable = selectImprovable(word, getVertexMask(word) & ~settled[word], rank);
+      settled[word] = ~improvable;
+      setLong(bitmap, word, improvable);
     }
+  }
+
+  /**
+   * Delivers {@code rank} to the vertices of {@code bitmap}, as their first and improving message.
+   */
+  public void acceptBitmap(long bitmap, long rank) {
+    long[] settled = getSettledWords(rank);
+    for (int word = 0; word < settled.length; word++) {
+      settled[word] |= getLong(bitmap, word);
+      acceptWord(word, getLong(bitmap, word), rank);
+    }
+  }
+
+  private long[] getSettledWords(long rank) {
+    return Objects.requireNonNull(currentPartition)
+        .getSettledVertices(channel.index())
+        .selectRank(rank);
+  }
+
+  private long getVertexMask(int word) {
+    return -1L >>> (Long.SIZE - Math.min(Long.SIZE, vertexCount - word * Long.SIZE));
   }
 
   /** Returns the vertices of a bitmap word whose property {@code rank} improves. */
@@ -70,10 +105,7 @@ public final class MonotoneReader extends CombinedReader {
     return improvable;
   }
 
-  /**
-   * Delivers {@code rank} to the vertices of a bitmap word, as their first and improving message.
-   */
-  public void acceptRank(int word, long vertexBits, long rank) {
+  private void acceptWord(int word, long vertexBits, long rank) {
     long message = monotone.toBits(rank);
     long block = results + (long) word * Long.SIZE * Long.BYTES;
     for (long bits = vertexBits; bits != 0; bits &= bits - 1) {
@@ -84,6 +116,7 @@ public final class MonotoneReader extends CombinedReader {
 
   @Override
   void readInput(Partition partition, ChannelInput input, long values) {
+    currentPartition = partition;
     vertexCount = partition.getTopology().getVertexCount();
     if (vertexCount > clearedCount) {
       clearedCount = 0;

@@ -23,6 +23,7 @@ public final class Partition implements AutoCloseable {
   private final Outbox[] outboxes;
   private final List<BytesColumn> bytesColumns = new ArrayList<>();
   private final @Nullable ModeHistory[] modeHistories;
+  private final @Nullable SettledVertices[] settledVertices;
   private PartitionResult result = new PartitionResult(new long[0], 0, 0);
   private int activeVertexCount;
   private int computeCount;
@@ -48,6 +49,7 @@ public final class Partition implements AutoCloseable {
             (columnCount * vertexCount + bitmapCount * getWordCount()) * Long.BYTES);
     this.activeBits = getColumnAddress((int) columnCount);
     this.modeHistories = new ModeHistory[channels.size()];
+    this.settledVertices = new SettledVertices[channels.size()];
     this.outboxes = new Outbox[channels.size()];
     for (int property = 0; property < propertyCount; property++) {
       NativeMemory.fillLongs(getColumnAddress(property), vertexCount, 0);
@@ -192,6 +194,15 @@ public final class Partition implements AutoCloseable {
       modeHistories[channel] = history;
     }
     return history;
+  }
+
+  SettledVertices getSettledVertices(int channel) {
+    SettledVertices settled = settledVertices[channel];
+    if (settled == null) {
+      settled = new SettledVertices(getWordCount());
+      settledVertices[channel] = settled;
+    }
+    return settled;
   }
 
   long getActiveBitsAddress() {

@@ -88,10 +88,10 @@ final class FrontierBitmap implements AutoCloseable {
                   words.getAddress(),
                   found + (long) wordCount * Long.BYTES));
     }
-    for (int word = 0; word < wordCount; word++) {
-      if (bestRank == worstRank) {
-        reader.acceptRank(word, getLong(found, word), bestRank);
-      } else {
+    if (bestRank == worstRank) {
+      reader.acceptBitmap(found, bestRank);
+    } else {
+      for (int word = 0; word < wordCount; word++) {
         for (long bits = getLong(found, word); bits != 0; bits &= bits - 1) {
           int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
           edgeLists.forEach(edges -> reader.offerRank(vertex, searchMixedRow(edges, vertex)));

@@ -17,7 +17,7 @@ import org.lorvik.engine.proto.ShardAssignment;
  * One shard's outgoing messages of one channel and part type, as numbered lists. Each list is
  * sorted by key, so any run of target partitions gets one slice of it, and is one chunk of the log.
  */
-final class MessageStream {
+final class MessageStream implements PartStream {
   // The packed form of this many messages fits in a part, even if no value shrinks.
   private static final int MAX_PART_COUNT = Part.MAX_VALUE_COUNT / 2;
 
@@ -61,7 +61,8 @@ final class MessageStream {
     }
   }
 
-  void replayLists(LogSegment segment) {
+  @Override
+  public void replayLists(LogSegment segment) {
     int[] loggedIndexes =
         IntStream.range(0, lists.length)
             .filter(index -> segment.hasChunk(type.getChunkKey(index, channel)))
@@ -78,7 +79,8 @@ final class MessageStream {
   }
 
   /** Adds the parts for {@code target}, in list order. Every target gets the whole frontier. */
-  void planParts(ShardAssignment target, List<Part.Builder> parts) {
+  @Override
+  public void planParts(ShardAssignment target, List<Part.Builder> parts) {
     if (!hasMessages) {
       return;
     }
@@ -114,7 +116,8 @@ final class MessageStream {
     }
   }
 
-  void clearMessages() {
+  @Override
+  public void clearMessages() {
     if (hasMessages) {
       hasMessages = false;
       Arrays.fill(lists, null);

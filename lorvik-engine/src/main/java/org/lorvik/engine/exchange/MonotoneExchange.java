@@ -61,10 +61,11 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   // partitions.
   private final MessageStream candidates;
   private final MessageStream frontier;
-  private final MessageStream targets;
-  private final SparseInbox targetInbox;
+  private final TargetBitmaps targets;
+  // Valid during a superstep.
+  private List<Part> receivedTargets = List.of();
   private @Nullable FrontierBitmap receivedFrontier;
-  private boolean hasReceivedTargets;
+
   private boolean hasUnconsumedEncoding;
 
   MonotoneExchange(ExchangeContext context, BoundChannel boundChannel, ShardAssignment shard) {
@@ -95,13 +96,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
         new MessageStream(
             context, channelIndex, Part.Type.CANDIDATES, coversGraph ? slices.size() : groupCount);
     this.frontier = new MessageStream(context, channelIndex, Part.Type.FRONTIER, groupCount);
-    this.targets =
-        new MessageStream(
-            context,
-            channelIndex,
-            Part.Type.TARGETS,
-            coversGraph ? TargetBitmaps.getListCount(context) : 0);
-    this.targetInbox = new SparseInbox(context, KeySpace.INDEX, shard);
+    this.targets = new TargetBitmaps(context, channelIndex);
     this.table =
         coversGraph
             ? new CandidateTable(channel, 0, (int) vertexCount, true)
@@ -109,7 +104,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
                 channel, firstIndex, Math.toIntExact(endIndex - firstIndex), false);
   }
 
-  List<MessageStream> getStreams() {
+  List<PartStream> getStreams() {
     return List.of(candidates, frontier, targets);
   }
 
@@ -162,9 +157,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   void receiveParts(Function<Part.Type, List<Part>> parts) {
     List<Part> candidateParts = parts.apply(Part.Type.CANDIDATES);
     List<Part> frontierParts = parts.apply(Part.Type.FRONTIER);
-    List<Part> targetParts = parts.apply(Part.Type.TARGETS);
-    hasReceivedTargets = !targetParts.isEmpty();
-    targetInbox.receiveParts(targetParts);
+    receivedTargets = parts.apply(Part.Type.TARGETS);
     hasUnconsumedEncoding = false;
     closeFrontier();
     receivedFrontier =
@@ -186,7 +179,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   boolean mayHaveCandidates(PartitionTopology topology) {
     long start = topology.getFirstVertexIndex();
     return receivedFrontier != null
-        || hasReceivedTargets
+        || !receivedTargets.isEmpty()
         || table.mayHaveChanges(start, start + topology.getVertexCount());
   }
 
@@ -196,25 +189,15 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     if (bitmap != null) {
       CompilationBarrier.runSeparately(() -> bitmap.pullMessages(partition, reader, scratch));
     }
-    if (hasReceivedTargets) {
-      int partitionIndex = partition.getTopology().getPartition() - firstPartition;
-      List<MessageRun> runs = new ArrayList<>();
-      targetInbox.addRun(partitionIndex, partition.getTopology(), runs);
-      for (MessageRun run : runs) {
-        CompilationBarrier.runSeparately(
-            () ->
-                TargetBitmaps.offerMessages(
-                    run, partition.getTopology(), channel, reader, scratch));
-      }
+    if (!receivedTargets.isEmpty()) {
+      CompilationBarrier.runSeparately(
+          () ->
+              TargetBitmaps.offerParts(
+                  receivedTargets, partition.getTopology(), channel, reader, scratch));
     }
     long start = partition.getTopology().getFirstVertexIndex();
     reader.offerMessages(
         table.drainMessages(start, start + partition.getTopology().getVertexCount(), scratch));
-  }
-
-  /** Frees a partition's input. */
-  void clearInput(int partitionIndex) {
-    targetInbox.clearPartition(partitionIndex);
   }
 
   @Override
@@ -238,18 +221,17 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   }
 
   private void markTargets(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
-    try (TargetBitmaps bitmaps = new TargetBitmaps(context)) {
-      context.executor.runLoop(
-          indexes.length,
-          (threadIndex, position) -> {
-            Partition partition = partitions[indexes[position]];
-            channel.markTargets(
-                partition.getTopology(),
-                getSenders(partition).listSenders(context.scratches[threadIndex]).getFirst(),
-                bitmaps.getBitmap(threadIndex));
-          });
-      bitmaps.addLists(getSenders(partitions[indexes[0]]).getCommonValue(), targets, segment);
-    }
+
+    context.executor.runLoop(
+        indexes.length,
+        (threadIndex, position) -> {
+          Partition partition = partitions[indexes[position]];
+          channel.markTargets(
+              partition.getTopology(),
+              getSenders(partition).listSenders(context.scratches[threadIndex]).getFirst(),
+              targets.getBitmap(threadIndex));
+        });
+    targets.mergeBitmaps(getSenders(partitions[indexes[0]]).getCommonValue(), segment);
   }
 
   private SenderSet getSenders(Partition partition) {

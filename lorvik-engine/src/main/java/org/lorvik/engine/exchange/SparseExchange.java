@@ -27,7 +27,7 @@ final class SparseExchange implements AutoCloseable {
   // messages.
   private final MessageStream indexStream;
   private final MessageStream idStream;
-  private final List<MessageStream> streams = new ArrayList<>();
+  private final List<PartStream> streams = new ArrayList<>();
   private final SparseInbox indexInbox;
   private final SparseInbox idInbox;
   // Messages within a partition are neither sorted, sent nor logged.
@@ -90,7 +90,7 @@ final class SparseExchange implements AutoCloseable {
   }
 
   void clearOutgoingMessages() {
-    streams.forEach(MessageStream::clearMessages);
+    streams.forEach(PartStream::clearMessages);
   }
 
   /** Distributes this channel's share of {@code parts}, which are in source partition order. */
@@ -126,9 +126,6 @@ final class SparseExchange implements AutoCloseable {
     localLists[partitionIndex].clearMessages();
     indexInbox.clearPartition(partitionIndex);
     idInbox.clearPartition(partitionIndex);
-    if (monotone != null) {
-      monotone.clearInput(partitionIndex);
-    }
   }
 
   /** Drops undelivered input and the history of what was sent. */

@@ -4,11 +4,10 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.KeySpace;
-import org.lorvik.engine.compute.MessageList;
-import org.lorvik.engine.compute.MessageRun;
 import org.lorvik.engine.compute.MonotoneChannel;
 import org.lorvik.engine.compute.MonotoneReader;
 import org.lorvik.engine.compute.PartitionTopology;
@@ -16,109 +15,150 @@ import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
 
 /**
  * The vertices that one shard's senders reach in a superstep in which all sent the same value. Each
  * thread marks them in a bitmap of its own, which fits in the cache and needs no atomic operation.
  *
- * <p>A list has two messages for each non-zero word of each target partition's bitmap, both keyed
- * by the word's first vertex: the bits, and then the value.
+ * <p>The log chunk has the value and then the whole bitmap. A part has the value and a range of
+ * words.
  */
-final class TargetBitmaps implements AutoCloseable {
-  private static final int PARTITIONS_PER_LIST = 64;
-
+final class TargetBitmaps implements PartStream {
   private final ExchangeContext context;
-  private final int wordCount;
-  private final @Nullable NativeBuffer[] bitmaps;
+  private final int channel;
+  private final @Nullable NativeBuffer[] threadBitmaps;
+  private @Nullable NativeBuffer union;
 
-  TargetBitmaps(ExchangeContext context) {
+  TargetBitmaps(ExchangeContext context, int channel) {
     this.context = context;
-    // A partition's last word may start in the graph's last word.
-    this.wordCount = Math.toIntExact(context.graph.getVertexCount() / Long.SIZE + 2);
-    this.bitmaps = new NativeBuffer[context.executor.getThreadCount()];
+    this.channel = channel;
+    this.threadBitmaps = new NativeBuffer[context.executor.getThreadCount()];
   }
 
-  static int getListCount(ExchangeContext context) {
-    return Math.ceilDiv(context.graph.getPartitionCount(), PARTITIONS_PER_LIST);
-  }
-
-  /**
-   * Offers one partition's received messages. Consecutive ones with equal values are merged first.
-   */
-  static void offerMessages(
-      MessageRun run,
+  /** Offers one partition's share of {@code parts}, merging consecutive ones with equal values. */
+  static void offerParts(
+      List<Part> parts,
       PartitionTopology topology,
       MonotoneChannel channel,
       MonotoneReader reader,
       ScratchBuffer scratch) {
-    int wordCount = Math.ceilDiv(topology.getVertexCount(), Long.SIZE);
+    long firstIndex = topology.getFirstVertexIndex();
+    int firstWord = (int) (firstIndex >>> 6);
+    int wordCount = topology.getVertexCount() / Long.SIZE + 2;
     long words = scratch.reserveLongs(wordCount);
-    for (int index = 0; index < run.count(); ) {
+    for (int index = 0; index < parts.size(); ) {
       NativeMemory.fillLongs(words, wordCount, 0);
-      long value = getLong(run.values(), index + 1);
-      for (; index < run.count() && getLong(run.values(), index + 1) == value; index += 2) {
-        int word = (int) (getLong(run.keys(), index) - topology.getFirstVertexIndex()) >>> 6;
-        setLong(words, word, getLong(words, word) | getLong(run.values(), index));
+      long value = getLong(parts.get(index).data(), 0);
+      for (; index < parts.size() && getLong(parts.get(index).data(), 0) == value; index++) {
+        Part part = parts.get(index);
+        int start = Math.max(firstWord, part.offset());
+        mergeWords(
+            part.data() + (1L + start - part.offset()) * Long.BYTES,
+            words + (long) (start - firstWord) * Long.BYTES,
+            Math.min(firstWord + wordCount, part.offset() + part.count()) - start);
       }
-      for (int word = 0; word < wordCount; word++) {
-        reader.offerWord(word, getLong(words, word), channel.toRank(value));
-      }
+      reader.offerBitmap(words, (int) firstIndex & (Long.SIZE - 1), channel.toRank(value));
     }
   }
 
-  /** Returns the address of a thread's bitmap, which is empty at the first call. */
+  /** Returns the address of a thread's bitmap, which is empty at a delivery's first call. */
   long getBitmap(int threadIndex) {
-    NativeBuffer bitmap = bitmaps[threadIndex];
+    NativeBuffer bitmap = threadBitmaps[threadIndex];
     if (bitmap == null) {
-      bitmap = context.pool.acquireBuffer((long) wordCount * Long.BYTES);
-      bitmaps[threadIndex] = bitmap;
-      NativeMemory.fillLongs(bitmap.getAddress(), wordCount, 0);
+      bitmap = acquireBitmap();
+      threadBitmaps[threadIndex] = bitmap;
+      NativeMemory.fillLongs(bitmap.getAddress(), 1 + getWordCount(), 0);
     }
-    return bitmap.getAddress();
+    return bitmap.getAddress() + Long.BYTES;
   }
 
-  /** Adds the union of the bitmaps to {@code stream}. */
-  void addLists(long value, MessageStream stream, @Nullable LogSegment segment) {
-    long[] addresses =
-        Arrays.stream(bitmaps)
-            .filter(Objects::nonNull)
-            .mapToLong(NativeBuffer::getAddress)
-            .toArray();
-    long[] firstIndexes = context.getFirstKeys(KeySpace.INDEX);
+  /** Merges the threads' bitmaps for sending, and logs the result if given a segment. */
+  void mergeBitmaps(long value, @Nullable LogSegment segment) {
+    for (NativeBuffer bitmap : threadBitmaps) {
+      if (bitmap != null && union == null) {
+        union = bitmap;
+      } else if (bitmap != null && union != null) {
+        mergeWords(bitmap.getAddress(), union.getAddress(), 1 + getWordCount());
+      }
+    }
+    NativeBuffer result = Objects.requireNonNull(union);
+    setLong(result.getAddress(), 0, value);
+    if (segment != null) {
+      segment.addChunk(getChunkKey(), result.createSlice(0, result.getSize()));
+    }
+  }
+
+  @Override
+  public void replayLists(LogSegment segment) {
+    // The loop converts a failed read as every other replay does.
     context.executor.runLoop(
-        getListCount(context),
-        (_, listIndex) -> {
-          MessageList list = stream.getOwnList(listIndex);
-          int end = Math.min(firstIndexes.length - 1, (listIndex + 1) * PARTITIONS_PER_LIST);
-          for (int partition = listIndex * PARTITIONS_PER_LIST; partition < end; partition++) {
-            addWords(addresses, firstIndexes[partition], firstIndexes[partition + 1], value, list);
-          }
-          stream.addList(listIndex, list, segment);
+        segment.hasChunk(getChunkKey()) ? 1 : 0,
+        (threadIndex, _) -> {
+          long chunk = segment.readChunk(getChunkKey(), context.scratches[threadIndex]);
+          NativeBuffer bitmap = acquireBitmap();
+          threadBitmaps[threadIndex] = bitmap;
+          union = bitmap;
+          NativeMemory.copyBytes(chunk, bitmap.getAddress(), bitmap.getSize());
         });
   }
 
   @Override
-  public void close() {
-    Arrays.stream(bitmaps).filter(Objects::nonNull).forEach(NativeBuffer::close);
+  public void planParts(ShardAssignment target, List<Part.Builder> parts) {
+    if (union == null) {
+      return;
+    }
+    long source = union.getAddress();
+    long[] firstIndexes = context.getFirstKeys(KeySpace.INDEX);
+    long endIndex = firstIndexes[target.getFirstPartition() + target.getPartitionCount()];
+    int endWord = (int) Math.ceilDiv(endIndex, Long.SIZE);
+    for (int word = (int) (firstIndexes[target.getFirstPartition()] >>> 6);
+        word < endWord;
+        word += Part.MAX_VALUE_COUNT) {
+      int firstWord = word;
+      parts.add(
+          () ->
+              buildPayload(source, firstWord, Math.min(Part.MAX_VALUE_COUNT, endWord - firstWord)));
+    }
   }
 
-  private static void addWords(
-      long[] addresses, long startIndex, long endIndex, long value, MessageList list) {
-    for (long index = startIndex; index < endIndex; index += Long.SIZE) {
-      int word = (int) (index >>> 6);
-      long low = 0;
-      long high = 0;
-      for (long bitmap : addresses) {
-        low |= getLong(bitmap, word);
-        high |= getLong(bitmap, word + 1);
+  @Override
+  public void clearMessages() {
+    union = null;
+    for (NativeBuffer bitmap : threadBitmaps) {
+      if (bitmap != null) {
+        bitmap.close();
       }
-      // Shift distances are modulo 64.
-      long bits =
-          (low >>> index | high << 1 << ~index) & -1L >>> -Math.min(Long.SIZE, endIndex - index);
-      if (bits != 0) {
-        list.addMessage(index, bits);
-        list.addMessage(index, value);
-      }
+    }
+    Arrays.fill(threadBitmaps, null);
+  }
+
+  private NativeBuffer buildPayload(long source, int firstWord, int count) {
+    NativeBuffer payload =
+        Part.createPayload(
+            context.pool, Part.Type.TARGETS, channel, firstWord, count, (1L + count) * Long.BYTES);
+    long data = payload.getAddress() + Part.HEADER_BYTES;
+    setLong(data, 0, getLong(source, 0));
+    NativeMemory.copyBytes(
+        source + (1L + firstWord) * Long.BYTES, data + Long.BYTES, (long) count * Long.BYTES);
+    return payload;
+  }
+
+  private NativeBuffer acquireBitmap() {
+    return context.pool.acquireBuffer((1L + getWordCount()) * Long.BYTES);
+  }
+
+  private int getWordCount() {
+    return Math.toIntExact(Math.ceilDiv(context.graph.getVertexCount(), Long.SIZE));
+  }
+
+  private long getChunkKey() {
+    return Part.Type.TARGETS.getChunkKey(0, channel);
+  }
+
+  private static void mergeWords(long source, long target, int count) {
+    for (int word = 0; word < count; word++) {
+      setLong(target, word, getLong(target, word) | getLong(source, word));
     }
   }
 }
