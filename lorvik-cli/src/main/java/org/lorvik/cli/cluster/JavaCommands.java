@@ -141,6 +141,11 @@ public final class JavaCommands {
                 // for rare.
                 "-XX:CompileCommand=quiet",
                 "-XX:CompileCommand=inline,org.lorvik.engine.compute.VertexCursor::*",
+                "-XX:CompileCommand=inline,*::computeVertex",
+                // Each inlined copy of these delays the compilation of the hot loops.
+                "-XX:CompileCommand=dontinline,org.lorvik.engine.compute.VertexCursor::<init>",
+                "-XX:CompileCommand=dontinline,org.lorvik.engine.memory.NativeMemory::fillLongs",
+                "-XX:CompileCommand=dontinline,org.lorvik.engine.memory.BufferPool::*",
                 "-XX:+UseSerialGC",
                 // Without polls in long loops, a collection would stop the heartbeats until they
                 // end.

@@ -35,25 +35,34 @@ public final class SenderSet {
     return commonValue;
   }
 
-  public int getWordCount() {
-    return wordCount;
-  }
-
-  /** Returns 64 bits of the bitmap. */
-  public long getWord(int index) {
-    return getLong(bitmap, index);
+  /**
+   * Adds the bitmap to that of the whole graph, in which the partition starts at {@code
+   * firstIndex}.
+   */
+  public void markSenders(long graphBitmap, long firstIndex) {
+    long target = graphBitmap + firstIndex / Long.SIZE * Long.BYTES;
+    int shift = (int) (firstIndex % Long.SIZE);
+    long carry = 0;
+    for (int word = 0; word <= wordCount; word++) {
+      long localBits = word < wordCount ? getLong(bitmap, word) : 0;
+      long bits = localBits << shift | carry;
+      carry = localBits >>> 1 >>> (Long.SIZE - 1 - shift);
+      if (bits != 0) {
+        setLong(target, word, getLong(target, word) | bits);
+      }
+    }
   }
 
   /** Returns the local vertex and the value of every call. {@code scratch} holds the first run. */
   public List<MessageRun> listSenders(ScratchBuffer scratch) {
     int count = 0;
     for (int word = 0; word < wordCount; word++) {
-      count += Long.bitCount(getWord(word));
+      count += Long.bitCount(getLong(bitmap, word));
     }
     long keys = scratch.reserveLongs(2L * count);
     long values = keys + (long) count * Long.BYTES;
     for (int word = 0, index = 0; index < count; word++) {
-      for (long bits = getWord(word); bits != 0; bits &= bits - 1) {
+      for (long bits = getLong(bitmap, word); bits != 0; bits &= bits - 1) {
         setLong(keys, index++, (long) word * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
     }

@@ -31,9 +31,10 @@ import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
- * One shard's sendToNeighbors calls on a monotone channel. A partition either pushes its values
- * along its edges into the shard's {@link CandidateTable}, or joins the {@link FrontierBitmap}.
- * Each way delivers the same improving messages, so the choice may depend on the placement.
+ * One shard's sendToNeighbors calls on a monotone channel. It pushes their values along the edges
+ * into its {@link CandidateTable}, or, if all are equal, sends a bitmap of the senders or of their
+ * targets. Each way delivers the same improving messages, so the choice may depend on the
+ * placement.
  */
 final class MonotoneExchange implements CandidateSource, AutoCloseable {
   // A table or a bitmap of the whole graph pays only in a shard with enough edges for its size.
@@ -52,7 +53,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private final ExchangeContext context;
   private final int channelIndex;
   private final MonotoneChannel channel;
-  private final int firstPartition;
+
   private final boolean canBroadcast;
   private final CandidateTable table;
   // The vertices of other shards in the table.
@@ -60,8 +61,8 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   // A list per slice of a table that covers the graph, and otherwise per group of source
   // partitions.
   private final MessageStream candidates;
-  private final MessageStream frontier;
-  private final TargetBitmaps targets;
+  private final BitmapStream frontier;
+  private final BitmapStream targets;
   // Valid during a superstep.
   private List<Part> receivedTargets = List.of();
   private @Nullable FrontierBitmap receivedFrontier;
@@ -73,7 +74,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     this.channelIndex = boundChannel.index();
     this.channel = Objects.requireNonNull(boundChannel.monotone());
     int endPartition = shard.getFirstPartition() + shard.getPartitionCount();
-    this.firstPartition = shard.getFirstPartition();
+
     long firstIndex = context.getFirstKeys(KeySpace.INDEX)[shard.getFirstPartition()];
     long endIndex = context.getFirstKeys(KeySpace.INDEX)[endPartition];
     SectionTable edges = context.graph.getAdjacencyTable(EdgeDirection.OUT);
@@ -95,8 +96,9 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     this.candidates =
         new MessageStream(
             context, channelIndex, Part.Type.CANDIDATES, coversGraph ? slices.size() : groupCount);
-    this.frontier = new MessageStream(context, channelIndex, Part.Type.FRONTIER, groupCount);
-    this.targets = new TargetBitmaps(context, channelIndex);
+    this.frontier =
+        new BitmapStream(context, channelIndex, Part.Type.FRONTIER, firstIndex, endIndex);
+    this.targets = new BitmapStream(context, channelIndex, Part.Type.TARGETS, 0, vertexCount);
     this.table =
         coversGraph
             ? new CandidateTable(channel, 0, (int) vertexCount, true)
@@ -128,11 +130,21 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     }
     hasUnconsumedEncoding = true;
     table.markDrained();
-    boolean isBroadcast = canBroadcast && (denseChannels >>> channelIndex & 1) != 0;
-    if (!isBroadcast && shouldMarkTargets(partitions, indexes)) {
+    if (canBroadcast && (denseChannels >>> channelIndex & 1) != 0) {
+      for (int index : indexes) {
+        getSenders(partitions[index])
+            .markSenders(
+                frontier.getBitmap(0), partitions[index].getTopology().getFirstVertexIndex());
+      }
+      frontier.mergeBitmaps(getSenders(partitions[indexes[0]]).getCommonValue(), segment);
+    } else if (shouldMarkTargets(partitions, indexes)) {
       markTargets(partitions, indexes, segment);
-      return;
+    } else {
+      pushCandidates(partitions, indexes, segment);
     }
+  }
+
+  private void pushCandidates(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
     context.executor.runLoop(
         Math.ceilDiv(indexes.length, GROUP_LENGTH),
         (threadIndex, group) -> {
@@ -141,7 +153,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
           for (int position = group * GROUP_LENGTH; position < end; position++) {
             members.add(partitions[indexes[position]]);
           }
-          encodeGroup(threadIndex, group, members, isBroadcast, segment);
+          encodeGroup(threadIndex, group, members, segment);
         });
     int[] changedSlices =
         IntStream.range(0, slices.size())
@@ -192,7 +204,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     if (!receivedTargets.isEmpty()) {
       CompilationBarrier.runSeparately(
           () ->
-              TargetBitmaps.offerParts(
+              BitmapStream.offerParts(
                   receivedTargets, partition.getTopology(), channel, reader, scratch));
     }
     long start = partition.getTopology().getFirstVertexIndex();
@@ -239,32 +251,22 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   }
 
   private void encodeGroup(
-      int threadIndex,
-      int group,
-      List<Partition> members,
-      boolean isBroadcast,
-      @Nullable LogSegment segment) {
+      int threadIndex, int group, List<Partition> members, @Nullable LogSegment segment) {
+
     // This list stays empty if the table covers the graph.
     MessageList others =
         table.coversGraph() ? new MessageList(context.pool) : candidates.getOwnList(group);
     CandidateBatch batch =
         new CandidateBatch(channel, table, others, context.scratches[threadIndex]);
     for (Partition partition : members) {
-      Outbox outbox = partition.getOutbox(channelIndex);
-      if (isBroadcast && outbox.getFrontierSize() > 0) {
-        FrontierBitmap.encodeSenders(
-            partition.getTopology(), outbox.getSenders(), frontier.getOwnList(group));
-      } else {
-        for (MessageRun senders :
-            outbox.getSenders().listSenders(context.secondScratches[threadIndex])) {
-          channel.pushValues(partition.getTopology(), senders, batch);
-        }
+
+      for (MessageRun senders :
+          getSenders(partition).listSenders(context.secondScratches[threadIndex])) {
+        channel.pushValues(partition.getTopology(), senders, batch);
       }
     }
     batch.flushCandidates();
-    if (isBroadcast) {
-      frontier.addList(group, frontier.getOwnList(group), segment);
-    }
+
     if (others.getCount() > 0) {
       context.sorters[threadIndex].sortMessages(
           others, (left, right) -> channel.toRank(left) <= channel.toRank(right) ? left : right);

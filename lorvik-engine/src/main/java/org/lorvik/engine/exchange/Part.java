@@ -40,10 +40,10 @@ record Part(Type type, int channel, int offset, int count, long data) {
     /** The same as INDEX_MESSAGES, from sendToNeighbors on a monotone channel. */
     CANDIDATES,
     /**
-     * The vertices that sent on a monotone channel, in the same form; see {@link FrontierBitmap}.
+     * A bitmap of the vertices that sent one value on a monotone channel; see {@link BitmapStream}.
      */
     FRONTIER,
-    /** The vertices that get one common value on a monotone channel; see {@link TargetBitmaps}. */
+    /** The same for the vertices that they reach. */
     TARGETS;
 
     boolean hasSlotValues() {

@@ -1,6 +1,8 @@
 package org.lorvik.engine.program;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.DoubleGlobal;
 import org.lorvik.api.LongGlobal;
@@ -18,6 +20,8 @@ public final class RecordBuilder extends SuperstepValues implements Master {
   private static final int SPARSE_COST_FACTOR = 16;
   // A pushed candidate costs about as much as this many edges searched in a frontier bitmap.
   private static final int PUSH_COST_FACTOR = 8;
+  // One more search visits only the vertices that the last one missed, which are usually few.
+  private static final int EXTENSION_FACTOR = 512;
 
   private final ProgramClass.Instance instance;
   private final SuperstepRecord.Builder record = SuperstepRecord.newBuilder();
@@ -43,7 +47,8 @@ public final class RecordBuilder extends SuperstepValues implements Master {
       builder.record.putAllSummary(previous.getSummaryMap());
     }
     builder.reduceAggregates(reports);
-    builder.chooseEncodings(reports);
+    builder.chooseEncodings(
+        previous == null ? SuperstepRecord.getDefaultInstance() : previous, reports);
     builder.runMaster();
     if (!builder.record.getActivatesAllVertices()
         && reports.stream()
@@ -95,7 +100,7 @@ public final class RecordBuilder extends SuperstepValues implements Master {
     }
   }
 
-  private void chooseEncodings(List<ShardReport> reports) {
+  private void chooseEncodings(SuperstepRecord previous, List<ShardReport> reports) {
     List<ChannelSpec> channels = instance.schema().getChannels();
     long graphSize = getGraphVertexCount() + getGraphEdgeCount();
     for (int channel = 0; channel < channels.size(); channel++) {
@@ -110,10 +115,34 @@ public final class RecordBuilder extends SuperstepValues implements Master {
                   / (channels.get(channel).monotone() == null
                       ? SPARSE_COST_FACTOR
                       : PUSH_COST_FACTOR);
-      if (frontierSize > threshold) {
-        record.setDenseChannels(record.getDenseChannels() | 1L << channel);
+      long channelBit = 1L << channel;
+      boolean isDense = frontierSize > threshold;
+      if (channels.get(channel).monotone() != null) {
+        boolean canExtend =
+            (previous.getDenseChannels() & ~previous.getExtendedDenseChannels() & channelBit) != 0;
+        if (!hasCommonValue(reports, channel)) {
+          isDense = false;
+        } else if (!isDense && canExtend && frontierSize > threshold / EXTENSION_FACTOR) {
+          isDense = true;
+          record.setExtendedDenseChannels(record.getExtendedDenseChannels() | channelBit);
+        }
+      }
+      if (isDense) {
+        record.setDenseChannels(record.getDenseChannels() | channelBit);
       }
     }
+  }
+
+  private static boolean hasCommonValue(List<ShardReport> reports, int channel) {
+    Set<Long> values = new HashSet<>();
+    for (ShardReport report : reports) {
+      if ((report.getMixedChannels() >>> channel & 1) != 0) {
+        return false;
+      } else if (report.getFrontierSizes(channel) > 0) {
+        values.add(report.getCommonValues(channel));
+      }
+    }
+    return values.size() == 1;
   }
 
   private void runMaster() {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.compute.FrontierReports;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
@@ -210,14 +211,7 @@ final class Shard implements AutoCloseable {
           .setHasActiveVertex(report.getHasActiveVertex() || partition.hasActiveVertex())
           .addComputeCounts(contents.getComputeCount(index));
     }
-    for (int channel = 0; channel < context.channels.size(); channel++) {
-      long frontierSize = 0;
-      for (Partition partition : partitions) {
-        frontierSize += partition.getOutbox(channel).getFrontierSize();
-        report.setHasOutbox(report.getHasOutbox() || !partition.getOutbox(channel).isEmpty());
-      }
-      report.addFrontierSizes(frontierSize);
-    }
+    FrontierReports.addFrontiers(context.channels, partitions, report);
     return report.build();
   }
 }

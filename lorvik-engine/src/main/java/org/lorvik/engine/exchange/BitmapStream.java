@@ -18,21 +18,30 @@ import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
- * The vertices that one shard's senders reach in a superstep in which all sent the same value. Each
- * thread marks them in a bitmap of its own, which fits in the cache and needs no atomic operation.
+ * A bitmap of vertices that one shard sends with one value on a monotone channel: its senders as
+ * FRONTIER parts for every shard, or the vertices that they reach as TARGETS parts for their
+ * owners. Each thread marks them in a bitmap of its own, which needs no atomic operation.
  *
  * <p>The log chunk has the value and then the whole bitmap. A part has the value and a range of
  * words.
  */
-final class TargetBitmaps implements PartStream {
+final class BitmapStream implements PartStream {
   private final ExchangeContext context;
   private final int channel;
+  private final Part.Type type;
+  private final int baseWord;
+  private final int bitmapWordCount;
   private final @Nullable NativeBuffer[] threadBitmaps;
   private @Nullable NativeBuffer union;
 
-  TargetBitmaps(ExchangeContext context, int channel) {
+  /** Creates a stream for the vertices in {@code [startIndex, endIndex)}. */
+  BitmapStream(
+      ExchangeContext context, int channel, Part.Type type, long startIndex, long endIndex) {
     this.context = context;
     this.channel = channel;
+    this.type = type;
+    this.baseWord = Math.toIntExact(startIndex / Long.SIZE);
+    this.bitmapWordCount = Math.toIntExact(Math.ceilDiv(endIndex, Long.SIZE)) - baseWord;
     this.threadBitmaps = new NativeBuffer[context.executor.getThreadCount()];
   }
 
@@ -51,26 +60,36 @@ final class TargetBitmaps implements PartStream {
       NativeMemory.fillLongs(words, wordCount, 0);
       long value = getLong(parts.get(index).data(), 0);
       for (; index < parts.size() && getLong(parts.get(index).data(), 0) == value; index++) {
-        Part part = parts.get(index);
-        int start = Math.max(firstWord, part.offset());
-        mergeWords(
-            part.data() + (1L + start - part.offset()) * Long.BYTES,
-            words + (long) (start - firstWord) * Long.BYTES,
-            Math.min(firstWord + wordCount, part.offset() + part.count()) - start);
+        mergePart(parts.get(index), words, firstWord, wordCount);
       }
       reader.offerBitmap(words, (int) firstIndex & (Long.SIZE - 1), channel.toRank(value));
     }
   }
 
-  /** Returns the address of a thread's bitmap, which is empty at a delivery's first call. */
+  /**
+   * Adds the bits of {@code part} to {@code words}, which has {@code wordCount} from {@code
+   * firstWord}.
+   */
+  static void mergePart(Part part, long words, int firstWord, int wordCount) {
+    int start = Math.max(firstWord, part.offset());
+    mergeWords(
+        part.data() + (1L + start - part.offset()) * Long.BYTES,
+        words + (long) (start - firstWord) * Long.BYTES,
+        Math.min(firstWord + wordCount, part.offset() + part.count()) - start);
+  }
+
+  /**
+   * Returns the address that vertex 0 has in a thread's bitmap, which is empty at a delivery's
+   * first call.
+   */
   long getBitmap(int threadIndex) {
     NativeBuffer bitmap = threadBitmaps[threadIndex];
     if (bitmap == null) {
       bitmap = acquireBitmap();
       threadBitmaps[threadIndex] = bitmap;
-      NativeMemory.fillLongs(bitmap.getAddress(), 1 + getWordCount(), 0);
+      NativeMemory.fillLongs(bitmap.getAddress(), 1 + bitmapWordCount, 0);
     }
-    return bitmap.getAddress() + Long.BYTES;
+    return bitmap.getAddress() + (1L - baseWord) * Long.BYTES;
   }
 
   /** Merges the threads' bitmaps for sending, and logs the result if given a segment. */
@@ -79,7 +98,7 @@ final class TargetBitmaps implements PartStream {
       if (bitmap != null && union == null) {
         union = bitmap;
       } else if (bitmap != null && union != null) {
-        mergeWords(bitmap.getAddress(), union.getAddress(), 1 + getWordCount());
+        mergeWords(bitmap.getAddress(), union.getAddress(), 1 + bitmapWordCount);
       }
     }
     NativeBuffer result = Objects.requireNonNull(union);
@@ -111,10 +130,12 @@ final class TargetBitmaps implements PartStream {
     long source = union.getAddress();
     long[] firstIndexes = context.getFirstKeys(KeySpace.INDEX);
     long endIndex = firstIndexes[target.getFirstPartition() + target.getPartitionCount()];
-    int endWord = (int) Math.ceilDiv(endIndex, Long.SIZE);
-    for (int word = (int) (firstIndexes[target.getFirstPartition()] >>> 6);
-        word < endWord;
-        word += Part.MAX_VALUE_COUNT) {
+    boolean isBroadcast = type == Part.Type.FRONTIER;
+    int startWord =
+        isBroadcast ? baseWord : (int) (firstIndexes[target.getFirstPartition()] / Long.SIZE);
+    int endWord =
+        isBroadcast ? baseWord + bitmapWordCount : (int) Math.ceilDiv(endIndex, Long.SIZE);
+    for (int word = startWord; word < endWord; word += Part.MAX_VALUE_COUNT) {
       int firstWord = word;
       parts.add(
           () ->
@@ -136,24 +157,22 @@ final class TargetBitmaps implements PartStream {
   private NativeBuffer buildPayload(long source, int firstWord, int count) {
     NativeBuffer payload =
         Part.createPayload(
-            context.pool, Part.Type.TARGETS, channel, firstWord, count, (1L + count) * Long.BYTES);
+            context.pool, type, channel, firstWord, count, (1L + count) * Long.BYTES);
     long data = payload.getAddress() + Part.HEADER_BYTES;
     setLong(data, 0, getLong(source, 0));
     NativeMemory.copyBytes(
-        source + (1L + firstWord) * Long.BYTES, data + Long.BYTES, (long) count * Long.BYTES);
+        source + (1L + firstWord - baseWord) * Long.BYTES,
+        data + Long.BYTES,
+        (long) count * Long.BYTES);
     return payload;
   }
 
   private NativeBuffer acquireBitmap() {
-    return context.pool.acquireBuffer((1L + getWordCount()) * Long.BYTES);
-  }
-
-  private int getWordCount() {
-    return Math.toIntExact(Math.ceilDiv(context.graph.getVertexCount(), Long.SIZE));
+    return context.pool.acquireBuffer((1L + bitmapWordCount) * Long.BYTES);
   }
 
   private long getChunkKey() {
-    return Part.Type.TARGETS.getChunkKey(0, channel);
+    return type.getChunkKey(0, channel);
   }
 
   private static void mergeWords(long source, long target, int count) {

@@ -1,0 +1,35 @@
+package org.lorvik.engine.compute;
+
+import java.util.List;
+import org.lorvik.engine.proto.ShardReport;
+
+/** Describes a shard's outboxes to the coordinator, which chooses their encoding. */
+public final class FrontierReports {
+  private FrontierReports() {}
+
+  /** Adds each channel's frontier to {@code report}. */
+  public static void addFrontiers(
+      List<BoundChannel> channels, Partition[] partitions, ShardReport.Builder report) {
+    for (BoundChannel channel : channels) {
+      long frontierSize = 0;
+      long commonValue = 0;
+      boolean isMixed = false;
+      boolean hasOutbox = false;
+      for (Partition partition : partitions) {
+        Outbox outbox = partition.getOutbox(channel.index());
+        if (!outbox.getSenders().isEmpty()) {
+          long value = outbox.getSenders().getCommonValue();
+          commonValue = frontierSize == 0 ? value : commonValue;
+          isMixed |= value != commonValue || outbox.getFrontierSize() == 0;
+        }
+        frontierSize += outbox.getFrontierSize();
+        hasOutbox |= !outbox.isEmpty();
+      }
+      report
+          .addFrontierSizes(frontierSize)
+          .addCommonValues(commonValue)
+          .setMixedChannels(report.getMixedChannels() | (isMixed ? 1L : 0) << channel.index())
+          .setHasOutbox(report.getHasOutbox() || hasOutbox);
+    }
+  }
+}
