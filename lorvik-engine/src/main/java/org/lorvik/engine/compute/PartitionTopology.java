@@ -13,6 +13,7 @@ import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.VertexTable;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
@@ -129,18 +130,23 @@ public final class PartitionTopology implements AutoCloseable {
     int weightedIndex = direction == EdgeDirection.OUT ? 1 : 3;
     boolean withWeights = needsWeights && graph.isWeighted();
     int index = withWeights || edgeLists[weightedIndex] != null ? weightedIndex : weightedIndex - 1;
-    Adjacency edges = edgeLists[index];
-    for (int attemptCount = 1; edges == null; attemptCount++) {
+    if (edgeLists[index] == null) {
+      // Inlined, the storage code would delay the compilation of every kernel that reads edges.
+      CompilationBarrier.runSeparately(() -> edgeLists[index] = readEdges(direction, withWeights));
+    }
+    return Objects.requireNonNull(edgeLists[index]);
+  }
+
+  private Adjacency readEdges(EdgeDirection direction, boolean withWeights) {
+    for (int attemptCount = 1; ; attemptCount++) {
       try {
-        edges = graph.loadAdjacency(partition, direction, withWeights);
+        return graph.loadAdjacency(partition, direction, withWeights);
       } catch (IOException exception) {
         if (!retryPolicy.awaitRetry(exception, attemptCount)) {
           throw new EdgeLoadException(exception);
         }
       }
-      edgeLists[index] = edges;
     }
-    return edges;
   }
 
   @Override

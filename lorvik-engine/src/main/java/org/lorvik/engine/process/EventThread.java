@@ -25,6 +25,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
 
   private final SecureRandom random = new SecureRandom();
   private final Consumer<Throwable> failureHandler;
+  private final SequentialExecutor events = new SequentialExecutor();
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("event"), new ThreadPoolExecutor.DiscardPolicy());
@@ -49,10 +50,20 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
     executorsByLane.put(Lane.CONCURRENT, createExecutor("background", concurrentThreadCount));
   }
 
-  /** Runs the tasks in submission order on the event thread. Thread-safe. */
+  /** Runs the tasks in submission order, one event at a time, on another thread. Thread-safe. */
   @Override
   public void execute(Runnable task) {
     scheduleCallback(0, task);
+  }
+
+  /**
+   * Like {@link #execute}, but unless an event is running, the caller becomes the event thread for
+   * this task and for those that arrive meanwhile. The task may overtake those of {@link #execute}.
+   */
+  public void executeOnCaller(Runnable task) {
+    if (!executor.isShutdown()) {
+      runEvent(task);
+    }
   }
 
   @Override
@@ -72,15 +83,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public void scheduleCallback(long delayMillis, Runnable callback) {
-    Runnable guardedCallback =
-        () -> {
-          try {
-            callback.run();
-          } catch (Throwable failure) {
-            failureHandler.accept(failure);
-          }
-        };
-    var _ = executor.schedule(guardedCallback, delayMillis, MILLISECONDS);
+    var _ = executor.schedule(() -> runEvent(callback), delayMillis, MILLISECONDS);
   }
 
   @Override
@@ -97,14 +100,16 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   @Override
   public <T> void submitWork(
       Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    // Only a worker uses the serial lanes, and its events never block.
+    Executor completions = lane == Lane.CONCURRENT ? this : this::executeOnCaller;
     requireNonNull(executorsByLane.get(lane))
         .execute(
             () -> {
               try {
                 T result = work.call();
-                execute(() -> onSuccess.accept(result));
+                completions.execute(() -> onSuccess.accept(result));
               } catch (Throwable failure) {
-                execute(() -> onFailure.accept(failure));
+                completions.execute(() -> onFailure.accept(failure));
               }
             });
   }
@@ -122,6 +127,17 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void runEvent(Runnable event) {
+    events.execute(
+        () -> {
+          try {
+            event.run();
+          } catch (Throwable failure) {
+            failureHandler.accept(failure);
+          }
+        });
   }
 
   private static ThreadPoolExecutor createExecutor(String name, int threadCount) {

@@ -65,7 +65,8 @@ public final class WorkerProcess implements AutoCloseable {
                 new InetSocketAddress(options.bindHost(), options.port()),
                 options.advertisedHost(),
                 bufferPool,
-                eventThread));
+                eventThread,
+                eventThread::executeOnCaller));
     WorkerInfo info =
         WorkerInfo.newBuilder()
             .setId(options.id())

@@ -18,22 +18,28 @@ import org.lorvik.engine.worker.WorkerNetwork;
 public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   private final Transport transport;
   private final Executor eventThread;
+  private final Executor frameExecutor;
   private final String advertisedHost;
   private final PeerConnections peers;
   private final int port;
   private volatile @Nullable WorkerEvents events;
   private volatile @Nullable CoordinatorConnection coordinator;
 
-  /** Binds the frame port. Closing this endpoint closes {@code transport}. */
+  /**
+   * Binds the frame port. Closing this endpoint closes {@code transport}. {@code frameExecutor} may
+   * run a frame's event on the calling thread, but never beside one of {@code eventThread}.
+   */
   public WorkerEndpoint(
       Transport transport,
       InetSocketAddress bindAddress,
       String advertisedHost,
       BufferPool bufferPool,
-      Executor eventThread)
+      Executor eventThread,
+      Executor frameExecutor)
       throws IOException {
     this.transport = transport;
     this.eventThread = eventThread;
+    this.frameExecutor = frameExecutor;
     this.advertisedHost = advertisedHost;
     peers =
         new PeerConnections(
@@ -126,7 +132,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
       // Only a frame for an earlier process on this port can arrive before the start.
       frame.payload().close();
     } else {
-      eventThread.execute(() -> receiver.onFrame(frame));
+      frameExecutor.execute(() -> receiver.onFrame(frame));
     }
   }
 }

@@ -6,6 +6,8 @@ import static org.lorvik.engine.process.RuntimeFixtures.takeNext;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,20 +20,43 @@ class EventThreadTest {
 
   @ParameterizedTest
   @EnumSource(names = {"COMPUTE", "LOG"})
-  void serialLaneCompletesInOrderOnEventThread(Lane lane) throws Exception {
-    eventThread.execute(() -> events.add(Thread.currentThread().getName()));
-    Object threadName = takeNext(events);
+  void serialLaneCompletesInOrderAndNeverBesideAnotherEvent(Lane lane) throws Exception {
+    Semaphore exclusion = new Semaphore(1);
+    Runnable checkExclusion =
+        () -> {
+          assertThat(exclusion.tryAcquire()).isTrue();
+          LockSupport.parkNanos(1);
+          exclusion.release();
+        };
+
     for (int index = 0; index < 1000; index++) {
       int value = index;
       eventThread.submitWork(
           lane,
           () -> value,
-          result -> events.add(Thread.currentThread().getName() + result),
+          result -> {
+            checkExclusion.run();
+            events.add(result);
+          },
           events::add);
+      eventThread.execute(checkExclusion);
+      eventThread.executeOnCaller(checkExclusion);
     }
+
     for (int index = 0; index < 1000; index++) {
-      assertThat(takeNext(events)).isEqualTo("" + threadName + index);
+      assertThat(takeNext(events)).isEqualTo(index);
     }
+  }
+
+  @Test
+  void nestedEventRunsAfterTheCurrentOne() {
+    eventThread.executeOnCaller(
+        () -> {
+          eventThread.executeOnCaller(() -> events.add("inner"));
+          events.add("outer");
+        });
+
+    assertThat(events).containsExactly("outer", "inner");
   }
 
   @Test

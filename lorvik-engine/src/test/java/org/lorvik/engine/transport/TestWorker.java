@@ -45,7 +45,9 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
       throws IOException {
     this.address = address;
     var transport = new Transport(secret, 2);
-    endpoint = new WorkerEndpoint(transport, address, HOST, bufferPool, eventThread);
+    endpoint =
+        new WorkerEndpoint(
+            transport, address, HOST, bufferPool, eventThread, eventThread::executeOnCaller);
     int port = address.getPort();
     info = WorkerInfo.newBuilder().setHost(HOST).setPort(port).setIncarnation(port).build();
     endpoint.startDelivery(
