@@ -99,7 +99,7 @@ public final class MonotoneChannel {
       long limitBits) {
     long id = NativeMemory.getLong(topology.getVertices().getIdsAddress(), vertex);
     return new JobFailedException(
-        "in superstep %d, vertex %d has the value %s in the property of monotone channel '%s', which must not be %s than %s, %s"
+        "the program is not deterministic: in superstep %d, vertex %d has the value %s in the property of monotone channel '%s', which must not be %s than %s, %s"
             .formatted(
                 superstep,
                 id,
