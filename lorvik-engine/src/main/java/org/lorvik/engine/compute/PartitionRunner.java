@@ -52,11 +52,7 @@ public final class PartitionRunner implements AutoCloseable {
     }
     int computedVertexCount = 0;
     if (hasWork) {
-      for (int channel = 0; channel < readers.length; channel++) {
-        ChannelReader reader = readers[channel];
-        ChannelInput input = inputs[channel];
-        CompilationBarrier.runSeparately(() -> reader.openPartition(partition, input));
-      }
+      readInputs(partition, inputs);
       computedVertexCount = partition.countActiveVertices();
     }
     VertexCursor cursor =
@@ -72,6 +68,15 @@ public final class PartitionRunner implements AutoCloseable {
       }
     }
     partition.finishSuperstep(cursor.finishPartition(computedVertexCount));
+  }
+
+  /** Prepares the messages of {@code partition}, and activates the vertices that have one. */
+  public void readInputs(Partition partition, ChannelInput[] inputs) {
+    for (int channel = 0; channel < readers.length; channel++) {
+      ChannelReader reader = readers[channel];
+      ChannelInput input = inputs[channel];
+      CompilationBarrier.runSeparately(() -> reader.openPartition(partition, input));
+    }
   }
 
   @Override

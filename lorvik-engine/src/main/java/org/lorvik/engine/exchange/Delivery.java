@@ -24,6 +24,9 @@ public record Delivery(
     Predicate<ShardAssignment> isOnSameHost,
     PayloadSink sink) {
 
+  /** The {@code denseChannels} of a program whose export vectors are always dense. */
+  public static final long ALL_CHANNELS = -1;
+
   private static final Comparator<Part> SLOT_ORDER = Comparator.comparingInt(Part::offset);
 
   /** Creates a delivery whose targets have nothing of it yet. */

@@ -70,6 +70,16 @@ public final class ShardLoad implements AutoCloseable {
     partitions.readTopologies(ownRanges, isCancelled);
   }
 
+  /** Runs a {@link ShardWarmUp} after {@link #preloadShard}, as an operation of the shard set. */
+  public void warmUpShard(BooleanSupplier shouldStop) {
+    try {
+      partitions.readPartitions(null, shouldStop);
+      ShardWarmUp.runRounds(context, assignment, partitions.partitions, getExchange(), shouldStop);
+    } finally {
+      partitions.discardStates();
+    }
+  }
+
   /** Frees what no shard has taken. No step may be running. */
   @Override
   public void close() {

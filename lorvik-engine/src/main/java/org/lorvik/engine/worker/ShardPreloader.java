@@ -119,6 +119,22 @@ final class ShardPreloader {
           load.preloadShard(ownRanges);
           return true;
         },
+        _ -> {
+          if (job.isIdle()) {
+            warmUpShard(preload, load);
+          } else {
+            endPreload(preload);
+          }
+        },
+        throwable -> failPreload(preload, throwable));
+  }
+
+  private void warmUpShard(Preload preload, ShardLoad load) {
+    job.runOnShards(
+        () -> {
+          load.warmUpShard(() -> preload.isCancelled || job.hasWaitingStep());
+          return true;
+        },
         _ -> endPreload(preload),
         throwable -> failPreload(preload, throwable));
   }

@@ -25,7 +25,6 @@ import org.lorvik.engine.proto.SuperstepRecord;
  * it computes.
  */
 final class SuperstepRun {
-  private static final long ALL_CHANNELS = -1;
 
   /** What follows from a command's bit sets, and takes time in proportion to the shard count. */
   private record Participants(
@@ -154,7 +153,8 @@ final class SuperstepRun {
       for (ShardAssignment shard : getOwnTargets()) {
         nextDeliveries.put(
             shard.getId(),
-            createDelivery(shard, superstep + 1, ALL_CHANNELS, participants.targets(), nextOutput));
+            createDelivery(
+                shard, superstep + 1, Delivery.ALL_CHANNELS, participants.targets(), nextOutput));
       }
     }
     return () -> {

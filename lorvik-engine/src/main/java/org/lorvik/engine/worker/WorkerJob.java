@@ -73,6 +73,11 @@ final class WorkerJob {
     return channel.jobNumber;
   }
 
+  /** Returns whether this worker owns no shard. */
+  boolean isIdle() {
+    return announcedShards.isEmpty();
+  }
+
   long getLogBytes() {
     return logWriter.getUsedBytes();
   }
