@@ -35,7 +35,9 @@ final class MoveCosts {
    * optional move, since repeated ones show that the speeds do not predict the gain.
    */
   double estimateStallMillis(double superstepMillis) {
-    double estimate = EPOCH_MILLIS + checkpointMillis + SWITCH_SUPERSTEP_COUNT * superstepMillis;
+    // A checkpoint delays a job by about half its duration even if no barrier waits for it.
+    double estimate =
+        EPOCH_MILLIS + checkpointMillis / 2 + SWITCH_SUPERSTEP_COUNT * superstepMillis;
     return Math.scalb(Math.max(estimate, lastMoveMillis - superstepMillis), optionalMoveCount);
   }
 }

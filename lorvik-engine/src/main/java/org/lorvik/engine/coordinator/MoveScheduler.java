@@ -18,6 +18,8 @@ final class MoveScheduler {
   private static final long SMALL_SHARD_BYTES = 16 << 20;
   private static final long SMALL_PRELOAD_TIMEOUT_MILLIS = 10_000;
   private static final long PLANNING_INTERVAL_MILLIS = 3000;
+  // The supersteps in which an optional move must repay its cost.
+  private static final int MAX_PAYBACK_SUPERSTEP_COUNT = 50;
 
   private final ActiveJob job;
   private final PreloadTracker preloads;
@@ -30,6 +32,7 @@ final class MoveScheduler {
   private List<FutureShard> readyShards = List.of();
   // The shards after a move of only the ready ones, once those have let a checkpoint pass.
   private List<ShardAssignment> partialMove = List.of();
+  private int recoverySuperstep = -1 - MAX_PAYBACK_SUPERSTEP_COUNT;
   private boolean isUrgent;
   private int checkpointsUntilWait;
   private long waitEndMillis;
@@ -41,6 +44,9 @@ final class MoveScheduler {
 
   /** Drops the plan, and returns the preloads that the new epoch's {@code owners} must keep. */
   List<FutureShard> startEpoch(Set<Long> owners) {
+    if (job.data.getRecoveringShardsCount() > 0) {
+      recoverySuperstep = job.replicated.getCommittedSuperstep();
+    }
     plannedVersion = -1;
     plannedShards = List.of();
     partialMove = List.of();
@@ -51,13 +57,10 @@ final class MoveScheduler {
 
   /** Plans after a change of membership or epoch, and periodically while there is no plan. */
   void updatePlan(boolean isCheckpointDue) {
-    boolean isOutdated =
-        plannedVersion != job.membership.getVersion()
-            || (plannedShards.isEmpty()
-                ? isCheckpointDue
-                    || job.context.getNowMillis() > plannedMillis + PLANNING_INTERVAL_MILLIS
-                : isCheckpointDue && !new ShardPlanner(job).isMoveWorthwhile(plannedShards));
-    if (isOutdated) {
+    boolean isPlanningDue =
+        isCheckpointDue || job.context.getNowMillis() > plannedMillis + PLANNING_INTERVAL_MILLIS;
+    if (plannedVersion != job.membership.getVersion()
+        || (plannedShards.isEmpty() && isPlanningDue)) {
       planMove();
     }
   }
@@ -108,8 +111,15 @@ final class MoveScheduler {
     plannedVersion = job.membership.getVersion();
     plannedMillis = job.context.getNowMillis();
     retainValidReservations();
+    // A placement is expected to last as long as the job has run since its last crash.
+    int paybackSuperstepCount =
+        Math.min(
+            MAX_PAYBACK_SUPERSTEP_COUNT,
+            job.replicated.getCommittedSuperstep() - recoverySuperstep);
     plannedShards =
-        new ShardPlanner(job).planMoves(getAssignments(reservedShards)).orElse(List.of());
+        new ShardPlanner(job)
+            .planMoves(getAssignments(reservedShards), paybackSuperstepCount)
+            .orElse(List.of());
     partialMove = List.of();
     Set<ShardAssignment> currentShards = Set.copyOf(job.data.getShardsList());
     isUrgent =

@@ -28,11 +28,9 @@ final class ShardPlanner {
   /** The shards of a new epoch, or the reason why there are none. */
   record Plan(List<ShardAssignment> shards, double predictedMillis, String obstacle) {}
 
-  // The supersteps in which an optional move must repay its cost.
-  private static final int HORIZON_SUPERSTEP_COUNT = 50;
   // A longer first load was mostly the start of the job, which a move does not repeat.
   private static final double MAX_MOVE_LOAD_FACTOR = 20;
-  // Shorter for a recovery: its stall is certain, while a predicted slowdown of a few percent is
+  // Short, because a recovery's stall is certain, while a predicted slowdown of a few percent is
   // mostly hidden by the noise of the other workers (journal/recovery-placement.md).
   private static final int RECOVERY_HORIZON_SUPERSTEP_COUNT = 20;
   private static final double TRANSFER_MILLIS = 0.02;
@@ -111,14 +109,11 @@ final class ShardPlanner {
   /**
    * Returns better balanced shards that keep {@code reserved}, if any. Every owner must be alive.
    */
-  Optional<List<ShardAssignment>> planMoves(List<ShardAssignment> reserved) {
-    return createMovePlanner()
+  Optional<List<ShardAssignment>> planMoves(
+      List<ShardAssignment> reserved, int paybackSuperstepCount) {
+    return createMovePlanner(paybackSuperstepCount)
         .planMoves(convertShards(reserved))
         .map(runs -> assignShards(runs, true));
-  }
-
-  boolean isMoveWorthwhile(List<ShardAssignment> plannedShards) {
-    return createMovePlanner().isWorthwhile(convertShards(plannedShards));
   }
 
   /** Returns the job's shards after a move of only {@code newShards}. */
@@ -128,14 +123,14 @@ final class ShardPlanner {
         true);
   }
 
-  private MovePlanner createMovePlanner() {
+  private MovePlanner createMovePlanner(int paybackSuperstepCount) {
     // A move shortens, and its preloads lengthen, only the busy part of a superstep.
     double busyFraction = job.speeds.getBusyFraction(workers);
     MoveModel model =
         new MoveModel(
             job.moveCosts.estimateStallMillis(job.speeds.getSuperstepMillis()) / busyFraction,
             Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
-            HORIZON_SUPERSTEP_COUNT);
+            paybackSuperstepCount);
     return new MovePlanner(sizes, capacities, convertShards(job.data.getShardsList()), model);
   }
 

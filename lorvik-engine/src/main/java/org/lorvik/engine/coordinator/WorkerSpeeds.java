@@ -18,6 +18,8 @@ final class WorkerSpeeds {
   private static final double PERSISTENCE = 0.85;
   private static final int WINDOW_LENGTH = 20;
   private static final double MIN_BUSY_MILLIS = 100;
+  // A larger share gains the cluster little, fills the memory and makes a crash expensive.
+  private static final double MAX_RELATIVE_SPEED = 1.3;
   // Long supersteps average their noise out, so fewer of them make a full window.
   private static final int MIN_WINDOW_LENGTH = 4;
   private static final double FULL_WINDOW_MILLIS = 30_000;
@@ -131,7 +133,9 @@ final class WorkerSpeeds {
         getThreadSpeed(worker, PERSISTENCE) < typicalSpeed
             || getThreadSpeed(worker, 1 - PERSISTENCE) > typicalSpeed;
     double deviation = medianSpeed > 0 && isPersistent ? medianSpeed / typicalSpeed : 1;
-    return Math.max(deviation, 1 / deviation) < MIN_DEVIATION ? 1 : deviation;
+    return Math.max(deviation, 1 / deviation) < MIN_DEVIATION
+        ? 1
+        : Math.min(deviation, MAX_RELATIVE_SPEED);
   }
 
   /** Returns a quantile of the speeds in a full window, or 0. */

@@ -48,15 +48,19 @@ public final class MovePlanner {
   }
 
   /**
-   * Returns the best complete placement for which {@link #isWorthwhile} holds.
+   * Returns the best complete placement that empties the workers that accept no work, employs an
+   * underused worker, or repays its cost.
    *
    * @param reserved the runs that joining workers are loading, which count as theirs already
    */
   public Optional<List<Placement>> planMoves(List<Placement> reserved) {
-    RunBalancer balancer =
-        new RunBalancer(sizes, workers, Placement.overlayRuns(current, reserved));
+    List<Placement> reclaimed =
+        new RunBalancer(sizes, workers, Placement.overlayRuns(current, reserved))
+            .reclaimRanges(findUnderusedWorkers(currentLoads));
+    RunBalancer balancer = new RunBalancer(sizes, workers, reclaimed);
     List<List<Placement>> plans =
         Stream.of(
+                Optional.of(reclaimed),
                 balancer.balanceRuns(false, false),
                 balancer.balanceRuns(true, false),
                 balancer.balanceRuns(false, true),
@@ -73,13 +77,9 @@ public final class MovePlanner {
         .min(Comparator.comparingInt(List::size));
   }
 
-  /**
-   * Returns whether {@code plan} empties the workers that accept no work, employs an underused
-   * worker, or repays its cost.
-   */
-  public boolean isWorthwhile(List<Placement> plan) {
-    if (current.stream().anyMatch(run -> !workers.get(run.worker()).acceptsWork())) {
-      return true;
+  private boolean isWorthwhile(List<Placement> plan) {
+    if (needsDraining(current)) {
+      return !needsDraining(plan);
     }
     double oldMillis = predictSuperstepMillis(current);
     double newMillis = predictSuperstepMillis(plan);
@@ -90,18 +90,25 @@ public final class MovePlanner {
     return isFaster && predictNetGainMillis(plan) > model.stallMillis();
   }
 
+  private boolean needsDraining(List<Placement> runs) {
+    return runs.stream().anyMatch(run -> !workers.get(run.worker()).acceptsWork());
+  }
+
   private boolean employsWorker(List<Placement> plan) {
     WorkerLoads loads = new WorkerLoads(sizes, plan, workers.size());
     return countIdleWorkers(loads) < countIdleWorkers(currentLoads)
-        || countUnderusedWorkers(loads) < countUnderusedWorkers(currentLoads);
+        || findUnderusedWorkers(loads).size() < findUnderusedWorkers(currentLoads).size();
   }
 
   private static long countIdleWorkers(WorkerLoads loads) {
     return Arrays.stream(loads.runCounts).filter(count -> count == 0).count();
   }
 
-  private long countUnderusedWorkers(WorkerLoads loads) {
-    return IntStream.range(0, workers.size()).filter(worker -> isUnderused(loads, worker)).count();
+  private List<Integer> findUnderusedWorkers(WorkerLoads loads) {
+    return IntStream.range(0, workers.size())
+        .filter(worker -> workers.get(worker).acceptsWork() && isUnderused(loads, worker))
+        .boxed()
+        .toList();
   }
 
   private boolean isUnderused(WorkerLoads loads, int worker) {

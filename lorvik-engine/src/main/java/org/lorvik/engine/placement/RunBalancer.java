@@ -3,7 +3,9 @@ package org.lorvik.engine.placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -14,10 +16,16 @@ final class RunBalancer {
   /** The fraction by which a load may exceed its balanced value if that saves a run. */
   static final double LOAD_TOLERANCE = 0.025;
 
+  // The same for a lost worker's range, which leaves a run behind if it is cut.
+  private static final double RANGE_TOLERANCE = 0.1;
+
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
   private final List<Placement> runs;
   private final int[] receivers;
+  private final double balancedMillis;
+  // By worker: its largest run, if that is over half its balanced load.
+  private final Map<Integer, Placement> mainRuns = new HashMap<>();
 
   RunBalancer(PartitionSizes sizes, List<WorkerCapacity> workers, List<Placement> runs) {
     this.sizes = sizes;
@@ -27,33 +35,67 @@ final class RunBalancer {
         IntStream.range(0, workers.size())
             .filter(worker -> workers.get(worker).acceptsWork())
             .toArray();
+    this.balancedMillis = computeLevelMillis(new long[workers.size()], sizes.getCost(runs));
+    for (Placement run : this.runs) {
+      if (workers.get(run.worker()).acceptsWork()
+          && 2.0 * sizes.getCost(run) > getBalancedCost(run.worker())) {
+        mainRuns.put(run.worker(), run);
+      }
+    }
+  }
+
+  /**
+   * Gives each of {@code joiners} without a main run the largest range outside the main runs,
+   * usually a lost worker's. The other workers then drop whole runs, and load nothing.
+   */
+  List<Placement> reclaimRanges(List<Integer> joiners) {
+    Queue<Placement> ranges =
+        queueLargestFirst(
+            runs.stream()
+                .filter(run -> !isMainRun(run))
+                .map(run -> new Placement(run.firstPartition(), run.partitionCount(), -1))
+                .toList());
+    List<Placement> reclaimed = new ArrayList<>();
+    for (int worker : joiners) {
+      double balancedCost = getBalancedCost(worker);
+      if (!mainRuns.containsKey(worker)
+          && !ranges.isEmpty()
+          && 2.0 * sizes.getCost(ranges.element()) > balancedCost) {
+        long usedBytes =
+            sizes.getMemoryBytes(runs.stream().filter(run -> run.worker() == worker).toList());
+        long freeBytes = workers.get(worker).memoryBytes() - usedBytes;
+        int first = ranges.element().firstPartition();
+        if (sizes.getMemoryBytes(first, first + 1) <= freeBytes) {
+          reclaimed.add(
+              takePrefix(ranges, worker, balancedCost, RANGE_TOLERANCE * balancedCost, freeBytes));
+        }
+      }
+    }
+    return Placement.overlayRuns(runs, reclaimed);
   }
 
   /**
    * Returns a complete placement, or nothing if the memory is too small.
    *
-   * @param regroupsRuns whether to cut anew all runs except the main ones. A worker's main run is
-   *     its largest, if that is over half its balanced load.
+   * @param regroupsRuns whether to cut anew all runs except the main ones
    * @param splitsRuns whether an overloaded worker may keep a part of a run
    */
   Optional<List<Placement>> balanceRuns(boolean regroupsRuns, boolean splitsRuns) {
     WorkerLoads loads = new WorkerLoads(sizes, runs, workers.size());
-    double balancedMillis = computeLevelMillis(new long[workers.size()], sizes.getCost(runs));
     List<Placement> kept = new ArrayList<>();
     List<Placement> released = new ArrayList<>();
     for (Placement run : runs) {
       int worker = run.worker();
-      double balancedCost = balancedMillis * workers.get(worker).speed();
-      boolean isMain = --loads.runCounts[worker] == 0 && 2.0 * sizes.getCost(run) > balancedCost;
+      double balancedCost = getBalancedCost(worker);
       double excessCost = loads.costs[worker] - balancedCost;
       int first = run.firstPartition();
       int end = run.getEndPartition();
       int split = end;
-      if (!workers.get(worker).acceptsWork() || (regroupsRuns && !isMain)) {
+      if (!workers.get(worker).acceptsWork() || (regroupsRuns && !isMainRun(run))) {
         split = first;
       } else if (splitsRuns && excessCost > LOAD_TOLERANCE * balancedCost) {
         split = findCut(first, end, sizes.getCost(run) - excessCost, Long.MAX_VALUE);
-      } else if (!isMain && sizes.getCost(run) / 2.0 < excessCost) {
+      } else if (!isMainRun(run) && sizes.getCost(run) / 2.0 < excessCost) {
         split = first;
       }
       if (split > first) {
@@ -64,43 +106,66 @@ final class RunBalancer {
       }
       loads.costs[worker] -= sizes.getCost(split, end);
     }
-    return placeRuns(kept, Placement.mergeRuns(released));
+    return placeRuns(kept, released);
   }
 
   /** Repeatedly gives the start of the largest released run to the worker with the most room. */
   private Optional<List<Placement>> placeRuns(List<Placement> kept, List<Placement> released) {
     WorkerLoads loads = new WorkerLoads(sizes, kept, workers.size());
     double levelMillis = computeLevelMillis(loads.costs, sizes.getCost(released));
-    Queue<Placement> unplaced =
-        new PriorityQueue<>(Comparator.<Placement>comparingLong(sizes::getCost).reversed());
-    unplaced.addAll(released);
+    Queue<Placement> unplaced = queueLargestFirst(released);
     List<Placement> placed = new ArrayList<>();
     while (!unplaced.isEmpty()) {
-      Placement run = unplaced.remove();
-      int first = run.firstPartition();
-      int end = run.getEndPartition();
+      int first = unplaced.element().firstPartition();
       int worker = findReceiver(loads, levelMillis, sizes.getMemoryBytes(first, first + 1));
       if (worker < 0) {
         return Optional.empty();
       }
       double levelCost = levelMillis * workers.get(worker).speed();
       double freeCost = levelCost - loads.costs[worker];
-      double toleratedCost = LOAD_TOLERANCE * levelCost;
-      double quota =
-          sizes.getCost(run) <= freeCost + toleratedCost
-              ? Double.POSITIVE_INFINITY
-              : Math.max(freeCost, toleratedCost);
       long freeBytes = workers.get(worker).memoryBytes() - loads.memoryBytes[worker];
-      int cut = Math.max(first + 1, findCut(first, end, quota, freeBytes));
-      placed.add(new Placement(first, cut - first, worker));
-      loads.costs[worker] += sizes.getCost(first, cut);
-      loads.memoryBytes[worker] += sizes.getMemoryBytes(first, cut);
-      if (cut < end) {
-        unplaced.add(new Placement(cut, end - cut, -1));
-      }
+      Placement run = takePrefix(unplaced, worker, freeCost, LOAD_TOLERANCE * levelCost, freeBytes);
+      placed.add(run);
+      loads.costs[worker] += sizes.getCost(run);
+      loads.memoryBytes[worker] += sizes.getMemoryBytes(first, run.getEndPartition());
     }
     kept.addAll(Placement.mergeRuns(placed));
     return Optional.of(kept);
+  }
+
+  private Queue<Placement> queueLargestFirst(List<Placement> unownedRuns) {
+    Queue<Placement> queue =
+        new PriorityQueue<>(Comparator.<Placement>comparingLong(sizes::getCost).reversed());
+    queue.addAll(Placement.mergeRuns(unownedRuns));
+    return queue;
+  }
+
+  /**
+   * Removes at least one partition from the first of {@code ranges}: all if they exceed {@code
+   * freeCost} by at most {@code toleratedCost}, and otherwise about the larger of those costs.
+   */
+  private Placement takePrefix(
+      Queue<Placement> ranges, int worker, double freeCost, double toleratedCost, long freeBytes) {
+    Placement range = ranges.remove();
+    int first = range.firstPartition();
+    int end = range.getEndPartition();
+    double quota =
+        sizes.getCost(range) <= freeCost + toleratedCost
+            ? Double.POSITIVE_INFINITY
+            : Math.max(freeCost, toleratedCost);
+    int cut = Math.max(first + 1, findCut(first, end, quota, freeBytes));
+    if (cut < end) {
+      ranges.add(new Placement(cut, end - cut, -1));
+    }
+    return new Placement(first, cut - first, worker);
+  }
+
+  private boolean isMainRun(Placement run) {
+    return run.equals(mainRuns.get(run.worker()));
+  }
+
+  private double getBalancedCost(int worker) {
+    return balancedMillis * workers.get(worker).speed();
   }
 
   /**

@@ -18,6 +18,11 @@ class WorkerSpeedsTest {
   }
 
   @Test
+  void limitsShareOfFastWorker() {
+    assertThat(measureRelativeSpeed(_ -> 100)).isCloseTo(1.3, within(1e-9));
+  }
+
+  @Test
   void ignoresIntermittentSlowness() {
     assertThat(measureRelativeSpeed(superstep -> superstep % 4 == 0 ? 200 : 400)).isEqualTo(1);
   }

@@ -53,6 +53,19 @@ class MovePlannerTest {
   }
 
   @Test
+  void loadsOnlyOnReplacementSoonAfterCrash() {
+    PartitionSizes sizes = createSizes(new Random(9), WORKER_COUNT * RUN_LENGTH);
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(WORKER_COUNT, 10));
+    workers.set(5, new WorkerCapacity(7, 1000, true));
+    workers.set(6, new WorkerCapacity(13, 1000, true));
+    MovePlanner planner =
+        new MovePlanner(sizes, workers, crashWorkers(sizes, List.of(9)), new MoveModel(0, 10, 2));
+
+    assertThat(planner.planMoves(List.of()).orElseThrow())
+        .containsExactlyInAnyOrderElementsOf(placeEvenly(WORKER_COUNT, RUN_LENGTH));
+  }
+
+  @Test
   void employsWorkerThatAdoptedFewPartitions() {
     PartitionSizes sizes = createSizes(new Random(8), WORKER_COUNT * RUN_LENGTH);
     List<Placement> current =
