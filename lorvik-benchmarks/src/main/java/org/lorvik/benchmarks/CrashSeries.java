@@ -20,6 +20,7 @@ final class CrashSeries {
           "predicted_ms",
           "actual_ms",
           "lost_s",
+          "control_ratio",
           "degraded_ratio",
           "restored_ratio",
           "move_stall_ms");
@@ -63,6 +64,9 @@ final class CrashSeries {
               .filter(superstep -> superstep > recovered)
               .toArray();
       int end = trace.getLastSuperstep();
+      jobMetrics.putNumber(
+          "control_ratio",
+          computeRatio(trace, Stall.WINDOW, crashes.getFirst().superstep() - Stall.WINDOW));
       jobMetrics.putNumber(
           "degraded_ratio",
           computeRatio(
