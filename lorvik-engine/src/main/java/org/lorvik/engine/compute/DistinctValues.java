@@ -12,55 +12,71 @@ import org.jspecify.annotations.Nullable;
  */
 record DistinctValues(ModeGather gather, int vertexCount, int lowImportCount) {
 
-  /** Returns null unless the values are all present and strictly ascending. */
+  /** Returns null unless the values ascend strictly, from above the absent bits. */
   static @Nullable DistinctValues detect(ModeGather gather, int vertexCount, int importCount) {
     long values = gather.values();
+    if (findLastIfAscending(values, 1, 1 + vertexCount, ModeGather.ABSENT_BITS) == Long.MAX_VALUE) {
+      return null;
+    }
     int lowImportCount = 0;
     while (lowImportCount < importCount
         && getLong(values, 1L + vertexCount + lowImportCount) < getLong(values, 1)) {
       lowImportCount++;
     }
-    DistinctValues order = new DistinctValues(gather, vertexCount, lowImportCount);
-    long previous = Long.MIN_VALUE;
-    for (int rank = 1; rank <= vertexCount + importCount; rank++) {
-      long value = order.getValue(rank);
-      if (value <= previous || value == ModeGather.ABSENT_BITS) {
-        return null;
-      }
-      previous = value;
-    }
-    return order;
+    int lowEnd = 1 + vertexCount + lowImportCount;
+    long last = findLastIfAscending(values, 1 + vertexCount, lowEnd, ModeGather.ABSENT_BITS);
+    last = findLastIfAscending(values, 1, 1 + vertexCount, last);
+    last = findLastIfAscending(values, lowEnd, 1 + vertexCount + importCount, last);
+    return last == Long.MAX_VALUE ? null : new DistinctValues(gather, vertexCount, lowImportCount);
   }
 
-  /** Returns the mode of the entries {@code [start, end)}, or the absent bits if there are none. */
+  /** Returns the mode of the entries {@code [start, end)}, of which there is at least one. */
   long findMode(int start, int end) {
-    long bestScore = 0;
-    long runLength = 0;
-    int previous = 0;
-    for (int position = start; position < end; position++) {
+    int bestEntry = gather.readEntry(start);
+    int bestLength = 1;
+    for (int position = findRepeat(start, end, 1);
+        position < end;
+        position = findRepeat(position, end, bestLength)) {
+      bestEntry = gather.readEntry(position);
+      bestLength++;
+    }
+    // The low imports follow the own vertices in a row, but win a tie.
+    for (int position = start;
+        bestEntry <= vertexCount && position + bestLength <= end;
+        position++) {
       int entry = gather.readEntry(position);
-      // Entries ascend, so the mask is 0 at the start of a run and -1 within it.
-      runLength = (runLength & ~((previous - entry) >> 31)) + 1;
-      previous = entry;
-      bestScore = Math.max(bestScore, (runLength << Integer.SIZE) - getRank(entry));
+      if (entry > vertexCount + lowImportCount) {
+        break;
+      } else if (entry > vertexCount && entry == gather.readEntry(position + bestLength - 1)) {
+        bestEntry = entry;
+      }
     }
-    return getValue((int) -bestScore);
+    return getLong(gather.values(), bestEntry);
   }
 
-  private int getRank(int entry) {
-    int ownMask = (entry - 1 - vertexCount) >> 31;
-    int lowMask = (entry - 1 - vertexCount - lowImportCount) >> 31;
-    return entry + (lowImportCount & ownMask) - (vertexCount & lowMask & ~ownMask);
+  /** Returns the first position whose entry recurs {@code distance} later, or else {@code end}. */
+  private int findRepeat(int start, int end, int distance) {
+    for (int position = start; position < end - distance; position++) {
+      if (gather.readEntry(position) == gather.readEntry(position + distance)) {
+        return position;
+      }
+    }
+    return end;
   }
 
-  /** Rank 0 is the padding entry. */
-  private long getValue(int rank) {
-    int entry;
-    if (rank == 0 || rank > lowImportCount + vertexCount) {
-      entry = rank;
-    } else {
-      entry = rank > lowImportCount ? rank - lowImportCount : rank + vertexCount;
+  /**
+   * Returns the last of the values that ascend from {@code previous}, or Long.MAX_VALUE if they do
+   * not.
+   */
+  private static long findLastIfAscending(long values, int start, int end, long previous) {
+    long last = previous;
+    for (int index = start; index < end; index++) {
+      long value = getLong(values, index);
+      if (value <= last) {
+        return Long.MAX_VALUE;
+      }
+      last = value;
     }
-    return getLong(gather.values(), entry);
+    return last;
   }
 }

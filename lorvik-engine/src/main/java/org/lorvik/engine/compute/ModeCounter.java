@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** A list of (value, count) pairs that finds its most frequent value, and the smallest on a tie. */
 final class ModeCounter {
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private long[] values = new long[64];
   // Input for a weighted search. Then each pair's running total.

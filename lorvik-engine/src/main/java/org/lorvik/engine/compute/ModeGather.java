@@ -17,6 +17,8 @@ record ModeGather(long offsets, long entries, boolean isWide, long values) {
 
   private static final int BLOCK_LENGTH = PlainRows.PADDING_ENTRY_COUNT;
 
+  private static final int MAX_MISMATCH_LEAD = 16;
+
   ModeGather(PlainRows rows, long values) {
     this(rows.getOffsetsAddress(), rows.getEntriesAddress(), rows.isWide(), values);
   }
@@ -34,24 +36,28 @@ record ModeGather(long offsets, long entries, boolean isWide, long values) {
     // An entry predicts the majority better than the last mode, which often oscillates.
     long candidate = readValue(start + length / 2);
     int missingCount = length / 2 + 1;
+    int tolerance = MAX_MISMATCH_LEAD;
     int entryBytes = isWide ? Integer.BYTES : Character.BYTES;
     long block = entries + (long) start * entryBytes;
     do {
       int matches = 0;
       if (isWide) {
         for (int lane = 0; lane < BLOCK_LENGTH; lane++) {
-          matches += matches + countMatch(getInt(block, lane), candidate);
+          matches += matches + countMatch(getLong(values, getInt(block, lane)), candidate);
         }
       } else {
         for (int lane = 0; lane < BLOCK_LENGTH; lane++) {
-          matches += matches + countMatch(getUnsignedShort(block, lane), candidate);
+          matches +=
+              matches + countMatch(getLong(values, getUnsignedShort(block, lane)), candidate);
         }
       }
       length -= BLOCK_LENGTH;
-      missingCount -= Integer.bitCount(matches >> (-length & length >> 31));
+      int matchCount = Integer.bitCount(matches >> (-length & length >> 31));
+      missingCount -= matchCount;
+      tolerance += 2 * matchCount - BLOCK_LENGTH;
       block += (long) BLOCK_LENGTH * entryBytes;
-      // Ends once the majority is certain, or impossible.
-    } while (((missingCount - 1) | (length - missingCount)) >= 0);
+      // Ends once the majority is certain, impossible or unlikely.
+    } while (((missingCount - 1) | (length - missingCount) | tolerance) >= 0);
     return missingCount <= 0 ? candidate : ABSENT_BITS;
   }
 
@@ -74,8 +80,8 @@ record ModeGather(long offsets, long entries, boolean isWide, long values) {
     return isWide ? getInt(entries, position) : getUnsignedShort(entries, position);
   }
 
-  /** Returns 1 if the value at {@code entry} is {@code candidate} and else 0, without a branch. */
-  private int countMatch(int entry, long candidate) {
-    return Long.numberOfLeadingZeros(getLong(values, entry) ^ candidate) >> 6;
+  /** Returns 1 if {@code value} is {@code candidate} and else 0, without a branch. */
+  static int countMatch(long value, long candidate) {
+    return Long.numberOfLeadingZeros(value ^ candidate) >> 6;
   }
 }

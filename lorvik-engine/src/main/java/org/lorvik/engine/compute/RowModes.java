@@ -13,6 +13,7 @@ import org.lorvik.engine.memory.CompilationBarrier;
 final class RowModes {
   private final ModeCounter counter;
   private final ModeMerger merger;
+  private final PluralityFinder pluralityFinder;
   private int[] pendingRows = new int[0];
   private int pendingCount;
   private long modes;
@@ -20,6 +21,7 @@ final class RowModes {
   RowModes(ModeCounter counter, ModeMerger merger) {
     this.counter = counter;
     this.merger = merger;
+    this.pluralityFinder = new PluralityFinder(counter);
   }
 
   /**
@@ -49,6 +51,7 @@ final class RowModes {
       return;
     }
     CompilationBarrier.runSeparately(() -> findMajorities(gather));
+    CompilationBarrier.runSeparately(() -> findPluralities(gather));
     CompilationBarrier.runSeparately(() -> countRows(gather));
   }
 
@@ -73,6 +76,23 @@ final class RowModes {
     pendingCount = keptCount;
   }
 
+  private void findPluralities(ModeGather gather) {
+    int keptCount = 0;
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
+      int start = gather.getRowStart(row);
+      int end = gather.getRowStart(row + 1);
+      long mode =
+          end - start < PluralityFinder.MIN_ROW_LENGTH
+              ? ABSENT_BITS
+              : pluralityFinder.findMode(gather, start, end);
+      setLong(modes, row, mode);
+      pendingRows[keptCount] = row;
+      keptCount += isAbsent(mode);
+    }
+    pendingCount = keptCount;
+  }
+
   private void countRows(ModeGather gather) {
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
@@ -90,6 +110,6 @@ final class RowModes {
 
   /** Returns 1 for the absent bits and else 0, without a branch. */
   private static int isAbsent(long value) {
-    return Long.numberOfLeadingZeros(value ^ ABSENT_BITS) >> 6;
+    return ModeGather.countMatch(value, ABSENT_BITS);
   }
 }

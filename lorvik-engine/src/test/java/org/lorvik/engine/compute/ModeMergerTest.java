@@ -79,7 +79,7 @@ class ModeMergerTest {
     return run;
   }
 
-  private static long findMode(List<Long> values) {
+  static long findMode(List<Long> values) {
     return values.stream().collect(groupingBy(value -> value, counting())).entrySet().stream()
         .min(Map.Entry.<Long, Long>comparingByValue().reversed().thenComparing(Map.Entry::getKey))
         .map(Map.Entry::getKey)

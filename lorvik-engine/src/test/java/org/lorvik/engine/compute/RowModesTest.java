@@ -1,0 +1,82 @@
+package org.lorvik.engine.compute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.engine.compute.ModeGather.ABSENT_BITS;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.lorvik.engine.graph.PlainRows;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+class RowModesTest {
+  private static final int ROW_COUNT = 30;
+
+  @Property(tries = 200, seed = "5")
+  void findsModesOfSkewedValues(@ForAll long seed) {
+    Random random = new Random(seed);
+    long[] pool = random.longs(2 + random.nextInt(40)).toArray();
+    pool[random.nextInt(pool.length)] = ABSENT_BITS;
+    double skew = 1 + 3 * random.nextDouble();
+    long[] values = new long[1 + ROW_COUNT + random.nextInt(500)];
+    Arrays.setAll(values, _ -> pool[(int) (pool.length * Math.pow(random.nextDouble(), skew))]);
+    checkModes(values, random, false);
+  }
+
+  @Property(tries = 200, seed = "6")
+  void findsModesOfAscendingValues(@ForAll long seed) {
+    Random random = new Random(seed);
+    int importCount = random.nextInt(1 << random.nextInt(9));
+    int lowEnd = 1 + ROW_COUNT + random.nextInt(importCount + 1);
+    long[] values = new long[1 + ROW_COUNT + importCount];
+    Arrays.setAll(values, entry -> entry > ROW_COUNT && entry < lowEnd ? entry - 1000L : entry);
+    checkModes(values, random, true);
+  }
+
+  private static void checkModes(long[] values, Random random, boolean isAscending) {
+    values[0] = ABSENT_BITS;
+    int[][] rows = new int[ROW_COUNT + 1][];
+    int[] offsets = new int[ROW_COUNT + 1];
+    for (int row = 0; row < ROW_COUNT; row++) {
+      int length = random.nextInt(1 << random.nextInt(11));
+      rows[row] = random.ints(length, 1, values.length).sorted().toArray();
+      offsets[row + 1] = offsets[row] + length;
+    }
+    rows[ROW_COUNT] = new int[PlainRows.PADDING_ENTRY_COUNT];
+    int[] entries = Arrays.stream(rows).flatMapToInt(IntStream::of).toArray();
+    ModeCounter counter = new ModeCounter();
+    try (NativeBuffer offsetBuffer = copyToBuffer(MemorySegment.ofArray(offsets));
+        NativeBuffer entryBuffer = copyToBuffer(MemorySegment.ofArray(entries));
+        NativeBuffer valueBuffer = copyToBuffer(MemorySegment.ofArray(values));
+        NativeBuffer modes = NativeBuffer.allocateLongs(ROW_COUNT, ABSENT_BITS);
+        ModeMerger merger = new ModeMerger(counter, CountedRun.MAX_LENGTH)) {
+      ModeGather gather =
+          new ModeGather(
+              offsetBuffer.getAddress(), entryBuffer.getAddress(), true, valueBuffer.getAddress());
+      int importCount = values.length - 1 - ROW_COUNT;
+      assertThat(DistinctValues.detect(gather, ROW_COUNT, importCount) != null)
+          .isEqualTo(isAscending);
+      RowModes rowModes = new RowModes(counter, merger);
+      rowModes.selectUnknownRows(gather, ROW_COUNT, modes.getAddress());
+      rowModes.findModes(gather, ROW_COUNT, importCount);
+      for (int row = 0; row < ROW_COUNT; row++) {
+        var present =
+            IntStream.of(rows[row])
+                .mapToObj(entry -> values[entry])
+                .filter(value -> value != ABSENT_BITS);
+        assertThat(NativeMemory.getLong(modes.getAddress(), row))
+            .isEqualTo(ModeMergerTest.findMode(present.toList()));
+      }
+    }
+  }
+
+  private static NativeBuffer copyToBuffer(MemorySegment source) {
+    NativeBuffer buffer = NativeBuffer.allocate(source.byteSize());
+    buffer.getSegment().copyFrom(source);
+    return buffer;
+  }
+}
