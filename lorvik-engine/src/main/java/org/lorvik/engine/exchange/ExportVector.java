@@ -245,8 +245,10 @@ final class ExportVector implements AutoCloseable {
                         values, count, previous, previousMask, column.getAddress())));
         LogSegment segment = request.segment();
         if (segment != null && type == loggedType) {
+          // The copy waits for the disk in a smaller buffer, and the next partition reuses this
+          // one.
           segment.addChunk(
-              type.getChunkKey(index, channel.index()), column.createSlice(0, column.getSize()));
+              type.getChunkKey(index, channel.index()), context.pool.copyBuffer(column));
         }
         sender.appendPartition(threadIndex, type, getFirstSlot(index), count, column.getAddress());
       }

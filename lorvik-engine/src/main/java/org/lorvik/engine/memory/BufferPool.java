@@ -43,10 +43,15 @@ public final class BufferPool {
       return buffer;
     }
     try (buffer) {
-      NativeBuffer copy = acquireBuffer(buffer.getSize());
-      NativeMemory.copyBytes(buffer.getAddress(), copy.getAddress(), buffer.getSize());
-      return copy;
+      return copyBuffer(buffer);
     }
+  }
+
+  /** Returns a new buffer with the same bytes. */
+  public NativeBuffer copyBuffer(NativeBuffer buffer) {
+    NativeBuffer copy = acquireBuffer(buffer.getSize());
+    NativeMemory.copyBytes(buffer.getAddress(), copy.getAddress(), buffer.getSize());
+    return copy;
   }
 
   /** Frees the buffers that are not in use. */
