@@ -3,12 +3,15 @@ package org.lorvik.engine.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.CandidateSource;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.MessageRun;
+import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** The export vectors of one channel in one shard, outgoing and incoming. */
@@ -18,11 +21,15 @@ final class ChannelExchange implements AutoCloseable {
   private final @Nullable DenseInbox denseInbox;
 
   ChannelExchange(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
-    int partitionCount = shard.getPartitionCount();
     boolean hasLayout = channel.layoutKey() != null;
     this.channel = channel;
     this.exportVector = hasLayout ? new ExportVector(context, channel, shard) : null;
-    this.denseInbox = hasLayout ? new DenseInbox(context, channel, partitionCount) : null;
+    try {
+      this.denseInbox = hasLayout ? createInbox(context, channel, shard) : null;
+    } catch (RuntimeException exception) {
+      getExportVector().close();
+      throw exception;
+    }
   }
 
   @Nullable DenseInbox getDenseInbox() {
@@ -89,6 +96,18 @@ final class ChannelExchange implements AutoCloseable {
     if (denseInbox != null) {
       denseInbox.close();
     }
+  }
+
+  private static DenseInbox createInbox(
+      ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
+    SectionTable table = context.graph.getLayoutTable(channel.getLayoutKey());
+    long importCount =
+        IntStream.range(0, shard.getPartitionCount())
+            .mapToLong(
+                index ->
+                    table.getElementCount(SectionKind.IMPORTS, shard.getFirstPartition() + index))
+            .sum();
+    return new DenseInbox(context, channel, shard.getPartitionCount(), importCount);
   }
 
   private List<Subscriber> findSubscribers(Delivery delivery, TransferBatch batch) {

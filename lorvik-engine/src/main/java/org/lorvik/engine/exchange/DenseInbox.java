@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
@@ -35,12 +36,16 @@ final class DenseInbox implements AutoCloseable {
   private final int[] firstWindowEntries;
   private final ImportList[] importLists;
   private final ScratchBuffer storage = new ScratchBuffer();
+  // One allocation for all lists, since separate ones would leave holes between the partitions.
+  private @Nullable NativeBuffer listStorage;
+  private final AtomicLong usedListBytes = new AtomicLong();
   private @Nullable ImportStage stage;
   private @Nullable ImportHistory history;
   private long slots;
   private boolean hasValues;
 
-  DenseInbox(ExchangeContext context, BoundChannel channel, int partitionCount) {
+  /** Creates an inbox for partitions with at most {@code importCount} imports in all. */
+  DenseInbox(ExchangeContext context, BoundChannel channel, int partitionCount, long importCount) {
     this.context = context;
     this.channel = channel;
     this.firstSlots = context.graph.getFirstSlots(channel.getLayoutKey());
@@ -53,6 +58,7 @@ final class DenseInbox implements AutoCloseable {
             MAX_WINDOW_BITS);
     this.firstWindowEntries = new int[(int) (slotCount >>> windowBits) + 2];
     this.importLists = new ImportList[partitionCount];
+    this.listStorage = NativeBuffer.allocate(importCount * Integer.BYTES);
   }
 
   LayoutKey getLayoutKey() {
@@ -61,7 +67,10 @@ final class DenseInbox implements AutoCloseable {
 
   /** Stores a partition's ascending import slots. Called once per partition, from any thread. */
   void addPartition(int partitionIndex, long[] imports) {
-    importLists[partitionIndex] = new ImportList(imports, windowBits, getWindowCount());
+    long size = (long) imports.length * Integer.BYTES;
+    NativeBuffer entries =
+        Objects.requireNonNull(listStorage).createSlice(usedListBytes.getAndAdd(size), size);
+    importLists[partitionIndex] = new ImportList(entries, imports, windowBits, getWindowCount());
   }
 
   /** Computes the union of the partitions' imports. */
@@ -147,6 +156,12 @@ final class DenseInbox implements AutoCloseable {
     context.executor.runLoop(
         blocks.size(),
         (threadIndex, index) -> receiveBlock(threadIndex, blocks.get(index), hadValues));
+    if (hasValues) {
+      Objects.requireNonNull(stage).finishSuperstep();
+    }
+    if (history != null) {
+      history.finishSuperstep();
+    }
   }
 
   /** Rejects differences until the next whole values. */
@@ -219,6 +234,10 @@ final class DenseInbox implements AutoCloseable {
   private void closeImportLists() {
     Arrays.stream(importLists).filter(Objects::nonNull).forEach(ImportList::close);
     Arrays.fill(importLists, null);
+    if (listStorage != null) {
+      listStorage.close();
+      listStorage = null;
+    }
   }
 
   private int getWindowCount() {

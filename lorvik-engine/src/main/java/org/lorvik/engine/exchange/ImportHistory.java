@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 
@@ -25,6 +26,7 @@ final class ImportHistory implements AutoCloseable {
   // How many more positions this superstep may list. Negative once the lists are incomplete.
   private final AtomicLong remainingCount = new AtomicLong();
   private int consecutiveCount;
+  private @Nullable IntFunction<int[]> importSelector;
 
   ImportHistory(ImportStage stage, int entryCount) {
     this.stage = stage;
@@ -37,7 +39,7 @@ final class ImportHistory implements AutoCloseable {
   void beginSuperstep(boolean hasDifferences) {
     consecutiveCount = hasDifferences ? consecutiveCount + 1 : 0;
     boolean hasHistory = entryCount == 0 || consecutiveCount >= 2;
-    remainingCount.set(hasHistory ? 1 + stage.getImportCount() / SPARSE_CHANGE_FACTOR : -1);
+    remainingCount.set(hasHistory ? 1 + stage.getValueCount() / SPARSE_CHANGE_FACTOR : -1);
     Arrays.fill(changedPositions, new int[0]);
   }
 
@@ -69,9 +71,14 @@ final class ImportHistory implements AutoCloseable {
     }
   }
 
+  /** Called after a superstep's last block. */
+  void finishSuperstep() {
+    importSelector = remainingCount.get() < 0 ? null : stage.createImportSelector(changedPositions);
+  }
+
   /** Returns the indexes of a partition's changed imports, or null if they are unknown. */
   int @Nullable [] findChangedImports(int partitionIndex) {
-    return remainingCount.get() < 0 ? null : stage.selectImports(partitionIndex, changedPositions);
+    return importSelector == null ? null : importSelector.apply(partitionIndex);
   }
 
   @Override

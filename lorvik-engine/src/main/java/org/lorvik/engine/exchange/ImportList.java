@@ -3,6 +3,7 @@ package org.lorvik.engine.exchange;
 import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 
+import java.lang.foreign.MemorySegment;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
@@ -14,8 +15,9 @@ final class ImportList implements AutoCloseable {
   private final NativeBuffer entries;
   private final int[] windowStarts;
 
-  ImportList(long[] slots, int windowBits, int windowCount) {
-    entries = NativeBuffer.allocate((long) slots.length * Integer.BYTES);
+  /** Takes {@code entries}, which has space for one int32 per slot. */
+  ImportList(NativeBuffer entries, long[] slots, int windowBits, int windowCount) {
+    this.entries = entries;
     windowStarts = new int[windowCount + 1];
     int index = 0;
     for (int window = 0; window < windowCount; window++) {
@@ -28,9 +30,28 @@ final class ImportList implements AutoCloseable {
     }
   }
 
+  /** Returns a list that already holds its inbox {@code indexes}. */
+  static ImportList fromIndexes(int[] indexes) {
+    NativeBuffer entries = NativeBuffer.allocate((long) indexes.length * Integer.BYTES);
+    entries.getSegment().copyFrom(MemorySegment.ofArray(indexes));
+    return new ImportList(entries, new long[0], 0, 0);
+  }
+
+  long getAddress() {
+    return entries.getAddress();
+  }
+
+  int getLength() {
+    return (int) (entries.getSize() / Integer.BYTES);
+  }
+
+  void truncateLength(int length) {
+    entries.truncateSize((long) length * Integer.BYTES);
+  }
+
   /** Adds the number of resolved indexes in each block of the inbox to {@code counts}. */
   void countByBlock(int[] counts) {
-    int end = windowStarts[windowStarts.length - 1];
+    int end = getLength();
     int start = 0;
     for (int block = 0; block < counts.length; block++) {
       int next =

@@ -6,48 +6,51 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.ParallelExecutor;
-import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
 
 /**
  * Carries a shard's received values to its partitions with sequential memory accesses only.
  *
  * <p>The inbox is cut into blocks that fit in the L2 cache. Each block is expanded to one run of
  * values per partition, and a partition then concatenates its runs. Reading each import straight
- * from the inbox would cost a cache miss instead.
+ * from the inbox would cost a cache miss instead. The {@link SharedImports} are staged like those
+ * of one more partition.
  */
 final class ImportStage implements AutoCloseable {
   static final int BLOCK_LENGTH = Part.MAX_VALUE_COUNT;
 
   // Where partition p's run of block b starts. The last row has the end of each block's runs.
   private final int[][] runStarts;
-  private final NativeBuffer storage;
-  private final long values;
-  private final long blockOffsets;
+  private final ScratchBuffer storage = new ScratchBuffer();
+  private final @Nullable SharedImports shared;
+  private long values;
+  private long blockOffsets;
 
-  /** Lays out the runs of {@code lists}, which hold inbox indexes below {@code entryCount}. */
+  /**
+   * Lays out the runs of {@code lists}, which hold inbox indexes below {@code entryCount} and are
+   * overwritten.
+   */
   ImportStage(ImportList[] lists, int entryCount, ParallelExecutor executor) {
-    int blockCount = Math.ceilDiv(entryCount, BLOCK_LENGTH);
-    runStarts = new int[lists.length + 1][blockCount];
-    executor.runLoop(lists.length, (_, index) -> lists[index].countByBlock(runStarts[index]));
-    int total = 0;
-    for (int block = 0; block < blockCount; block++) {
-      for (int[] starts : runStarts) {
-        int length = starts[block];
-        starts[block] = total;
-        total = Math.addExact(total, length);
+    shared = SharedImports.selectEntries(lists, entryCount, executor);
+    ImportList[] stagedLists = Arrays.copyOf(lists, lists.length + (shared == null ? 0 : 1));
+    runStarts = new int[stagedLists.length + 1][Math.ceilDiv(entryCount, BLOCK_LENGTH)];
+    try (ImportList sharedList = shared == null ? null : shared.listEntries()) {
+      if (shared != null) {
+        shared.extractImports(lists, executor);
+        stagedLists[lists.length] = Objects.requireNonNull(sharedList);
       }
+      layOutRuns(stagedLists, executor);
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
     }
-    storage = NativeBuffer.allocate((long) total * (Long.BYTES + Character.BYTES));
-    values = storage.getAddress();
-    blockOffsets = values + (long) total * Long.BYTES;
-    executor.runLoop(
-        lists.length,
-        (_, index) ->
-            lists[index].writeBlockOffsets(runStarts[index], runStarts[index + 1], blockOffsets));
   }
 
   /**
@@ -101,8 +104,22 @@ final class ImportStage implements AutoCloseable {
     return positions.build().toArray();
   }
 
-  /** Returns a partition's import indexes among each block's ascending {@code positions}. */
-  int[] selectImports(int partitionIndex, int[][] positions) {
+  /**
+   * Returns a function that gives a partition's import indexes among each block's ascending {@code
+   * positions}.
+   */
+  IntFunction<int[]> createImportSelector(int[][] positions) {
+    SharedImports merger = shared;
+    if (merger == null) {
+      return partitionIndex -> selectStaged(partitionIndex, positions);
+    }
+    int[] sharedPositions = selectStaged(runStarts.length - 2, positions);
+    return partitionIndex ->
+        merger.selectImports(
+            partitionIndex, selectStaged(partitionIndex, positions), sharedPositions);
+  }
+
+  private int[] selectStaged(int partitionIndex, int[][] positions) {
     IntStream.Builder imports = IntStream.builder();
     int firstImport = 0;
     for (int block = 0; block < positions.length; block++) {
@@ -137,13 +154,69 @@ final class ImportStage implements AutoCloseable {
     }
   }
 
-  /** Returns the number of imports of all partitions. */
-  long getImportCount() {
+  /** Returns the number of values in all runs. */
+  long getValueCount() {
     return (blockOffsets - values) / Long.BYTES;
+  }
+
+  /** Called after a superstep's last block. */
+  void finishSuperstep() {
+    if (shared != null) {
+      shared.updateValues(target -> copyRuns(runStarts.length - 2, target));
+    }
   }
 
   /** Writes a partition's imports, in slot order, to {@code target}. */
   void copyImports(int partitionIndex, long target) {
+    SharedImports merger = shared;
+    if (merger == null) {
+      copyRuns(partitionIndex, target);
+      return;
+    }
+    CompilationBarrier.runSeparately(() -> merger.gatherImports(partitionIndex, target));
+    CompilationBarrier.runSeparately(() -> scatterRuns(merger, partitionIndex, target));
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+    if (shared != null) {
+      shared.close();
+    }
+  }
+
+  private void layOutRuns(ImportList[] lists, ParallelExecutor executor) {
+    executor.runLoop(lists.length, (_, index) -> lists[index].countByBlock(runStarts[index]));
+    int total = 0;
+    for (int block = 0; block < runStarts[0].length; block++) {
+      for (int[] starts : runStarts) {
+        int length = starts[block];
+        starts[block] = total;
+        total = Math.addExact(total, length);
+      }
+    }
+    values = storage.reserveExactBytes((long) total * (Long.BYTES + Character.BYTES));
+    blockOffsets = values + (long) total * Long.BYTES;
+    executor.runLoop(
+        lists.length,
+        (_, index) ->
+            lists[index].writeBlockOffsets(runStarts[index], runStarts[index + 1], blockOffsets));
+  }
+
+  private void scatterRuns(SharedImports merger, int partitionIndex, long target) {
+    int first = 0;
+    int importIndex = 0;
+    for (int block = 0; block < runStarts[0].length; block++) {
+      int start = runStarts[partitionIndex][block];
+      int count = runStarts[partitionIndex + 1][block] - start;
+      long source = values + (long) start * Long.BYTES;
+      importIndex =
+          merger.scatterImports(partitionIndex, first, count, source, target, importIndex);
+      first += count;
+    }
+  }
+
+  private void copyRuns(int partitionIndex, long target) {
     int[] starts = runStarts[partitionIndex];
     int[] ends = runStarts[partitionIndex + 1];
     long position = target;
@@ -152,10 +225,5 @@ final class ImportStage implements AutoCloseable {
       NativeMemory.copyBytes(values + (long) starts[block] * Long.BYTES, position, size);
       position += size;
     }
-  }
-
-  @Override
-  public void close() {
-    storage.close();
   }
 }

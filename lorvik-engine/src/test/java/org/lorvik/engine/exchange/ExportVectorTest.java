@@ -48,7 +48,12 @@ class ExportVectorTest {
     int slotCount = slotCounts.stream().mapToInt(Integer::intValue).sum();
     try (ParallelExecutor executor = ParallelExecutor.create(random.nextInt(1, 4));
         ExchangeContext context = new ExchangeContext(graph, List.of(channel), pool, executor);
-        DenseInbox inbox = new DenseInbox(context, channel, TARGET_PARTITION_COUNT);
+        DenseInbox inbox =
+            new DenseInbox(
+                context,
+                channel,
+                TARGET_PARTITION_COUNT,
+                (long) TARGET_PARTITION_COUNT * slotCount);
         NativeBuffer previous = NativeBuffer.allocateLongs(slotCount, 0);
         NativeBuffer values = NativeBuffer.allocateLongs(slotCount, 0)) {
       long[][] imports = new long[TARGET_PARTITION_COUNT][];

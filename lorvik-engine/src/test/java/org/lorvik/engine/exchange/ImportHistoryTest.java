@@ -12,11 +12,12 @@ class ImportHistoryTest {
   @Test
   void changesAreUnknownUntilTwoConsecutiveDifferences() {
     try (var executor = ParallelExecutor.create(1);
-        var imports = new ImportList(new long[] {0}, 6, 1);
+        var imports = new ImportList(NativeBuffer.allocate(Integer.BYTES), new long[] {0}, 6, 1);
         var stage = new ImportStage(new ImportList[] {imports}, 1, executor);
         var history = new ImportHistory(stage, 1)) {
       for (int gap = 0; gap < 2; gap++) {
         history.beginSuperstep(false);
+        history.finishSuperstep();
         assertThat(history.findChangedImports(0)).isNull();
         assertThat(applyDifference(history, 5)).isNull();
         assertThat(applyDifference(history, -5)).isEmpty();
@@ -30,6 +31,7 @@ class ImportHistoryTest {
     try (NativeBuffer differences = NativeBuffer.allocateLongs(1, difference)) {
       history.applyDifferences(0, differences.getAddress());
     }
+    history.finishSuperstep();
     return history.findChangedImports(0);
   }
 }

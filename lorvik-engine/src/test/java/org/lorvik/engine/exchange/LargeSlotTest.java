@@ -52,7 +52,12 @@ class LargeSlotTest {
     Random random = new Random(1);
     try (ParallelExecutor executor = ParallelExecutor.create(3);
         ExchangeContext context = new ExchangeContext(graph, List.of(channel), pool, executor);
-        DenseInbox inbox = new DenseInbox(context, channel, TARGET_PARTITION_COUNT)) {
+        DenseInbox inbox =
+            new DenseInbox(
+                context,
+                channel,
+                TARGET_PARTITION_COUNT,
+                (long) TARGET_PARTITION_COUNT * sources.length * SOURCE_SLOT_COUNT)) {
       long[][] imports = new long[TARGET_PARTITION_COUNT][];
       for (int target = 0; target < imports.length; target++) {
         imports[target] =
