@@ -34,6 +34,7 @@ final class ShardPlanner {
   // mostly hidden by the noise of the other workers (journal/recovery-placement.md).
   private static final int RECOVERY_HORIZON_SUPERSTEP_COUNT = 20;
   private static final double TRANSFER_MILLIS = 0.02;
+  private static final double STANDBY_LOAD_FACTOR = 1;
   private static final double EPOCH_MILLIS = 80;
   private static final double REPLAY_BYTES_PER_MILLI = 600_000;
 
@@ -201,7 +202,11 @@ final class ShardPlanner {
                 1,
                 RECOVERY_HORIZON_SUPERSTEP_COUNT)
             : RECOVERY_HORIZON_SUPERSTEP_COUNT;
-    return new RecoveryModel(redoCount, laterCount, job.speeds.getLoadFactor(), TRANSFER_MILLIS);
+    double loadFactor =
+        job.getRun().getRecoveryStrategy() == RecoveryStrategy.STANDBY
+            ? STANDBY_LOAD_FACTOR
+            : job.speeds.getLoadFactor();
+    return new RecoveryModel(redoCount, laterCount, loadFactor, TRANSFER_MILLIS);
   }
 
   private String describeObstacle(List<Placement> unplaced, List<Placement> kept) {

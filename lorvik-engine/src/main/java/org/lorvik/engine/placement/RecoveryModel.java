@@ -13,8 +13,15 @@ import java.util.List;
 public record RecoveryModel(
     int redoSuperstepCount, int laterSuperstepCount, double loadFactor, double transferMillis) {
 
-  /** Returns the time to reload and redo {@code added}. Every run sends to each added one. */
-  double predictStallMillis(WorkerLoads kept, WorkerLoads added, List<WorkerCapacity> workers) {
+  /**
+   * Returns the time to reload {@code added} at the speeds of {@code readers}, and to redo it.
+   * Every run sends to each added one.
+   */
+  double predictStallMillis(
+      WorkerLoads kept,
+      WorkerLoads added,
+      List<WorkerCapacity> workers,
+      List<WorkerCapacity> readers) {
     int runCount = kept.totalRunCount + added.totalRunCount;
     double redoMillis = 0;
     for (int worker = 0; worker < workers.size(); worker++) {
@@ -26,11 +33,15 @@ public record RecoveryModel(
               redoMillis,
               added.costs[worker] / workers.get(worker).speed() + transferCount * transferMillis);
     }
-    return loadFactor * added.getSlowestMillis(workers) + redoSuperstepCount * redoMillis;
+    return loadFactor * added.getSlowestMillis(readers) + redoSuperstepCount * redoMillis;
   }
 
   /** Returns the stall plus the time of the later supersteps. Only differences are meaningful. */
-  double predictTotalMillis(WorkerLoads kept, WorkerLoads added, List<WorkerCapacity> workers) {
+  double predictTotalMillis(
+      WorkerLoads kept,
+      WorkerLoads added,
+      List<WorkerCapacity> workers,
+      List<WorkerCapacity> readers) {
     int runCount = kept.totalRunCount + added.totalRunCount;
     double superstepMillis = 0;
     for (int worker = 0; worker < workers.size(); worker++) {
@@ -41,6 +52,7 @@ public record RecoveryModel(
               (kept.costs[worker] + added.costs[worker]) / workers.get(worker).speed()
                   + transferCount * transferMillis);
     }
-    return predictStallMillis(kept, added, workers) + laterSuperstepCount * superstepMillis;
+    return predictStallMillis(kept, added, workers, readers)
+        + laterSuperstepCount * superstepMillis;
   }
 }

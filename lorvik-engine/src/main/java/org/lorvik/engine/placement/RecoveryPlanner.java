@@ -23,6 +23,8 @@ public final class RecoveryPlanner {
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
   private final List<Placement> kept;
+  // The workers with at most the median speed, since storage bounds the reload of a faster one.
+  private final List<WorkerCapacity> readers;
   private final WorkerLoads keptLoads;
   private final RunDistributor distributor;
   // The workers that accept work, the least busy first.
@@ -36,6 +38,7 @@ public final class RecoveryPlanner {
       List<Placement> unplaced) {
     this.sizes = sizes;
     this.workers = workers;
+    this.readers = limitToMedianSpeed(workers);
     this.kept = kept;
     this.keptLoads = new WorkerLoads(sizes, kept, workers.size());
     this.distributor = new RunDistributor(sizes, workers, keptLoads, unplaced);
@@ -48,12 +51,12 @@ public final class RecoveryPlanner {
 
   /** Spreads the partitions over every worker in proportion to its speed. */
   public Optional<List<Placement>> scatterEvenly() {
-    return distributor.distributeRuns(computeShares(candidates.length, 0));
+    return distributor.distributeRuns(computeShares(workers, candidates.length, 0));
   }
 
   /** Gives the partitions to the least busy worker, as far as its memory allows. */
   public Optional<List<Placement>> placeOnOneWorker() {
-    return distributor.distributeRuns(computeShares(Math.min(1, candidates.length), 0));
+    return distributor.distributeRuns(computeShares(workers, Math.min(1, candidates.length), 0));
   }
 
   /** Tries several numbers of adopters and ways to share, and returns the cheapest in the model. */
@@ -68,8 +71,8 @@ public final class RecoveryPlanner {
         count >= Math.max(1, Math.min(maxCount, MIN_ADOPTER_COUNT))
             && worseCount++ < MAX_WORSE_COUNT;
         count = (int) (count / ADOPTER_COUNT_GROWTH)) {
-      for (double levelingWeight : LEVELING_WEIGHTS) {
-        Optional<List<Placement>> plan = distributor.packRuns(computeShares(count, levelingWeight));
+      for (double[] shares : listShareOptions(count)) {
+        Optional<List<Placement>> plan = distributor.packRuns(shares);
         double millis = plan.isPresent() ? predictTotalMillis(model, plan.get()) : Double.NaN;
         if (plan.isPresent() && (best.isEmpty() || millis <= bestMillis)) {
           best = plan;
@@ -116,26 +119,49 @@ public final class RecoveryPlanner {
 
   public double predictStallMillis(RecoveryModel model, List<Placement> plan) {
     return model.predictStallMillis(
-        keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers);
+        keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers, readers);
   }
 
   double predictTotalMillis(RecoveryModel model, List<Placement> plan) {
     return model.predictTotalMillis(
-        keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers);
+        keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers, readers);
+  }
+
+  private static List<WorkerCapacity> limitToMedianSpeed(List<WorkerCapacity> workers) {
+    double[] speeds = new double[workers.size()];
+    for (int worker = 0; worker < speeds.length; worker++) {
+      speeds[worker] = workers.get(worker).speed();
+    }
+    Arrays.sort(speeds);
+    List<WorkerCapacity> limited = new ArrayList<>();
+    for (WorkerCapacity worker : workers) {
+      limited.add(worker.scaleSpeed(Math.min(1, speeds[speeds.length / 2] / worker.speed())));
+    }
+    return limited;
+  }
+
+  private List<double[]> listShareOptions(int count) {
+    List<double[]> options = new ArrayList<>();
+    options.add(computeShares(readers, count, 0));
+    for (double levelingWeight : LEVELING_WEIGHTS) {
+      options.add(computeShares(workers, count, levelingWeight));
+    }
+    return options;
   }
 
   /**
    * Returns shares for the {@code count} least busy workers. A {@code levelingWeight} of 0 gives
    * the shortest redo, and 1 the most even supersteps afterwards.
    */
-  private double[] computeShares(int count, double levelingWeight) {
+  private double[] computeShares(
+      List<WorkerCapacity> capacities, int count, double levelingWeight) {
     double totalCost = Math.max(1, distributor.getTotalCost());
     double totalSpeed = 0;
     double leveledCost = totalCost;
     double levelMillis = Double.POSITIVE_INFINITY;
     for (int index = 0; index < count; index++) {
       int worker = candidates[index];
-      totalSpeed += workers.get(worker).speed();
+      totalSpeed += capacities.get(worker).speed();
       leveledCost += keptLoads.costs[worker];
       levelMillis = Math.min(levelMillis, leveledCost / totalSpeed);
     }
@@ -145,7 +171,7 @@ public final class RecoveryPlanner {
       double evenMillis = totalCost / totalSpeed;
       double levelingMillis = Math.max(0, levelMillis - getKeptMillis(worker));
       shares[worker] =
-          workers.get(worker).speed()
+          capacities.get(worker).speed()
               * (evenMillis + levelingWeight * (levelingMillis - evenMillis));
     }
     return shares;
