@@ -215,6 +215,7 @@ final class EpochDriver {
           () -> {
             if (current.equals(barrier)) {
               barrier = null;
+              job.membership.logUnreachablePeer(reporter, peer);
               peerFaults
                   .findFaultyWorker(job.membership::isLive)
                   .ifPresent(

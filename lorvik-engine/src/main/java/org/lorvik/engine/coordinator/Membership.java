@@ -182,6 +182,16 @@ final class Membership {
     }
   }
 
+  void logUnreachablePeer(WorkerInfo reporter, long peerIncarnation) {
+    Member peer = members.get(peerIncarnation);
+    if (peer != null) {
+      LOGGER.warn(
+          "worker {} lost its connection to worker {}; a new epoch sends the frames again",
+          reporter.getId(),
+          peer.info.getId());
+    }
+  }
+
   /** Evicts a worker that is alive but faulty, and avoids its next incarnation for a while. */
   void quarantineWorker(long incarnation, String cause) {
     Member member = members.get(incarnation);
