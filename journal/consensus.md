@@ -77,3 +77,4 @@ each refused start appends a configuration entry.
   if the disk of a single member is rolled back by less than that.
 - By reasoning, not seen in a test: if the leader is paused between a commit and its mark, the other copy is rolled back, and the other two elect a
   leader, that entry is replaced. Nobody was told of it, but the old leader rejects the replacement until it restarts or receives a snapshot.
+- A member can forget a vote that it has just given; see `library-contracts.md`.
