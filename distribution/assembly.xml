@@ -33,6 +33,7 @@
       <includes>
         <include>*.md</include>
         <include>LICENSE</include>
+        <include>bin/*.options</include>
         <include>docs/**</include>
         <include>config/hdfs-site.xml</include>
       </includes>

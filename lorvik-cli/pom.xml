@@ -35,6 +35,14 @@
 
   <!-- target/lib holds everything that bin/lorvik runs. -->
   <build>
+    <resources>
+      <resource>
+        <directory>../bin</directory>
+        <includes>
+          <include>*.options</include>
+        </includes>
+      </resource>
+    </resources>
     <finalName>lorvik-cli</finalName>
     <plugins>
       <plugin>

@@ -31,7 +31,10 @@ final class LauncherScriptTest {
   void createCheckout() throws IOException {
     checkout = Files.createDirectory(directory.resolve("a checkout"));
     Path script = Files.createDirectory(checkout.resolve("bin")).resolve("lorvik");
-    Files.copy(Path.of("../bin/lorvik"), script, StandardCopyOption.COPY_ATTRIBUTES);
+    for (String name : List.of("lorvik", "jvm.options", "worker-jvm.options")) {
+      Files.copy(
+          Path.of("../bin", name), script.resolveSibling(name), StandardCopyOption.COPY_ATTRIBUTES);
+    }
     Files.createSymbolicLink(directory.resolve("link"), directory.relativize(script));
     source =
         Files.createFile(

@@ -2,17 +2,18 @@ package org.lorvik.cli.cluster;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Builds the command lines of a cluster's JVMs. For the foreground commands {@code coordinator} and
- * {@code worker}, bin/lorvik sets the corresponding flags.
- */
+/** Builds the command lines of a local cluster's JVMs, from the same option files as bin/lorvik. */
 public final class JavaCommands {
   private static final String MAIN_CLASS = "org.lorvik.cli.Main";
   private static final String WORKER_MAIN_CLASS = "org.lorvik.engine.process.WorkerMain";
@@ -31,20 +32,6 @@ public final class JavaCommands {
         c1: {inline: "-org/lorvik/engine/memory/NativeMemory.*"}, c2: {Exclude: true}},
        {match: "*.*", c1: {inline: "-org/lorvik/engine/memory/NativeMemory.*"}}]
       """;
-
-  /** Inlining these delays the compilation of the hot loops (journal/import-batches.md). */
-  private static final List<String> NOT_INLINED_METHODS =
-      List.of(
-          "com.google.protobuf.*::*",
-          "sun.nio.*::*",
-          "org.lorvik.storage.*::*",
-          "org.lorvik.engine.proto.*::*",
-          "org.lorvik.engine.graph.Section*::*",
-          "org.lorvik.engine.preparation.WordSort*::*",
-          "org.lorvik.engine.preparation.PackedColumn*::*",
-          "org.lorvik.engine.preparation.*::*Batch",
-          "org.lorvik.engine.preparation.*::*Batches",
-          "org.lorvik.engine.preparation.*::*Records");
 
   private JavaCommands() {}
 
@@ -70,14 +57,13 @@ public final class JavaCommands {
     WorkerResources resources = settings.resources();
     long memoryBytes = resources.memoryBytes();
     List<String> command = createBaseCommand();
-    command.add("-Xms32m");
     // Without relocation, the workers of one machine share the AOT cache's pages.
     command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     command.add("-Xmx" + (Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes / 4) >> 20) + "m");
     command.add("-XX:MaxDirectMemorySize=" + Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes));
     // Sizes the compiler's and the libraries' thread pools for this worker's share.
     command.add("-XX:ActiveProcessorCount=" + Math.max(2, resources.threadCount()));
-    NOT_INLINED_METHODS.forEach(pattern -> command.add("-XX:CompileCommand=dontinline," + pattern));
+    command.addAll(readOptions("/worker-jvm.options"));
     boolean isOversubscribed = settings.getOversubscription() > 0;
     if (isOversubscribed) {
       addOversubscriptionOptions(command, Path.of(optionsFile + ".directives"));
@@ -129,43 +115,31 @@ public final class JavaCommands {
   }
 
   private static List<String> createBaseCommand() {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                // Off-heap accesses are long in bytecode, and each must be inlined.
-                "-XX:-ClipInlining",
-                // Superstep 0 dominates a program's profile, so the compiler takes its other calls
-                // for rare.
-                "-XX:CompileCommand=quiet",
-                "-XX:CompileCommand=inline,org.lorvik.engine.compute.VertexCursor::*",
-                "-XX:CompileCommand=inline,*::computeVertex",
-                // Each inlined copy of these delays the compilation of the hot loops.
-                "-XX:CompileCommand=dontinline,org.lorvik.engine.compute.VertexCursor::<init>",
-                "-XX:CompileCommand=dontinline,org.lorvik.engine.memory.NativeMemory::fillLongs",
-                "-XX:CompileCommand=dontinline,org.lorvik.engine.memory.BufferPool::*",
-                "-XX:+UseSerialGC",
-                // Without polls in long loops, a collection would stop the heartbeats until they
-                // end.
-                "-XX:+UseCountedLoopSafepoints",
-                "-XX:LoopStripMiningIter=10000",
-                "-XX:+UseCompactObjectHeaders",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:-UsePerfData",
-                "-XX:+DisplayVMOutputToStderr",
-                "-Xlog:disable",
-                "-Xlog:all=warning,aot*=off,cds*=off:stderr",
-                "-cp",
-                Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-                    .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                    .collect(Collectors.joining(File.pathSeparator))));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(readOptions("/jvm.options"));
+    command.add("-cp");
+    command.add(
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator)));
     String aotCache = System.getProperty("lorvik.aot.cache");
     if (aotCache != null) {
       command.addAll(List.of("-XX:AOTCache=" + aotCache, "-Dlorvik.aot.cache=" + aotCache));
     }
     return command;
+  }
+
+  private static List<String> readOptions(String resourceName) {
+    try (InputStream input =
+        Objects.requireNonNull(JavaCommands.class.getResourceAsStream(resourceName))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static List<String> getExtraOptions(String variable) {
