@@ -9,6 +9,7 @@ import org.lorvik.engine.exchange.ExportRequest;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.MessageLog;
+import org.lorvik.engine.proto.ShardAssignment;
 
 /** Sends and logs one shard's outboxes, and replays them from its log. */
 final class ShardSender implements AutoCloseable {
@@ -21,6 +22,7 @@ final class ShardSender implements AutoCloseable {
   private int snapshotSuperstep = -1;
   private boolean isLastSegmentWhole;
   private long lastDenseChannels;
+  private List<ShardAssignment> lastTargets = List.of();
   private long networkBytes;
   private long logBytes;
 
@@ -106,18 +108,26 @@ final class ShardSender implements AutoCloseable {
 
   private ExportRequest createRequest(int superstep, Delivery delivery) {
     boolean hasSnapshot = superstep == snapshotSuperstep;
+    // A restored shard has a new id. Every other target has consumed the previous outboxes.
+    boolean hasNewTarget = !delivery.targets().equals(lastTargets);
     // An early delivery precedes the snapshot, which would otherwise have to log it again.
     boolean isCheckpointDue =
         context.keepsLog && superstep % context.run.getCheckpointInterval() == 0;
     LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
     return new ExportRequest(
-        partitions, superstep, hasSnapshot, hasSnapshot || isCheckpointDue, delivery, segment);
+        partitions,
+        superstep,
+        hasSnapshot && hasNewTarget,
+        hasSnapshot || isCheckpointDue,
+        delivery,
+        segment);
   }
 
   private void finishRequest(ExportRequest request, long sentBytes) {
     networkBytes = sentBytes;
     isLastSegmentWhole = request.logsWholeValues();
     lastDenseChannels = request.delivery().denseChannels();
+    lastTargets = request.delivery().targets();
     LogSegment segment = request.segment();
     if (segment != null) {
       logBytes = segment.getSize();
