@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
     footer = "%nExample:%n  lorvik run pagerank --input edges.txt --output ranks --iterations 20")
 final class RunCommand implements Callable<Integer> {
   private static final List<String> ROUTINGS = List.of("auto", "direct", "grid");
+  private static final List<String> DELIVERIES = List.of("auto", "early", "late");
   private static final List<String> OUTPUT_FORMATS = List.of("tsv", "csv", "parquet");
 
   @Mixin private InputOptions input = new InputOptions();
@@ -74,6 +75,12 @@ final class RunCommand implements Callable<Integer> {
   private String routing = "auto";
 
   @Option(
+      names = "--delivery",
+      paramLabel = "NAME",
+      description = "auto (default), early to send during the compute, or late to send after it.")
+  private String delivery = "auto";
+
+  @Option(
       names = "--min-workers",
       paramLabel = "N",
       converter = Converters.PositiveInteger.class,
@@ -99,6 +106,7 @@ final class RunCommand implements Callable<Integer> {
   JobRequest createRequest() throws IOException {
     checkChoice("--recovery-strategy", recoveryStrategy, JobRequest.RECOVERY_STRATEGIES);
     checkChoice("--routing", routing, ROUTINGS);
+    checkChoice("--delivery", delivery, DELIVERIES);
     checkChoice("--output-format", outputFormat, OUTPUT_FORMATS);
     checkUsage(
         topCount <= TopValues.MAX_COUNT,
@@ -111,6 +119,7 @@ final class RunCommand implements Callable<Integer> {
         .setField("run.checkpoint_interval", checkpointInterval)
         .setRecoveryStrategy(recoveryStrategy)
         .setField("run.routing", routing.toUpperCase(Locale.ROOT))
+        .setField("run.delivery", "DELIVERY_" + delivery.toUpperCase(Locale.ROOT))
         .setField("run.min_workers", minWorkerCount)
         .setField("run.min_superstep_ms", minSuperstepMillis);
   }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.lorvik.client.JobRequest;
 import org.lorvik.engine.job.TopValues;
+import org.lorvik.engine.proto.DeliveryTiming;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.RecoveryStrategy;
@@ -46,6 +47,7 @@ final class JobSpecParser {
     checkCondition(
         run.getRecoveryStrategy() != RecoveryStrategy.UNRECOGNIZED, "recovery_strategy is unknown");
     checkCondition(run.getRouting() != Routing.UNRECOGNIZED, "routing is unknown");
+    checkCondition(run.getDelivery() != DeliveryTiming.UNRECOGNIZED, "delivery is unknown");
     checkNonNegative("checkpoint_interval", run.getCheckpointInterval());
     checkNonNegative("min_workers", run.getMinWorkers());
     checkNonNegative("min_superstep_ms", run.getMinSuperstepMs());

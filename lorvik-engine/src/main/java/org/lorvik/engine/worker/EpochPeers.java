@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.DeliveryTiming;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -34,6 +35,7 @@ final class EpochPeers {
   private final List<WorkerInfo> owners = new ArrayList<>();
   private final Map<Long, Integer> ownerIndexes = new HashMap<>();
   private final int ownIndex;
+  private final boolean allowsEarlyDelivery;
   private final @Nullable RoutingGrid grid;
   private volatile boolean hasEpochEnded;
 
@@ -50,6 +52,11 @@ final class EpochPeers {
     }
     int[] lowestShardIds = numberOwners(configuration.getOwnersList());
     this.ownIndex = Objects.requireNonNull(ownerIndexes.get(channel.incarnation));
+    DeliveryTiming timing = configuration.getRun().getDelivery();
+    this.allowsEarlyDelivery =
+        timing == DeliveryTiming.DELIVERY_EARLY
+            || (timing == DeliveryTiming.DELIVERY_AUTO
+                && shards.stream().allMatch(this::isOnSameHost));
     Routing routing = configuration.getRun().getRouting();
     boolean usesGrid =
         routing == Routing.GRID
@@ -135,6 +142,10 @@ final class EpochPeers {
 
   boolean hasEpochEnded() {
     return hasEpochEnded;
+  }
+
+  boolean allowsEarlyDelivery() {
+    return allowsEarlyDelivery;
   }
 
   boolean usesGrid() {

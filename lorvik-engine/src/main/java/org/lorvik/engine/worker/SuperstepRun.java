@@ -148,7 +148,8 @@ final class SuperstepRun {
     RoundOutput nextOutput =
         new RoundOutput(peers, job.resources.pool(), round.withNumber(superstep + 1));
     Map<Integer, Delivery> nextDeliveries = new HashMap<>();
-    if (participants.targets().size() == peers.getShards().size()
+    if (peers.allowsEarlyDelivery()
+        && participants.targets().size() == peers.getShards().size()
         && !job.logWriter.isBacklogged()) {
       for (ShardAssignment shard : getOwnTargets()) {
         nextDeliveries.put(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.DeliveryTiming;
 import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
@@ -48,6 +49,8 @@ final class ObservedJob {
             .setClassName(ObservedProgram.class.getName())
             .putAllParameters(plan.workload().getParameters())
             .putParameters("job_index", Integer.toString(index));
+    // Every graph and every strategy occurs with both timings.
+    boolean isEarly = (plan.workload().graphIndex() + plan.strategy().getNumber()) % 2 == 0;
     this.spec =
         JobSpec.newBuilder()
             .setSubmissionKey("key-" + index)
@@ -62,7 +65,9 @@ final class ObservedJob {
                     .setMinWorkers(plan.minWorkers())
                     .setMinSuperstepMs(plan.minSuperstepMillis())
                     .setRecoveryStrategy(plan.strategy())
-                    .setRouting(plan.routing()))
+                    .setRouting(plan.routing())
+                    .setDelivery(
+                        isEarly ? DeliveryTiming.DELIVERY_EARLY : DeliveryTiming.DELIVERY_LATE))
             .build();
     cluster.queue.scheduleEvent(
         cluster.queue.drawDuration(1000, EventQueue.SECOND), this::submitJob);
