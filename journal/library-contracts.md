@@ -49,8 +49,9 @@ The S3 client's source jar was not available, so its behaviour was tested throug
 | Pauses | `RaftServerProxy.handleJvmPause` | Both thresholds are overridden |
 | A vote's durability | `AtomicFileOutputStream.close` | **The file is synced, but not its rename** |
 
-So a power loss just after a vote can undo it, as an old or empty disk does. The high-water mark refuses a second vote once the first leader has written it. Before that, the member
+So a power loss just after a vote could undo it, as an old or empty disk does. The high-water mark refuses a second vote once the first leader has written it. Before that, the member
 could elect another leader in the same term. If the first leader also has uncommitted entries that the second lacks, and stays away until the second no longer leads, their logs
 could differ unnoticed. This is by reasoning, and needs two faults within about a second of an election, and a third later.
 
-It is not fixed. Syncing the directory would not cover a replaced disk, and would put a second fsync into every vote, halving the disk latency at which elections fail.
+The voter and the candidate now sync the directory before a vote counts. That second fsync halves the disk latency at which elections time out, which we accept for safety.
+It does not cover a disk that is replaced within that second, which `docs/faults.md` excludes. Recording each candidacy in storage would, but then no leader could be elected while storage is down.

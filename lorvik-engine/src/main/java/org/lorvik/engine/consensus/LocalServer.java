@@ -66,6 +66,11 @@ final class LocalServer implements AutoCloseable {
     division = server.getDivision(GROUP_ID);
   }
 
+  /** Makes the last vote durable. Ratis syncs the file that holds it, but not its rename. */
+  static void syncVote(ConsensusOptions options) throws IOException {
+    LogStateMachine.syncPath(options.directory().resolve(GROUP_ID.getUuid() + "/current"));
+  }
+
   void startServer() throws IOException {
     server.start();
     List<String> storedIds =

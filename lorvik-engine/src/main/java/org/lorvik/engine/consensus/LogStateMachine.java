@@ -151,7 +151,7 @@ final class LogStateMachine extends BaseStateMachine {
     listener.onFailure(new IOException("the Raft server has stopped"));
   }
 
-  private static void syncPath(Path path) throws IOException {
+  static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

@@ -46,7 +46,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   /** Long enough for a slow disk. The transport detects a lost connection sooner. */
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
 
-  private final InetSocketAddress bindAddress;
+  private final ConsensusOptions options;
   private final VoteGuard voteGuard;
   private final CommitGuard commitGuard;
   private final Map<String, RpcClient> clientsByMember = new HashMap<>();
@@ -57,7 +57,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   RaftRpc(
       ConsensusOptions options, Transport transport, VoteGuard voteGuard, CommitGuard commitGuard) {
-    this.bindAddress = options.bindAddress();
+    this.options = options;
     this.voteGuard = voteGuard;
     this.commitGuard = commitGuard;
     options
@@ -106,13 +106,20 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   private Message handleVote(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto reply =
+        voteGuard.guardVote(request, () -> requireNonNull(server).requestVote(request));
+    syncGrantedVote(request, reply);
     // A Ratis candidate ignores the vote of a member whose reply shows an empty log. The guard has
     // made that vote safe, and the only member that kept its disk cannot be elected without it.
-    return voteGuard
-        .guardVote(request, () -> requireNonNull(server).requestVote(request))
-        .toBuilder()
-        .clearLastEntry()
-        .build();
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  /** Before a vote counts, the voter's and the candidate's own vote must survive a power loss. */
+  private void syncGrantedVote(RequestVoteRequestProto request, RequestVoteReplyProto reply)
+      throws IOException {
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      LocalServer.syncVote(options);
+    }
   }
 
   private Message handleAppend(AppendEntriesRequestProto request) throws IOException {
@@ -134,8 +141,11 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     voteGuard.checkCandidate(request);
-    return RequestVoteReplyProto.parseFrom(
-        callMember(request.getServerRequest(), REQUEST_VOTE, request));
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            callMember(request.getServerRequest(), REQUEST_VOTE, request));
+    syncGrantedVote(request, reply);
+    return reply;
   }
 
   @Override
@@ -221,7 +231,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public InetSocketAddress getInetSocketAddress() {
-    return bindAddress;
+    return options.bindAddress();
   }
 
   // The transport owns the connections, and the addresses come from the options.
