@@ -131,7 +131,8 @@ final class ShardPlanner {
         new MoveModel(
             job.moveCosts.estimateStallMillis(job.speeds.getSuperstepMillis()) / busyFraction,
             Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
-            paybackSuperstepCount);
+            paybackSuperstepCount,
+            job.speeds.getNoiseFactor(workers));
     return new MovePlanner(sizes, capacities, convertShards(job.data.getShardsList()), model);
   }
 

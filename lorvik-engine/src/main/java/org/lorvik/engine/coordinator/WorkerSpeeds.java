@@ -19,7 +19,7 @@ final class WorkerSpeeds {
   private static final int WINDOW_LENGTH = 20;
   private static final double MIN_BUSY_MILLIS = 100;
   // A larger share gains the cluster little, fills the memory and makes a crash expensive.
-  private static final double MAX_RELATIVE_SPEED = 1.3;
+  private static final double MAX_RELATIVE_SPEED = 1.2;
   // Long supersteps average their noise out, so fewer of them make a full window.
   private static final int MIN_WINDOW_LENGTH = 4;
   private static final double FULL_WINDOW_MILLIS = 30_000;
@@ -39,6 +39,9 @@ final class WorkerSpeeds {
 
   private final Map<Long, Average> busyTimes = new HashMap<>();
   private final Map<Long, ArrayDeque<Double>> recentSpeeds = new HashMap<>();
+  // The workers that have deviated persistently. Noise must not make one count as typical again,
+  // which would undo the move that relieved it.
+  private final Map<Long, Double> relativeSpeeds = new HashMap<>();
   private final Average superstepTimes = new Average();
   private double loadMillis;
 
@@ -127,12 +130,25 @@ final class WorkerSpeeds {
         .toArray();
   }
 
+  /** Returns how much longer than its median a worker typically takes in a slow superstep. */
+  double getNoiseFactor(List<WorkerInfo> workers) {
+    return workers.stream()
+        .mapToDouble(
+            worker -> getThreadSpeed(worker, 0.5) / getThreadSpeed(worker, 1 - PERSISTENCE))
+        .filter(Double::isFinite)
+        .average()
+        .orElse(1);
+  }
+
   private double getDeviation(WorkerInfo worker, double typicalSpeed) {
     double medianSpeed = getThreadSpeed(worker, 0.5);
     boolean isPersistent =
         getThreadSpeed(worker, PERSISTENCE) < typicalSpeed
             || getThreadSpeed(worker, 1 - PERSISTENCE) > typicalSpeed;
-    double deviation = medianSpeed > 0 && isPersistent ? medianSpeed / typicalSpeed : 1;
+    if (medianSpeed > 0 && (isPersistent || relativeSpeeds.containsKey(worker.getIncarnation()))) {
+      relativeSpeeds.put(worker.getIncarnation(), medianSpeed / typicalSpeed);
+    }
+    double deviation = relativeSpeeds.getOrDefault(worker.getIncarnation(), 1.0);
     return Math.max(deviation, 1 / deviation) < MIN_DEVIATION
         ? 1
         : Math.min(deviation, MAX_RELATIVE_SPEED);

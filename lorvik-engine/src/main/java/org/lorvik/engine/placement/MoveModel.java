@@ -6,5 +6,7 @@ package org.lorvik.engine.placement;
  * @param stallMillis the time for which a move holds the barrier
  * @param loadFactor the time to load a partition, in supersteps of that partition
  * @param paybackSuperstepCount the supersteps in which an optional move must repay its cost
+ * @param noiseFactor how much longer than their median the slowest of equally busy workers takes
  */
-public record MoveModel(double stallMillis, double loadFactor, double paybackSuperstepCount) {}
+public record MoveModel(
+    double stallMillis, double loadFactor, double paybackSuperstepCount, double noiseFactor) {}

@@ -87,7 +87,9 @@ public final class MovePlanner {
     if (employsWorker(plan)) {
       return isFaster || (plan.size() <= current.size() && newMillis < oldMillis * MIN_GAIN_FACTOR);
     }
-    return isFaster && predictNetGainMillis(plan) > model.stallMillis();
+    // A straggler hides the noise of the other workers, which remains after the move.
+    double noiseMillis = model.paybackSuperstepCount() * newMillis * (model.noiseFactor() - 1);
+    return isFaster && predictNetGainMillis(plan) > model.stallMillis() + noiseMillis;
   }
 
   private boolean needsDraining(List<Placement> runs) {

@@ -19,7 +19,14 @@ class WorkerSpeedsTest {
 
   @Test
   void limitsShareOfFastWorker() {
-    assertThat(measureRelativeSpeed(_ -> 100)).isCloseTo(1.3, within(1e-9));
+    assertThat(measureRelativeSpeed(_ -> 100)).isCloseTo(1.2, within(1e-9));
+  }
+
+  @Test
+  void remembersSlownessDespiteFastSupersteps() {
+    measureRelativeSpeed(_ -> 400);
+    assertThat(measureRelativeSpeed(superstep -> superstep % 4 == 0 ? 200 : 400))
+        .isCloseTo(0.5, within(0.1));
   }
 
   @Test

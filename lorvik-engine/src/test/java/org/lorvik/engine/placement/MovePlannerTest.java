@@ -46,7 +46,7 @@ class MovePlannerTest {
             sizes,
             createWorkers(WORKER_COUNT, 10),
             crashWorkers(sizes, List.of(20, 3)),
-            new MoveModel(PROHIBITIVE_STALL_MILLIS, 10, 50));
+            new MoveModel(PROHIBITIVE_STALL_MILLIS, 10, 50, 1));
 
     assertThat(planner.planMoves(List.of(reserved)).orElseThrow())
         .contains(reserved, new Placement(3 * RUN_LENGTH, RUN_LENGTH, 20));
@@ -59,10 +59,28 @@ class MovePlannerTest {
     workers.set(5, new WorkerCapacity(7, 1000, true));
     workers.set(6, new WorkerCapacity(13, 1000, true));
     MovePlanner planner =
-        new MovePlanner(sizes, workers, crashWorkers(sizes, List.of(9)), new MoveModel(0, 10, 2));
+        new MovePlanner(
+            sizes, workers, crashWorkers(sizes, List.of(9)), new MoveModel(0, 10, 2, 1));
 
     assertThat(planner.planMoves(List.of()).orElseThrow())
         .containsExactlyInAnyOrderElementsOf(placeEvenly(WORKER_COUNT, RUN_LENGTH));
+  }
+
+  @Test
+  void leavesStragglerThatIsWithinNoise() {
+    PartitionSizes sizes = createSizes(new Random(10), WORKER_COUNT * RUN_LENGTH);
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(WORKER_COUNT, 10));
+    workers.set(5, new WorkerCapacity(8, 1000, true));
+    List<Placement> current = placeEvenly(WORKER_COUNT, RUN_LENGTH);
+
+    assertThat(
+            new MovePlanner(sizes, workers, current, new MoveModel(0, 10, 50, 1))
+                .planMoves(List.of()))
+        .isPresent();
+    assertThat(
+            new MovePlanner(sizes, workers, current, new MoveModel(0, 10, 50, 1.2))
+                .planMoves(List.of()))
+        .isEmpty();
   }
 
   @Test
@@ -120,7 +138,7 @@ class MovePlannerTest {
       List<WorkerCapacity> workers,
       List<Placement> current,
       double stallMillis) {
-    return new MovePlanner(sizes, workers, current, new MoveModel(stallMillis, 10, 50))
+    return new MovePlanner(sizes, workers, current, new MoveModel(stallMillis, 10, 50, 1))
         .planMoves(List.of());
   }
 

@@ -80,6 +80,12 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasConfigure() && message.getTerm() == term) {
       process.epoch = Math.max(process.epoch, message.getEpoch());
     }
+    if (message.hasPreload() && message.getEpoch() == process.epoch) {
+      cluster.countEvent("preload on owner");
+    }
+    if (message.getConfigure().getFutureShardsCount() > 0) {
+      cluster.countEvent("preload across epochs");
+    }
     if (!message.hasHeartbeat()) {
       cluster.queue.printTrace(() -> getId() + " <- connection " + connectionId + " " + message);
       boolean isRare =

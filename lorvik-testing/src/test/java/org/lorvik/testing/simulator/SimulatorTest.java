@@ -29,6 +29,8 @@ class SimulatorTest {
             "CANCELLED",
             "recovery",
             "move",
+            "preload on owner",
+            "preload across epochs",
             "redelivery",
             "stale frame",
             "relayed frame",
