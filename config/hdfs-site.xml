@@ -24,6 +24,9 @@
   <property name="dfs.namenode.replication.max-streams" value="8"/>
   <property name="dfs.namenode.replication.max-streams-hard-limit" value="16"/>
 
+  <!-- A copy that involves a DataNode not yet known as dead is retried after this time, not 300 s. -->
+  <property name="dfs.namenode.reconstruction.pending.timeout-sec" value="30"/>
+
   <!-- A committed file survives the loss of one machine. -->
   <property name="dfs.namenode.replication.min" value="2"/>
   <property name="dfs.namenode.safemode.replication.min" value="1"/>
