@@ -77,3 +77,4 @@ The factor 4 is a guess, not a measurement, and the entries of partials are esti
 
 Storage reports a missing bucket and an outage with the same exception type, so the first planning step cannot classify a failed probe of the output by itself.
 It fails the job if the probe fails 3 times while the cluster's own storage accepts writes. An outage of only the output's storage at that moment fails the job too, before any work.
+The simulator later found a job that failed when storage dropped requests at random, and five probes of the output failed with one successful probe elsewhere after each. It now takes eight successes after each failure.

@@ -80,6 +80,16 @@ Words above numbers used to be a header. That dropped the edge `alice bob` above
 
 Evidence is the customary names, a word where the weight must be, or a pair such as `user_id,friend_id` above integers. With string ids, two customary names are still
 a valid edge, so the reader fails if either occurs as an id anywhere in the file. The cost is that `user,friend` above integers now needs `header=true`.
-One case remains: an edge such as `from to` in the first line, whose two vertices occur nowhere else.
 
 341 variants of twelve samples, for every text reader, showed no further silent misread.
+
+That still dropped a first edge such as `from to` or `node1 node2` whose vertices occur nowhere else, and `end start` also reversed every other edge. With `weight_column=none`,
+`from to likes` was dropped even if its words recurred.
+
+| Option | Verdict |
+|---|---|
+| Require `header` for every two-column file of strings | Rejected: it refuses `source,target`, which is how most tools save an edge list |
+| Require it unless the ids below are not words | The same for `source,target` above user names |
+| **Also accept names that are jargon and not ordinary words, in CSV and TSV** | Chosen. `origin,destination` above airport codes now needs `header=true`. |
+
+So a CSV file whose first edge really is `source,target`, with both vertices nowhere else, needs `header=false`; the manual says so. 210 variants of six samples showed no silent misread.

@@ -24,3 +24,6 @@ A program that sends along every edge without a combiner, on R-MAT with 40M edge
 set was about 750 MiB in the second case, as the machine had no reason to evict the file's pages. The speed under real memory pressure is not measured.
 
 In a profile on a loaded machine, a message cost about 55 ns of CPU time: 10 to pack it for the frame and the log, 10 to send and read it, 9 to sort it, and 10 to distribute it to partitions.
+
+Growing a list to its previous length at once, and distributing received messages by runs instead of one by one, gained nothing: 8 supersteps with 25M messages took
+5.3 to 5.6 s, against 5.2 to 5.7 s, on four threads of a loaded machine. Both were removed. A fifth of such a short job's profile is the first touch of its buffers.

@@ -83,7 +83,7 @@ A process's first load was 1.3 to 3.9 s against 0.9 s for its second (2,317 part
 
 ## What breaks next
 
-These are projections.
+These are projections. `output-files.md` and `string-ids.md` have the later fixes of two rows.
 
 | Bottleneck | At 300 machines | At 3,000 machines and 400B edges |
 |---|---|---|

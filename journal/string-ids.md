@@ -47,6 +47,14 @@ Numeric text through 3 PageRank iterations to the output, before and after, on o
 
 The difference is within the noise.
 
+## Between many tasks
+
+Each range read the index and some blocks of every chunk, one after the other, and each chunk's task read every range's positions. With 1,200 tasks that is 1.4 million
+pairs of files in each direction. Both shuffles now get the merge level of `preparation-at-scale.md`, which makes about 83,000 pairs (computed), and files are opened concurrently.
+It was tested with 300 tasks in one process, and not timed on separate machines.
+
+A merged file holds an id once per chunk. The test's first run gave a different graph, because a seek skipped the copies of an id at the end of the block before.
+
 ## At 200 million edges
 
 An idle 32-core AMD EPYC, 4 workers with 8 threads, files in memory. `generate web` with 10M vertices and 200M edges, as numbers (2.9 GiB) and as URLs (18.3 GiB)
