@@ -14,7 +14,8 @@ import org.lorvik.client.JobState;
 final class PauseTest extends FaultTestBase {
   @Override
   FaultyCluster startCluster(Path directory) throws Exception {
-    return new FaultyCluster(directory, 1, 2, "--log-budget", "64K");
+    // A job pauses at half of the budget, and sssp logs about 31 KiB per worker.
+    return new FaultyCluster(directory, 1, 2, "--log-budget", "32K");
   }
 
   @ParameterizedTest
