@@ -51,8 +51,23 @@ record Scenario(
   static Scenario createReference(Workload workload) {
     JobPlan job =
         new JobPlan(workload, Defect.NONE, 0, 1, 0, RecoveryStrategy.PLANNED, Routing.DIRECT);
+    return createWithoutFaults(1, 100, job);
+  }
+
+  static Scenario createWithoutFaults(int workerCount, long maxWorkDuration, JobPlan job) {
     return new Scenario(
-        1, 1, AMPLE_MEMORY_BYTES, 1 << 30, 100, 100, 1000, List.of(), 0, 0, 0, List.of(job));
+        1,
+        workerCount,
+        AMPLE_MEMORY_BYTES,
+        1 << 30,
+        100,
+        maxWorkDuration,
+        1000,
+        List.of(),
+        0,
+        0,
+        0,
+        List.of(job));
   }
 
   static Scenario drawScenario(EventQueue queue) {

@@ -23,19 +23,8 @@ class MassFailureTest {
   void preparationSurvivesExitOfAllWorkers(long seed) {
     Scenario reference = Scenario.createReference(new Workload(Workload.Program.PAGERANK, 3));
     Scenario scenario =
-        new Scenario(
-            reference.coordinatorCount(),
-            WORKER_COUNT,
-            reference.workerMemoryBytes(),
-            reference.logBudgetBytes(),
-            reference.maxLatency(),
-            /* maxWorkDuration= */ 500 * MILLISECOND,
-            reference.maxCommitLatency(),
-            reference.faultWeights(),
-            reference.maxFaultCount(),
-            reference.faultProbability(),
-            reference.frameAnomalyProbability(),
-            reference.jobs());
+        Scenario.createWithoutFaults(
+            WORKER_COUNT, /* maxWorkDuration= */ 500 * MILLISECOND, reference.jobs().getFirst());
 
     Cluster cluster =
         Simulation.runScenario(
