@@ -137,10 +137,7 @@ public final class Workload {
         .setField("run.input.partition_count", partitionCount);
   }
 
-  /**
-   * Submits the program that {@code index} selects, with a random input form, checkpoint interval
-   * and routing.
-   */
+  /** Submits the program that {@code index} selects, with random options. */
   JobRecorder startRandomJob(
       LorvikClient client, long index, RandomGenerator random, int minJobMillis)
       throws InterruptedException {
@@ -150,7 +147,9 @@ public final class Workload {
         createRequest(algorithm)
             .setField("run.checkpoint_interval", random.nextInt(1, 16))
             .setField("run.min_superstep_ms", minJobMillis / Math.max(1, lastSuperstep))
-            .setField("run.routing", random.nextBoolean() ? "GRID" : "DIRECT");
+            .setField("run.routing", random.nextBoolean() ? "GRID" : "DIRECT")
+            .setField("run.delivery", random.nextBoolean() ? "DELIVERY_EARLY" : "DELIVERY_LATE")
+            .setField("run.recovery_strategy", random.nextInt(4) == 0 ? "STANDBY" : "PLANNED");
     return startJob(
         client, algorithm, random.nextInt(4) == 0 ? useTextInput(request, algorithm) : request);
   }
