@@ -70,8 +70,8 @@ final class EpochDriver {
       damagedCheckpoint = failure.getMessage();
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
-        && job.data.getNextShardId() > job.data.getShardsCount()) {
-      // A recovery or a move chose this placement, so another one may fit.
+        && (job.data.getNextShardId() > job.data.getShardsCount() || moves.hasPreloads())) {
+      // A recovery or a move added to this worker's memory, so another placement may fit.
       job.lowerMemoryLimit(worker);
       job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else {

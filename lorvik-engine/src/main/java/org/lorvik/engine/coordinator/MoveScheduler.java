@@ -65,6 +65,10 @@ final class MoveScheduler {
     }
   }
 
+  boolean hasPreloads() {
+    return !futureShards.isEmpty();
+  }
+
   void confirmPreload(FutureShard shard) {
     preloads.confirmPreload(shard);
   }
