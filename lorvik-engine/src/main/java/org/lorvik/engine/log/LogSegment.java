@@ -1,8 +1,11 @@
 package org.lorvik.engine.log;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -23,6 +26,9 @@ public final class LogSegment {
   private static final int MAGIC = 0x4C564B4C;
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 16;
+
+  // Aligned writes of this size cost the kernel less than one write per chunk.
+  private static final int BLOCK_BYTES = 256 << 10;
 
   private final int shard;
   private final int superstep;
@@ -77,14 +83,8 @@ public final class LogSegment {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
     target.writeBytes(0, MemorySegment.ofArray(header.array()));
-    long offset = HEADER_BYTES;
-    for (Chunk chunk : chunks.values()) {
-      NativeBuffer content = Objects.requireNonNull(chunk.content);
-      chunk.offset = offset;
-      chunk.checksum = NativeMemory.computeChecksum(content.getSegment());
-      target.writeBytes(offset, content.getSegment());
-      offset += chunk.size;
-      chunk.freeContent();
+    try (Arena arena = Arena.ofConfined()) {
+      writeChunks(target, arena.allocate(Math.min(BLOCK_BYTES, getSize())));
     }
   }
 
@@ -95,6 +95,31 @@ public final class LogSegment {
     if (usedFile != null) {
       usedFile.releaseFile();
     }
+  }
+
+  private void writeChunks(LogDisk.LogFile target, MemorySegment block) throws IOException {
+    List<Chunk> copiedChunks = new ArrayList<>();
+    long writtenOffset = HEADER_BYTES;
+    long offset = HEADER_BYTES;
+    for (Chunk chunk : chunks.values()) {
+      MemorySegment content = Objects.requireNonNull(chunk.content).getSegment();
+      chunk.offset = offset;
+      for (long end = offset + chunk.size; offset < end; ) {
+        long size = Math.min(end - offset, BLOCK_BYTES - offset % BLOCK_BYTES);
+        MemorySegment.copy(content, offset - chunk.offset, block, offset - writtenOffset, size);
+        offset += size;
+        if (offset % BLOCK_BYTES == 0) {
+          target.writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
+          writtenOffset = offset;
+          copiedChunks.forEach(Chunk::freeContent);
+          copiedChunks.clear();
+        }
+      }
+      chunk.checksum = NativeMemory.computeChecksum(content);
+      copiedChunks.add(chunk);
+    }
+    target.writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
+    copiedChunks.forEach(Chunk::freeContent);
   }
 
   private static final class Chunk {

@@ -29,7 +29,7 @@ class LogSegmentTest {
     Random random = new Random(1);
     for (int round = 0; round < 50; round++) {
       LogSegment segment = new LogSegment(0, round);
-      List<byte[]> chunks = addChunks(segment, random);
+      List<byte[]> chunks = addChunks(segment, random, 2 << round % 20);
       checkChunks(segment, chunks);
       segment.writeToDisk(disk);
       checkChunks(segment, chunks);
@@ -46,7 +46,7 @@ class LogSegmentTest {
     for (int round = 0; round < 100; round++) {
       LogDisk disk = new FileLogDisk(directory);
       LogSegment segment = new LogSegment(0, round);
-      List<byte[]> chunks = addChunks(segment, random);
+      List<byte[]> chunks = addChunks(segment, random, 500);
       segment.writeToDisk(disk);
       Path file = directory.resolve("segment-0");
       byte[] content = Files.readAllBytes(file);
@@ -68,17 +68,17 @@ class LogSegmentTest {
     Files.delete(directory.resolve("log"));
     Files.createFile(directory.resolve("log"));
     LogSegment segment = new LogSegment(0, 0);
-    List<byte[]> chunks = addChunks(segment, new Random(3));
+    List<byte[]> chunks = addChunks(segment, new Random(3), 500);
 
     assertThatThrownBy(() -> segment.writeToDisk(disk)).isInstanceOf(IOException.class);
     checkChunks(segment, chunks);
     segment.releaseSegment();
   }
 
-  private static List<byte[]> addChunks(LogSegment segment, Random random) {
+  private static List<byte[]> addChunks(LogSegment segment, Random random, int sizeBound) {
     List<byte[]> chunks = new ArrayList<>();
     for (int count = random.nextInt(1, 6); count > 0; count--) {
-      byte[] content = new byte[random.nextInt(1, 500)];
+      byte[] content = new byte[random.nextInt(1, sizeBound)];
       random.nextBytes(content);
       NativeBuffer buffer = NativeBuffer.allocate(content.length);
       buffer.getSegment().copyFrom(MemorySegment.ofArray(content));
