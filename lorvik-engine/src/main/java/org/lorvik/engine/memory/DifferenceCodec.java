@@ -56,17 +56,13 @@ public final class DifferenceCodec {
   public static int encodeValues(
       long values, int count, long previous, long previousMask, long target) {
     int size = getDataOffset(count);
-    long widths = 0;
-    for (int index = 0; index < count; index++) {
-      long value = getLong(values, index);
-      long difference = value - (getLong(previous, index) & previousMask);
-      int leadingBitCount = Long.numberOfLeadingZeros(difference ^ difference << 1);
-      int width = (Long.SIZE + 7 - leadingBitCount) >>> 3 & WIDTH_MASK;
-      setLong(previous, index, value);
-      setLongAtOffset(target, size, difference + BIASES[width]);
-      size += width;
-      widths = widths >>> WIDTH_BITS | (long) width << (Long.SIZE - WIDTH_BITS);
-      setLong(target, index >>> 4, widths);
+    int wordCount = count / WORD_LENGTH;
+    for (int word = 0; word < wordCount; word++) {
+      size = encodeWord(values, word, WORD_LENGTH, previous, previousMask, target, size);
+    }
+    if (count % WORD_LENGTH != 0) {
+      size =
+          encodeWord(values, wordCount, count % WORD_LENGTH, previous, previousMask, target, size);
     }
     finishColumn(target, count);
     return size;
@@ -139,6 +135,32 @@ public final class DifferenceCodec {
       long keepMask = ((value | -value) & (swapped | -swapped)) >> 63;
       setLong(values, index, swapped ^ (frequentValue & keepMask));
     }
+  }
+
+  private static int encodeWord(
+      long values,
+      int word,
+      int count,
+      long previous,
+      long previousMask,
+      long target,
+      int startOffset) {
+    long wordValues = values + (long) word * WORD_LENGTH * Long.BYTES;
+    long wordPrevious = previous + (long) word * WORD_LENGTH * Long.BYTES;
+    int offset = startOffset;
+    long widths = 0;
+    for (int index = 0; index < count; index++) {
+      long value = getLong(wordValues, index);
+      long difference = value - (getLong(wordPrevious, index) & previousMask);
+      int leadingBitCount = Long.numberOfLeadingZeros(difference ^ difference << 1);
+      int width = (Long.SIZE + 7 - leadingBitCount) >>> 3 & WIDTH_MASK;
+      setLong(wordPrevious, index, value);
+      setLongAtOffset(target, offset, difference + BIASES[width]);
+      offset += width;
+      widths = Long.rotateRight(widths + width, WIDTH_BITS);
+    }
+    setLong(target, word, widths);
+    return offset;
   }
 
   /** With a constant {@code count} the loop is unrolled. Returns the offset after its values. */
