@@ -14,10 +14,12 @@ public interface VertexSet {
   /** Returns the set of {@code ids}, which may repeat. */
   static VertexSet forIds(LongStream ids) {
     long[] sortedIds = ids.sorted().distinct().toArray();
+    long minId = Arrays.stream(sortedIds).min().orElse(0);
+    long maxId = Arrays.stream(sortedIds).max().orElse(0);
     return new VertexSet() {
       @Override
       public boolean containsId(long id) {
-        return Arrays.binarySearch(sortedIds, id) >= 0;
+        return id >= minId && id <= maxId && Arrays.binarySearch(sortedIds, id) >= 0;
       }
 
       @Override

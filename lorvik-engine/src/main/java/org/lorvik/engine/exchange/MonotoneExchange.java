@@ -41,7 +41,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private static final int MAX_TABLE_VERTICES_PER_EDGE = 2;
   private static final int MAX_BITMAP_VERTICES_PER_EDGE = 8;
   // Target bitmaps are cleared and scanned whole, which few edges do not repay.
-  private static final int MAX_MARKED_VERTICES_PER_EDGE = 64;
+  private static final int MAX_MARKED_VERTICES_PER_EDGE = 512;
   // Placement does not count the table's remote part, so it must fit in the unplanned memory.
   private static final int MIN_MEMORY_PER_TABLE = 12;
   private static final int SLICE_LENGTH = 1 << 16;
