@@ -114,7 +114,8 @@ public final class MonotoneChannel {
     return !directions.contains(EdgeDirection.IN);
   }
 
-  boolean hasReverseEdges() {
+  /** Returns whether senders of one value can travel as a bitmap. */
+  public boolean hasReverseEdges() {
     return !reverseDirections.isEmpty();
   }
 

@@ -5,7 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.KeySpace;
 import org.lorvik.engine.compute.MonotoneChannel;
@@ -22,19 +22,24 @@ import org.lorvik.engine.proto.ShardAssignment;
  * FRONTIER parts for every shard, or the vertices that they reach as TARGETS parts for their
  * owners. Each thread marks them in a bitmap of its own, which needs no atomic operation.
  *
- * <p>The log chunk has the value and then the whole bitmap. A part has the value and a range of
- * words.
+ * <p>A part has the value and a range of words. The log has such a part for every range.
  */
-final class BitmapStream implements PartStream {
+final class BitmapStream implements PartStream, AutoCloseable {
   private final ExchangeContext context;
   private final int channel;
   private final Part.Type type;
   private final int baseWord;
   private final int bitmapWordCount;
-  private final @Nullable NativeBuffer[] threadBitmaps;
-  private @Nullable NativeBuffer union;
+  private final ScratchBuffer storage = new ScratchBuffer();
+  private final boolean[] isBitmapUsed;
+  // The address of the merged bitmap, or 0 if nothing is being sent.
+  private long union;
+  private long value;
 
-  /** Creates a stream for the vertices in {@code [startIndex, endIndex)}. */
+  /**
+   * Creates a stream for the vertices in {@code [startIndex, endIndex)}. Sending needs {@link
+   * #allocateBitmaps} first.
+   */
   BitmapStream(
       ExchangeContext context, int channel, Part.Type type, long startIndex, long endIndex) {
     this.context = context;
@@ -42,7 +47,8 @@ final class BitmapStream implements PartStream {
     this.type = type;
     this.baseWord = Math.toIntExact(startIndex / Long.SIZE);
     this.bitmapWordCount = Math.toIntExact(Math.ceilDiv(endIndex, Long.SIZE)) - baseWord;
-    this.threadBitmaps = new NativeBuffer[context.executor.getThreadCount()];
+    this.isBitmapUsed =
+        new boolean[type == Part.Type.FRONTIER ? 1 : context.executor.getThreadCount()];
   }
 
   /** Offers one partition's share of {@code parts}, merging consecutive ones with equal values. */
@@ -83,51 +89,64 @@ final class BitmapStream implements PartStream {
    * first call.
    */
   long getBitmap(int threadIndex) {
-    NativeBuffer bitmap = threadBitmaps[threadIndex];
-    if (bitmap == null) {
-      bitmap = acquireBitmap();
-      threadBitmaps[threadIndex] = bitmap;
-      NativeMemory.fillLongs(bitmap.getAddress(), 1 + bitmapWordCount, 0);
+    long bitmap = getAddress(threadIndex);
+    if (!isBitmapUsed[threadIndex]) {
+      isBitmapUsed[threadIndex] = true;
+      NativeMemory.fillLongs(bitmap, bitmapWordCount, 0);
     }
-    return bitmap.getAddress() + (1L - baseWord) * Long.BYTES;
+    return bitmap - (long) baseWord * Long.BYTES;
+  }
+
+  /** Allocates and touches the bitmaps, so that no superstep waits for their page faults. */
+  void allocateBitmaps() {
+    IntStream.range(0, isBitmapUsed.length).forEach(this::getBitmap);
+    clearMessages();
   }
 
   /** Merges the threads' bitmaps for sending, and logs the result if given a segment. */
-  void mergeBitmaps(long value, @Nullable LogSegment segment) {
-    for (NativeBuffer bitmap : threadBitmaps) {
-      if (bitmap != null && union == null) {
-        union = bitmap;
-      } else if (bitmap != null && union != null) {
-        mergeWords(bitmap.getAddress(), union.getAddress(), 1 + bitmapWordCount);
+  void mergeBitmaps(long commonValue, @Nullable LogSegment segment) {
+    value = commonValue;
+    for (int index = 0; index < isBitmapUsed.length; index++) {
+      if (isBitmapUsed[index] && union == 0) {
+        union = getAddress(index);
+      } else if (isBitmapUsed[index]) {
+        mergeWords(getAddress(index), union, bitmapWordCount);
       }
     }
-    NativeBuffer result = Objects.requireNonNull(union);
-    setLong(result.getAddress(), 0, value);
-    if (segment != null) {
-      segment.addChunk(getChunkKey(), result.createSlice(0, result.getSize()));
+    for (int start = 0; segment != null && start < bitmapWordCount; start += Part.MAX_VALUE_COUNT) {
+      segment.addChunk(
+          type.getChunkKey(start, channel),
+          buildPayload(baseWord + start, baseWord + bitmapWordCount));
     }
   }
 
   @Override
   public void replayLists(LogSegment segment) {
-    // The loop converts a failed read as every other replay does.
+    if (!segment.hasChunk(type.getChunkKey(0, channel))) {
+      return;
+    }
+    union = getAddress(0);
     context.executor.runLoop(
-        segment.hasChunk(getChunkKey()) ? 1 : 0,
-        (threadIndex, _) -> {
-          long chunk = segment.readChunk(getChunkKey(), context.scratches[threadIndex]);
-          NativeBuffer bitmap = acquireBitmap();
-          threadBitmaps[threadIndex] = bitmap;
-          union = bitmap;
-          NativeMemory.copyBytes(chunk, bitmap.getAddress(), bitmap.getSize());
+        Math.ceilDiv(bitmapWordCount, Part.MAX_VALUE_COUNT),
+        (threadIndex, index) -> {
+          int start = index * Part.MAX_VALUE_COUNT;
+          long data =
+              Part.HEADER_BYTES
+                  + segment.readChunk(
+                      type.getChunkKey(start, channel), context.scratches[threadIndex]);
+          value = getLong(data, 0);
+          NativeMemory.copyBytes(
+              data + Long.BYTES,
+              union + (long) start * Long.BYTES,
+              (long) Math.min(Part.MAX_VALUE_COUNT, bitmapWordCount - start) * Long.BYTES);
         });
   }
 
   @Override
   public void planParts(ShardAssignment target, List<Part.Builder> parts) {
-    if (union == null) {
+    if (union == 0) {
       return;
     }
-    long source = union.getAddress();
     long[] firstIndexes = context.getFirstKeys(KeySpace.INDEX);
     long endIndex = firstIndexes[target.getFirstPartition() + target.getPartitionCount()];
     boolean isBroadcast = type == Part.Type.FRONTIER;
@@ -137,42 +156,38 @@ final class BitmapStream implements PartStream {
         isBroadcast ? baseWord + bitmapWordCount : (int) Math.ceilDiv(endIndex, Long.SIZE);
     for (int word = startWord; word < endWord; word += Part.MAX_VALUE_COUNT) {
       int firstWord = word;
-      parts.add(
-          () ->
-              buildPayload(source, firstWord, Math.min(Part.MAX_VALUE_COUNT, endWord - firstWord)));
+      parts.add(() -> buildPayload(firstWord, endWord));
     }
   }
 
   @Override
   public void clearMessages() {
-    union = null;
-    for (NativeBuffer bitmap : threadBitmaps) {
-      if (bitmap != null) {
-        bitmap.close();
-      }
-    }
-    Arrays.fill(threadBitmaps, null);
+    union = 0;
+    Arrays.fill(isBitmapUsed, false);
   }
 
-  private NativeBuffer buildPayload(long source, int firstWord, int count) {
+  @Override
+  public void close() {
+    storage.close();
+  }
+
+  private NativeBuffer buildPayload(int firstWord, int endWord) {
+    int count = Math.min(Part.MAX_VALUE_COUNT, endWord - firstWord);
     NativeBuffer payload =
         Part.createPayload(
             context.pool, type, channel, firstWord, count, (1L + count) * Long.BYTES);
     long data = payload.getAddress() + Part.HEADER_BYTES;
-    setLong(data, 0, getLong(source, 0));
+    setLong(data, 0, value);
     NativeMemory.copyBytes(
-        source + (1L + firstWord - baseWord) * Long.BYTES,
+        union + (long) (firstWord - baseWord) * Long.BYTES,
         data + Long.BYTES,
         (long) count * Long.BYTES);
     return payload;
   }
 
-  private NativeBuffer acquireBitmap() {
-    return context.pool.acquireBuffer((1L + bitmapWordCount) * Long.BYTES);
-  }
-
-  private long getChunkKey() {
-    return type.getChunkKey(0, channel);
+  private long getAddress(int threadIndex) {
+    return storage.reserveLongs((long) isBitmapUsed.length * bitmapWordCount)
+        + (long) threadIndex * bitmapWordCount * Long.BYTES;
   }
 
   private static void mergeWords(long source, long target, int count) {

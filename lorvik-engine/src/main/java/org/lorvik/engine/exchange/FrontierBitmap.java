@@ -10,7 +10,6 @@ import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.RowSearch;
 import org.lorvik.engine.memory.CompilationBarrier;
-import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 
@@ -19,21 +18,29 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * could still improve searches its reverse edges for one of them, and stops at the first. All of
  * them sent the same value.
  */
-final class FrontierBitmap implements AutoCloseable {
+final class FrontierBitmap {
   private final MonotoneChannel channel;
   private final long rank;
-  private final NativeBuffer words;
+  private final long words;
 
   /** Merges the received parts, of which there is at least one. */
-  FrontierBitmap(ExchangeContext context, MonotoneChannel channel, List<Part> parts) {
+  FrontierBitmap(
+      ExchangeContext context, MonotoneChannel channel, List<Part> parts, ScratchBuffer storage) {
     this.channel = channel;
     this.rank = channel.toRank(getLong(parts.getFirst().data(), 0));
-    int wordCount = Math.toIntExact(Math.ceilDiv(context.graph.getVertexCount(), Long.SIZE));
-    this.words = context.pool.acquireBuffer((long) wordCount * Long.BYTES);
-    NativeMemory.fillLongs(words.getAddress(), wordCount, 0);
+
+    this.words = clearBitmap(context, storage);
+
     for (Part part : parts) {
-      BitmapStream.mergePart(part, words.getAddress(), 0, wordCount);
+      BitmapStream.mergePart(part, words, 0, getWordCount(context));
     }
+  }
+
+  /** Returns the address of an empty bitmap of the graph in {@code storage}. */
+  static long clearBitmap(ExchangeContext context, ScratchBuffer storage) {
+    long bitmap = storage.reserveLongs(getWordCount(context));
+    NativeMemory.fillLongs(bitmap, getWordCount(context), 0);
+    return bitmap;
   }
 
   /** Delivers the value to each vertex of {@code partition} that it may improve. */
@@ -50,17 +57,12 @@ final class FrontierBitmap implements AutoCloseable {
       CompilationBarrier.runSeparately(
           () ->
               search.findRows(
-                  candidates,
-                  found,
-                  wordCount,
-                  words.getAddress(),
-                  found + (long) wordCount * Long.BYTES));
+                  candidates, found, wordCount, words, found + (long) wordCount * Long.BYTES));
     }
     reader.acceptBitmap(found, rank);
   }
 
-  @Override
-  public void close() {
-    words.close();
+  private static int getWordCount(ExchangeContext context) {
+    return Math.toIntExact(Math.ceilDiv(context.graph.getVertexCount(), Long.SIZE));
   }
 }

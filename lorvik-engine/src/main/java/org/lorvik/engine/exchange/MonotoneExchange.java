@@ -65,6 +65,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private final BitmapStream targets;
   // Valid during a superstep.
   private List<Part> receivedTargets = List.of();
+  private final ScratchBuffer frontierStorage = new ScratchBuffer();
   private @Nullable FrontierBitmap receivedFrontier;
 
   private boolean hasUnconsumedEncoding;
@@ -104,6 +105,18 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
             ? new CandidateTable(channel, 0, (int) vertexCount, true)
             : new CandidateTable(
                 channel, firstIndex, Math.toIntExact(endIndex - firstIndex), false);
+    try {
+      if (channel.hasReverseEdges() && canBroadcast) {
+        frontier.allocateBitmaps();
+      }
+      if (channel.hasReverseEdges() && coversGraph) {
+        targets.allocateBitmaps();
+        FrontierBitmap.clearBitmap(context, frontierStorage);
+      }
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
   }
 
   List<PartStream> getStreams() {
@@ -171,9 +184,10 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     List<Part> frontierParts = parts.apply(Part.Type.FRONTIER);
     receivedTargets = parts.apply(Part.Type.TARGETS);
     hasUnconsumedEncoding = false;
-    closeFrontier();
     receivedFrontier =
-        frontierParts.isEmpty() ? null : new FrontierBitmap(context, channel, frontierParts);
+        frontierParts.isEmpty()
+            ? null
+            : new FrontierBitmap(context, channel, frontierParts, frontierStorage);
     context.executor.runLoop(
         candidateParts.size(),
         (threadIndex, index) -> {
@@ -214,7 +228,9 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
 
   @Override
   public void close() {
-    closeFrontier();
+    frontier.close();
+    targets.close();
+    frontierStorage.close();
     table.close();
   }
 
@@ -284,12 +300,5 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private static Stream<Slice> splitRange(long start, long end) {
     return LongStream.iterate(start, index -> index < end, index -> index + SLICE_LENGTH)
         .mapToObj(index -> new Slice(index, Math.min(end, index + SLICE_LENGTH)));
-  }
-
-  private void closeFrontier() {
-    if (receivedFrontier != null) {
-      receivedFrontier.close();
-      receivedFrontier = null;
-    }
   }
 }
