@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +188,10 @@ final class WorkerJob {
   private void releaseFreePages() {
     channel.scheduler.submitWork(
         Scheduler.Lane.LOG,
-        Executors.callable(NativeAllocator::releaseFreePages, true),
+        () -> {
+          NativeAllocator.releaseFreePages();
+          return true;
+        },
         _ -> {},
         WorkerJob::rethrowFailure);
   }
