@@ -1,5 +1,7 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.lorvik.engine.proto.FutureShard;
@@ -30,7 +32,10 @@ final class MoveScheduler {
   private List<FutureShard> reservedShards = List.of();
   // The reserved shards that were preloaded at the last checkpoint.
   private List<FutureShard> readyShards = List.of();
-  // The shards after a move of only the ready ones, once those have let a checkpoint pass.
+  // The reserved shards that no longer wait for other preloads: they have outlasted an epoch, or
+  // were ready a checkpoint ago.
+  private final Set<FutureShard> overdueShards = new HashSet<>();
+  // The shards after a move of only the preloaded reserved ones, if one of those is overdue.
   private List<ShardAssignment> partialMove = List.of();
   private int recoverySuperstep = -1 - MAX_PAYBACK_SUPERSTEP_COUNT;
   private boolean isUrgent;
@@ -51,6 +56,7 @@ final class MoveScheduler {
     plannedShards = List.of();
     partialMove = List.of();
     retainValidReservations();
+    overdueShards.addAll(reservedShards);
     preloads.retainPreloads(owners, reservedShards);
     return reservedShards;
   }
@@ -78,10 +84,9 @@ final class MoveScheduler {
     waitEndMillis =
         job.context.getNowMillis()
             + (areShardsSmall() ? SMALL_PRELOAD_TIMEOUT_MILLIS : PRELOAD_TIMEOUT_MILLIS);
-    boolean wasDeferred = readyShards.stream().anyMatch(reservedShards::contains);
-    readyShards = reservedShards.stream().filter(preloads::isConfirmed).toList();
-    partialMove =
-        wasDeferred ? new ShardPlanner(job).overlayShards(getAssignments(readyShards)) : List.of();
+    overdueShards.addAll(readyShards);
+    readyShards = findReadyShards();
+    planPartialMove();
   }
 
   /** Records that the prepared move starts. */
@@ -124,7 +129,6 @@ final class MoveScheduler {
         new ShardPlanner(job)
             .planMoves(getAssignments(reservedShards), paybackSuperstepCount)
             .orElse(List.of());
-    partialMove = List.of();
     Set<ShardAssignment> currentShards = Set.copyOf(job.data.getShardsList());
     isUrgent =
         currentShards.stream()
@@ -150,6 +154,20 @@ final class MoveScheduler {
     if (preloads.requestPreloads(futureShards) || areShardsSmall()) {
       checkpointsUntilWait = areShardsSmall() ? 1 : AWAITING_CHECKPOINT_COUNT;
     }
+    planPartialMove();
+  }
+
+  private void planPartialMove() {
+    overdueShards.retainAll(reservedShards);
+    List<FutureShard> shards = findReadyShards();
+    partialMove =
+        Collections.disjoint(shards, overdueShards)
+            ? List.of()
+            : new ShardPlanner(job).overlayShards(getAssignments(shards));
+  }
+
+  private List<FutureShard> findReadyShards() {
+    return reservedShards.stream().filter(preloads::isConfirmed).toList();
   }
 
   private boolean areShardsSmall() {
