@@ -144,6 +144,30 @@ class MonotoneChannelTest {
   }
 
   @Test
+  void partitionsThatEachAgreeOnAnotherValueDeliverTheirOwn() {
+    LocalJob job =
+        ScriptedProgram.createJob().setPartitionCount(12).addEdge(1, 2).addEdge(2, 3).addEdge(3, 1);
+
+    LocalResult result =
+        ScriptedProgram.runWith(
+            job::assertDeterministic,
+            schema -> {
+              var max = schema.addLongProperty("max");
+              var channel = schema.addMonotoneChannel("ids", createOptions(Combiner.MAX), max);
+              return vertex -> {
+                if (vertex.getSuperstep() == 0) {
+                  vertex.sendToNeighbors(channel, vertex.getId());
+                } else {
+                  vertex.setValue(max, vertex.getCombinedMessage(channel));
+                }
+                vertex.voteToHalt();
+              };
+            });
+
+    assertThat(result.getLongValues()).isEqualTo(Map.of(1L, 3L, 2L, 1L, 3L, 2L));
+  }
+
+  @Test
   void rejectsOppositeCombinersOnOneProperty() {
     assertThatThrownBy(
             () ->

@@ -27,7 +27,7 @@ public final class MonotoneReader extends CombinedReader {
   }
 
   /** Keeps {@code rank} if it improves the vertex's property and its earlier messages. */
-  public void offerRank(int vertex, long rank) {
+  private void offerRank(int vertex, long rank) {
     long best = getLong(hasPointToPointMessage(vertex) ? results : bounds, vertex);
     if (rank < monotone.toRank(best)) {
       setLong(results, vertex, monotone.toBits(rank));
@@ -118,13 +118,14 @@ public final class MonotoneReader extends CombinedReader {
   void readInput(Partition partition, ChannelInput input, long values) {
     currentPartition = partition;
     vertexCount = partition.getTopology().getVertexCount();
-    if (vertexCount > clearedCount) {
-      clearedCount = 0;
+    boolean isCleared = vertexCount <= clearedCount;
+    // A failed superstep leaves messages behind.
+    clearedCount = 0;
+    if (!isCleared) {
       results = messageScratch.reserveLongs(vertexCount);
       NativeMemory.fillLongs(results, vertexCount, absentBits);
       capacity = vertexCount;
     }
-    clearedCount = 0;
     firstIndex = partition.getTopology().getFirstVertexIndex();
     bounds = monotone.getBoundsAddress(partition);
     if (input.candidates() != null) {

@@ -46,7 +46,8 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private static final int MIN_MEMORY_PER_TABLE = 12;
   private static final int SLICE_LENGTH = 1 << 16;
   // Partitions that share a list and a log chunk, since each alone has too few senders.
-  private static final int GROUP_LENGTH = 8;
+  private static final int MAX_GROUP_LENGTH = 8;
+  private static final int MIN_GROUPS_PER_THREAD = 8;
 
   private record Slice(long start, long end) {}
 
@@ -55,6 +56,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private final MonotoneChannel channel;
 
   private final boolean canBroadcast;
+  private final int groupLength;
   private final CandidateTable table;
   // The vertices of other shards in the table.
   private final List<Slice> slices;
@@ -84,12 +86,17 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
             .mapToLong(partition -> edges.getElementCount(SectionKind.TARGETS, partition))
             .sum();
     long vertexCount = context.graph.getVertexCount();
+    int threadCount = context.executor.getThreadCount();
+    long tableBytes = vertexCount * (Long.SIZE + threadCount) / Byte.SIZE;
     boolean coversGraph =
         vertexCount
                 <= Math.min(Integer.MAX_VALUE - Long.SIZE, MAX_TABLE_VERTICES_PER_EDGE * edgeCount)
-            && vertexCount * Long.BYTES <= NativeAllocator.getLimitBytes() / MIN_MEMORY_PER_TABLE;
+            && tableBytes <= NativeAllocator.getLimitBytes() / MIN_MEMORY_PER_TABLE;
     this.canBroadcast = vertexCount <= MAX_BITMAP_VERTICES_PER_EDGE * edgeCount;
-    int groupCount = Math.ceilDiv(shard.getPartitionCount(), GROUP_LENGTH);
+    this.groupLength =
+        Math.clamp(
+            shard.getPartitionCount() / (MIN_GROUPS_PER_THREAD * threadCount), 1, MAX_GROUP_LENGTH);
+    int groupCount = Math.ceilDiv(shard.getPartitionCount(), groupLength);
     this.slices =
         coversGraph
             ? Stream.concat(splitRange(0, firstIndex), splitRange(endIndex, vertexCount)).toList()
@@ -155,27 +162,6 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     } else {
       pushCandidates(partitions, indexes, segment);
     }
-  }
-
-  private void pushCandidates(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
-    context.executor.runLoop(
-        Math.ceilDiv(indexes.length, GROUP_LENGTH),
-        (threadIndex, group) -> {
-          List<Partition> members = new ArrayList<>(GROUP_LENGTH);
-          int end = Math.min(indexes.length, (group + 1) * GROUP_LENGTH);
-          for (int position = group * GROUP_LENGTH; position < end; position++) {
-            members.add(partitions[indexes[position]]);
-          }
-          encodeGroup(threadIndex, group, members, segment);
-        });
-    int[] changedSlices =
-        IntStream.range(0, slices.size())
-            .filter(
-                index -> table.mayHaveChanges(slices.get(index).start(), slices.get(index).end()))
-            .toArray();
-    context.executor.runLoop(
-        changedSlices.length,
-        (threadIndex, position) -> drainSlice(threadIndex, changedSlices[position], segment));
   }
 
   /** Starts a superstep, given its input by part type. */
@@ -264,6 +250,27 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
 
   private SenderSet getSenders(Partition partition) {
     return partition.getOutbox(channelIndex).getSenders();
+  }
+
+  private void pushCandidates(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
+    context.executor.runLoop(
+        Math.ceilDiv(indexes.length, groupLength),
+        (threadIndex, group) -> {
+          List<Partition> members = new ArrayList<>(groupLength);
+          int end = Math.min(indexes.length, (group + 1) * groupLength);
+          for (int position = group * groupLength; position < end; position++) {
+            members.add(partitions[indexes[position]]);
+          }
+          encodeGroup(threadIndex, group, members, segment);
+        });
+    int[] changedSlices =
+        IntStream.range(0, slices.size())
+            .filter(
+                index -> table.mayHaveChanges(slices.get(index).start(), slices.get(index).end()))
+            .toArray();
+    context.executor.runLoop(
+        changedSlices.length,
+        (threadIndex, position) -> drainSlice(threadIndex, changedSlices[position], segment));
   }
 
   private void encodeGroup(
