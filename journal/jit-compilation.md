@@ -55,3 +55,11 @@ concurrent runs on a loaded machine:
 The weighted kernel has eight more accesses and was not profiled again. Vector API gathers were not tried. In a whole cluster of 4 workers, the
 compute threads' CPU time fell only from 609-660 to 579-595 ms per superstep, and the C2 compiler still used 140 to 150 ms per superstep between supersteps
 20 and 100, up from 104 to 119, spread over hundreds of methods.
+
+## The vertex loop
+
+In `sssp` and `bfs`, `getValue`, `setValue` and even `getOutDegree` stayed calls. The probable cause is that superstep 0 supplies millions of profile counts before any other
+branch has run. `CompileCommand=inline` for `VertexCursor` cut the loop's samples from 2,400 to 1,900. `computeVertex` then became too large to inline, so it has that command too.
+
+The pattern also covered the cursor's constructor, and C2 then spent 2.1 s on four compilations of `PartitionRunner.runSuperstep`, with the hot loops queued behind it.
+Excluding the constructor made that 0.17 s. Together with unpacked frontiers, a new cluster's first `bfs` jobs on the web graph went from 1,156, 717 and 532 ms to 948, 451 and 419.

@@ -3,7 +3,8 @@
 `sssp`, `bfs` and `wcc` used the general encodings. A dense superstep gathered every edge, also those of finished vertices, and a sparse one wrote, sorted, logged and
 distributed a 16-byte message per edge. The receiver then ignored nearly all of them, because they improved nothing.
 
-Times here come from four cores of a heavily loaded machine, and vary by a factor of two. Counts are exact. `docs/benchmarks.md` has the side-by-side figures.
+Times here come from four cores of a heavily loaded machine, and vary by a factor of two. Counts are exact. `docs/benchmarks.md` has the side-by-side figures,
+and [Bitmaps for searches](search-bitmaps.md) the later changes.
 
 ## Roofline
 
