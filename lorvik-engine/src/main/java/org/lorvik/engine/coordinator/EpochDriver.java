@@ -21,8 +21,6 @@ import org.lorvik.engine.proto.WorkerMessage;
 final class EpochDriver {
   // After a restart of the whole cluster, the first worker to return should not get everything.
   private static final long JOIN_SETTLE_MILLIS = 1000;
-  // Long enough for the probe of a dead peer to end the epoch first.
-  private static final long REDELIVERY_DELAY_MILLIS = 200;
 
   private final ActiveJob job;
   private final RecordSequence records;
@@ -211,13 +209,13 @@ final class EpochDriver {
             reporter.getIncarnation(), peer, job.data.getEpoch(), records.getCount());
     if (isFirstReport) {
       job.context.scheduleCallback(
-          REDELIVERY_DELAY_MILLIS,
+          peerFaults.getRedeliveryDelayMillis(),
           () -> {
             if (current.equals(barrier)) {
               barrier = null;
               job.membership.logUnreachablePeer(reporter, peer);
               peerFaults
-                  .findFaultyWorker(job.membership::isLive)
+                  .startRedelivery(job.membership::isLive)
                   .ifPresent(
                       incarnation ->
                           job.membership.quarantineWorker(

@@ -10,18 +10,25 @@ import java.util.function.LongPredicate;
 /** The pairs of workers that could not reach each other since the job last made progress. */
 final class PeerFaults {
   private static final int MAX_FAILED_EPOCH_COUNT = 2;
+  // Long enough for the probe of a dead peer to end the epoch first.
+  private static final long MIN_DELAY_MILLIS = 200;
+  // A redelivery adds to the congestion that may have caused it, so repeated ones back off.
+  private static final int DELAY_FACTOR = 4;
+  private static final long MAX_DELAY_MILLIS = 10_000;
 
   private record Link(long reporter, long peer) {}
 
   private final Map<Link, Set<Long>> failedEpochs = new LinkedHashMap<>();
   private int recordCount;
   private long lastEpoch;
+  private long delayMillis = MIN_DELAY_MILLIS;
 
   /** Records a failed link, and returns whether it is the first in {@code epoch}. */
   boolean addReport(long reporter, long peer, long epoch, int newRecordCount) {
     if (newRecordCount != recordCount) {
       recordCount = newRecordCount;
       failedEpochs.clear();
+      delayMillis = MIN_DELAY_MILLIS;
     }
     failedEpochs.computeIfAbsent(new Link(reporter, peer), _ -> new HashSet<>()).add(epoch);
     boolean isFirstReport = epoch != lastEpoch;
@@ -29,8 +36,22 @@ final class PeerFaults {
     return isFirstReport;
   }
 
+  long getRedeliveryDelayMillis() {
+    return delayMillis;
+  }
+
+  /** Returns the worker to evict, if any. Without one, the next redelivery waits longer. */
+  Optional<Long> startRedelivery(LongPredicate isLive) {
+    Optional<Long> faultyWorker = findFaultyWorker(isLive);
+    delayMillis =
+        faultyWorker.isPresent()
+            ? MIN_DELAY_MILLIS
+            : Math.min(MAX_DELAY_MILLIS, DELAY_FACTOR * delayMillis);
+    return faultyWorker;
+  }
+
   /** Returns the live worker that is on the most links that have failed repeatedly. */
-  Optional<Long> findFaultyWorker(LongPredicate isLive) {
+  private Optional<Long> findFaultyWorker(LongPredicate isLive) {
     Map<Long, Integer> linkCounts = new LinkedHashMap<>();
     failedEpochs.forEach(
         (link, epochs) -> {

@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,7 +28,6 @@ final class PeerConnections {
   private final Transport transport;
   private final LongConsumer onPeerUnreachable;
   private final Map<Long, Connection> connectionsByIncarnation = new ConcurrentHashMap<>();
-  private final Set<Long> unreachableIncarnations = ConcurrentHashMap.newKeySet();
   private volatile long minEpoch = Long.MIN_VALUE;
 
   PeerConnections(Transport transport, LongConsumer onPeerUnreachable) {
@@ -128,17 +126,15 @@ final class PeerConnections {
             eventLoop,
             InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
             Transport.Protocol.FRAMES,
-            getConnectTimeoutMillis(),
+            transport.getHandshakeTimeoutMillis(),
             transport.getHandshakeTimeoutMillis(),
             authenticatedChannel -> {
-              unreachableIncarnations.remove(peer.getIncarnation());
               channel = authenticatedChannel;
               authenticatedChannel.config().setWriteBufferWaterMark(WRITE_LIMITS);
               Transport.addHandler(authenticatedChannel, this);
               writeFrames(authenticatedChannel);
             },
             () -> {
-              unreachableIncarnations.add(peer.getIncarnation());
               closeConnection();
               onPeerUnreachable.accept(peer.getIncarnation());
             });
@@ -155,13 +151,6 @@ final class PeerConnections {
           Transport.closeChannel(other.channel);
         }
       }
-    }
-
-    /** A link that has already failed once is not idle, so it gets the shorter timeout. */
-    private int getConnectTimeoutMillis() {
-      return unreachableIncarnations.contains(peer.getIncarnation())
-          ? transport.getNetworkTimeoutMillis()
-          : transport.getHandshakeTimeoutMillis();
     }
 
     /** Writes queued frames with one system call, without copying their payloads. */
