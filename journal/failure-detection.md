@@ -41,9 +41,11 @@ that a second write to the closed connection failed before the read. A late tick
 ## Slow links
 
 Two timeouts of 3 s between a pair of workers evicted one of them, although a first packet or a congested machine can take that long. Heartbeats detect dead machines anyway, so
-the first timeout is now 10 s. A connection after a failure keeps 3 s, so that each further eviction in a split network is as fast as before.
+the first timeout is now 10 s. A connection after a failure first kept 3 s, so that each further eviction in a split network was as fast as before. That evicted healthy workers on
+300 machines (`separate-machines.md`), so it has 10 s too.
 
 In a network namespace that dropped one worker's frame traffic, outages of 5, 7 and 9 s evicted nobody, and a longer one evicted that worker after 13.8 s.
+That was with the 3 s; the present 21 s are computed.
 
 ## Memory
 

@@ -73,7 +73,7 @@ adopter would need 13 × 0.11 s, but the planner used only 63 to 110 of 127 work
 
 ## 100 machines
 
-Preparation and load took about as long as on 30, and early supersteps 1.16 times as long. Converged supersteps send little, and took 1.57 times as long, so a cost per frame or the slowest machine sets their time.
+With 13.3B edges, 400 supersteps and six losses, the job took 485 s without its layout of 69 s. Preparation and load took about as long as on 30, and early supersteps 1.16 times as long. Converged supersteps send little, and took 1.57 times as long, so a cost per frame or the slowest machine sets their time.
 
 In the long job the planner once chose 12 of 99 adopters, for a stall of 6.9 s, and once 9; with 37 the stall was 1.4 s. The guess was that it needs a higher minimum. A shorter job with three crashes did not confirm that:
 `planned` chose 67, 30 and 25 adopters and stalled for 1.9, 1.8 and 1.7 s, while `even-scatter` used all and stalled for 2.7, 2.5 and 1.2 s. So the narrow plans are occasional, and a minimum of about 25 is untested.
@@ -81,10 +81,60 @@ In the long job the planner once chose 12 of 99 adopters, for a stall of 6.9 s, 
 Two machines vanished without an injected fault, one of the 30 and one of the 100. They held 445 and 510 partitions, where the means were about 360 and 191. Their logs went with them, so it is unknown whether the host
 reclaimed them or they ran out of memory. Both jobs completed. The second loss came during the output of the shorter job's failure-free run, and the hashes of those three jobs were then not compared.
 
+## 300 machines
+
+The machines were held for an hour, which allowed one job of each kind. The projection from 100 machines was 13 to 14 minutes, and the job took 10.7: converged supersteps were shorter
+than projected (0.8 against 1.1 s), early ones longer (2.2 against 1.8 s), and the load three times as long.
+
+| Risk examined on 30 machines first | Result |
+|---|---|
+| Worker memory | The heap grew to its 2 GiB maximum with 70 MB live. With `-Xms32m` the young generation stayed at 10 MB, so every HDFS write packet was promoted. With `-Xmn128m` the heap stays near 220 MB. A worker had 3.3 GB resident for 1.3 GB off-heap before, and 1.8 for 1.4 after. |
+| 32,768 output files | With a file per 16 partitions, the output took 9 instead of 27 s, and 11 s on 300 machines |
+| A hub with 60M in-neighbours | `generate hub` with 190M vertices has one. Its `cdlp` rounds took at most 2.9 s, so the serial merge was left alone. |
+| One weighted graph for all algorithms | Rejected: its in-edges would carry the weights too, for a computed peak of 16 of 24 GB per disk. A second graph costs a minute. |
+| Counts past 32 bits | `LargeGraphTest` and `LargeSlotTest` cover them, and the run found no overflow |
+
+### Why a superstep is 1.6 times as long
+
+A worker receives each remote value once, however many of its edges read it. On ten times the graph fewer edges share a source, so it receives 1.4 times the bytes: 124 against 89 MB in superstep 2.
+At 210 MB/s that is a roofline of 0.6 s, against 3.2 s measured, but the same two cores also compute and carry the traffic. The slowest machines had no idle time: 45% user, 36% system and 17% stolen.
+The rest of the ratio, about 1.17, is probably the slowest of 300 against the slowest of 30. Meeting 1.5 needs fewer bytes or a closer balance, and neither was tried at this size.
+
+Both PageRank jobs moved partitions to faster machines at superstep 30. In the failure-free one that cost 14 s, and the median of ten supersteps fell from 2,074 to 1,659 ms, partly by convergence.
+In the other, one machine that really was three times as fast got 311 partitions, against a mean of 109. It reached 90% of its memory limit, for 0.7% more capacity in the cluster. A worker now counts as at most 1.3 times as fast.
+
+The superstep after a checkpoint takes 2.2 s longer, against 1.7 s on 30 machines. The coordinator and the NameNode stayed near 0.3 and 0.7 GB resident through the preparation, and used at most about half of their 8 cores.
+
+### Congestion in the first exchange
+
+The load was the only phase that grew much faster than the work. Workers had read their partitions after 20 s, and then nearly all were idle for 35 to 55 s. Every worker sends all its subscriptions
+to all others at once. A few machines then spent 40% of their time in the kernel or stolen while they moved almost no bytes; why they recover so slowly is unknown.
+
+The protocol made it worse. A link that times out starts an epoch, which sends the whole round again.
+
+| Commit | Send and reconnection timeouts | Delay before the next epoch | Job | Epochs | Evicted | Load |
+|---|---|---|---|---|---|---|
+| `867bd6c` | 3 s, 3 s | 200 ms | PageRank, two jobs | 2, 3 | 0 | 58, 77 s |
+| `867bd6c` | | | `cdlp`, connections open | | 0 | 31 s |
+| `53239b5` | 10 s, 3 s | 200 ms | `cdlp`, new processes | 64 | 10 | 210 s |
+| `35de59b` | 10 s, 10 s | 200 ms, times 4 for each repetition, up to 10 s | `cdlp`, new processes | 6 | 2 | 73 s |
+| `35de59b` | | | `cdlp`, connections open, two jobs | 1, 1 | 0 | 33, 32 s |
+
+The two changes of `35de59b` were not timed apart, and its three jobs ran one round whose output was not checked. The price is that a network split between workers, which the coordinator
+does not see, takes 10 s instead of 3 for each eviction. The causes remain: nothing limits how many peers send to one worker at once, and a redelivery repeats the subscriptions of the links that did not fail.
+
+### Unexplained losses
+
+At `867bd6c`, the preparation for `cdlp` evicted nine healthy workers for missed heartbeats. On 30 machines, reaching a safepoint had taken up to 1.6 s. `failure-detection.md` has the remedies, but
+that preparation was not repeated with them.
+
+Two more machines vanished, both during `cdlp`. One was among the four workers with the most off-heap memory, yet another of those four had 2.5 GiB available. So the large heap did not
+cause these two, and the hosts' own memory limit is the likelier cause. Both jobs completed with the same hash.
+
 ## Faults that only these runs found
 
 - Speeds fluctuate by 30%, which caused two moves of 6 to 9 s in a failure-free job of 62 supersteps. Only persistent slowness counts now, but long jobs still move once at their second checkpoint or so.
-- A move rebuilds the subscriptions of whole shards in fresh memory, so even 222 of 10,362 partitions cost 7.6 s. Not fixed.
+- A move rebuilt the subscriptions of whole shards in fresh memory, so even 222 of 10,362 partitions cost 7.6 s. See `moves.md`.
 - Workers that outlived their cluster ignored the first job of a new cluster at the same address. Fixed.
 - Killing all workers during a planning task failed the job, because five dead workers in a row counted against the task. Fixed.
 - Under the disk load of an import and of a layout, a healthy worker twice missed 4 s of heartbeats. Both jobs recovered.
@@ -95,8 +145,10 @@ These are projections from counts, for 3,000 machines and 400B edges.
 
 | Limit | Why |
 |---|---|
-| Frames | A worker's 50 MB per superstep become 3,000 frames of 17 KB, at the threshold of grid routing, which sends each byte twice |
-| The NameNode | One process takes about 12 requests for each of 100,000 output files, and 15,000 blocks per checkpoint |
+| The first exchange | Ten times the peers send to a slow worker at once. It needs a limit on concurrent senders, and redelivery per link. |
+| Frames | A worker's 125 MB per superstep become 3,000 frames of 42 KB, and later of 3 KB, which grid routing sends twice |
+| The NameNode | One process takes 3,000 files per checkpoint, and the runs of 8,192 tasks per stage |
 | Recovery | The default gives a worker 35 partitions, so at most 35 adopters share a redo, and 3,000 survivors replay to each of them |
 | Stragglers | Every barrier waits for the slowest of 3,000 machines, and nothing runs speculatively |
-| Moves | Every worker rebuilds subscriptions for a move, and replacements would arrive all the time |
+| Unplanned losses | Two per hour on 300 machines become one every three minutes, and each replacement needs a move |
+| The top hub | Its 600M in-edges are one partition's, and one thread merges its labels |
