@@ -65,6 +65,8 @@ three alternating runs of four crashes gave median stalls of 303, 263 and 260 ms
 
 ## Moves
 
+This is the first design. [The second](moves.md) preloads on busy workers too, and changes the planner and the speed estimate.
+
 On 30 two-core machines with 133M edges each, a move first cost 11 to 24 s, against 2 to 3.5 s for the crash that it repaired. The new owner read
 its topology at the barrier, in a cold JVM, and a split shard reloaded the part that stayed.
 

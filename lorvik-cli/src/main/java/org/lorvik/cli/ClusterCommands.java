@@ -124,8 +124,7 @@ final class ClusterCommands {
 
   @Command(
       name = "drain",
-      description =
-          "Moves a worker's partitions away at the next barrier, and assigns it no more work.")
+      description = "Moves a worker's partitions to other workers, and assigns it no more work.")
   void drainWorker(
       @Parameters(paramLabel = "WORKER", description = "The worker id.") String workerId,
       @Mixin ClusterOption cluster)

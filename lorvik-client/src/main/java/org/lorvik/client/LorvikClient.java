@@ -111,7 +111,7 @@ public final class LorvikClient {
     return sendRequest(Request.withoutBody("GET", "cluster"), ClusterStatus.class);
   }
 
-  /** Moves the worker's partitions away at the next barrier, and assigns it no more work. */
+  /** Moves the worker's partitions to other workers, and assigns it no more work. */
   public void drainWorker(String workerId) throws InterruptedException {
     String path = "workers/" + URLEncoder.encode(workerId, UTF_8) + "/drain";
     connection.sendRequest(Request.withoutBody("POST", path), timeout);

@@ -19,7 +19,7 @@ public interface ClientRequests {
   /** Cancels the job, unless it has ended or its output is being published. */
   CompletableFuture<Void> cancelJob(String jobId);
 
-  /** Moves the worker's partitions away at the next barrier, and assigns it no more work. */
+  /** Moves the worker's partitions to other workers, and assigns it no more work. */
   CompletableFuture<Void> drainWorker(String workerId);
 
   /** Returns the jobs in submission order, without their partitions. */
