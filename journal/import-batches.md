@@ -47,3 +47,20 @@ A chain of `Math.min` on longs took 0.97 ns per element, and a branch 0.27. Unro
 A warm worker's load is mostly the kernel clearing fresh pages, about 1.7 ms per MB on this virtual machine, and then the construction of the inbox. The guess that threads
 duplicate faults on the huge pages of one malloc arena was not confirmed: loads took 354 to 524 ms with one arena, 318 to 646 with 16, and 499 to 584 without huge pages.
 A worker of t threads now reads and writes local storage on 4t − 3 threads. That was not timed alone; afterwards a load from a cold disk took 450 ms, and from the page cache 422.
+
+## Before and after
+
+An idle machine, a new cluster of four workers with four threads, three alternating runs, in seconds. The commits also differ in how a shard is loaded.
+The outputs were equal, and after four iterations their weighted sums matched Giraph's to 12 digits.
+
+| | Web, 100M edges | R-MAT, 134M | Hub, 100M |
+|---|---|---|---|
+| Import, `44aaaf1` | 3.50, 2.87, 2.94 | 4.07, 3.99, 3.96 | 3.04, 2.74, 2.93 |
+| Import, `58f22be` | 2.54, 2.39, 2.40 | 3.13, 2.91, 3.03 | 2.44, 2.35, 2.21 |
+| Layout and first load, `44aaaf1` | 2.54, 2.13, 2.13 | 4.01, 3.58, 3.38 | 2.28, 2.21, 2.08 |
+| Layout and first load, `58f22be` | 1.89, 1.77, 1.74 | 3.12, 3.17, 3.09 | 1.82, 1.83, 1.67 |
+| A later load from a cold disk, `44aaaf1` | 0.32, 0.28, 0.26 | 0.52, 0.50, 0.44 | 0.29, 0.28, 0.26 |
+| A later load from a cold disk, `58f22be` | 0.31, 0.30, 0.30 | 0.57, 0.56, 0.55 | 0.31, 0.30, 0.30 |
+
+Text to the first superstep fell by 17 to 19%, against a goal of 30%. What remains is mostly cold code: a process's first load takes several times as long as its fourth.
+Method profiles in the AOT cache are untried. Later loads became 8 to 14% slower, also from the page cache; whether the extra threads or the new inbox cause that was not isolated.

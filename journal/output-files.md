@@ -36,3 +36,16 @@ Method traces of one worker with four threads, 2.5M rows, on a loaded machine; o
 | From the last superstep to `COMPLETED` | 358 | 221 |
 
 The guess was that printing doubles dominated. At about 60 ns per row it is under 40 ms for 10M rows on 16 threads, so `Double.toString` stays.
+
+## Before and after
+
+An idle machine, four workers with four threads, three alternating runs, ms from the last superstep to `COMPLETED`. The outputs' concatenated bytes were equal.
+
+| | Web, 5M rows | R-MAT | Hub |
+|---|---|---|---|
+| To disk, `44aaaf1` | 527, 525, 439 | 678, 739, 720 | 685, 481, 732 |
+| To disk, `58f22be` | 227, 218, 256 | 216, 179, 200 | 212, 216, 212 |
+| To memory, `44aaaf1` | 202, 214, 186 | 217, 188, 195 | 204, 202, 172 |
+| To memory, `58f22be` | 155, 157, 145 | 147, 134, 144 | 150, 149, 144 |
+
+`dd` wrote the same files in 83 to 117 ms. A faster printer of doubles is the untried next step.
