@@ -15,6 +15,9 @@ import org.lorvik.testing.faults.ResourceUsage.Resource;
 
 /** Measures local processes and directories. Each sample is printed and added to {@code usage}. */
 record ResourceSampler(ResourceUsage usage) {
+  /** The dead space that a full collection has not compacted. */
+  private static final Pattern FILLER_ROW = Pattern.compile("(\\d+) +\\S+\\.FillerElement;");
+
   void sampleProcess(String owner, long pid) throws IOException {
     Path directory = Path.of("/proc/" + pid);
     String status = Files.readString(directory.resolve("status"));
@@ -27,8 +30,10 @@ record ResourceSampler(ResourceUsage usage) {
       sample.put(Resource.MEMORY_MAPPINGS, mappings.count());
     }
     // This is last, because its garbage collection closes unreachable files.
-    sample.put(
-        Resource.LIVE_HEAP_BYTES, parseNumber(HeapHistogram.readHistogram(pid), "Total +\\d+"));
+    String histogram = HeapHistogram.readHistogram(pid);
+    Matcher filler = FILLER_ROW.matcher(histogram);
+    long fillerBytes = filler.find() ? Long.parseLong(filler.group(1)) : 0;
+    sample.put(Resource.LIVE_HEAP_BYTES, parseNumber(histogram, "Total +\\d+") - fillerBytes);
     addSample(owner, sample);
   }
 
