@@ -1,0 +1,76 @@
+package org.lorvik.testing.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.cluster.FileTrees.copyFiles;
+import static org.lorvik.testing.cluster.FileTrees.listFiles;
+import static org.lorvik.testing.compatibility.FixtureProgram.CHECKPOINT_SUPERSTEP;
+import static org.lorvik.testing.compatibility.RelocatableCluster.ROOT_LOCATION;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.lorvik.client.JobRequest;
+import org.lorvik.client.JobState;
+import org.lorvik.client.JobStatus;
+import org.lorvik.client.LorvikClient;
+import org.lorvik.testing.cluster.JobOutput;
+
+/** Opens the files that each version has stored; see docs/stored-formats.md. */
+@Timeout(120)
+final class StoredFormatsTest {
+  static final Path FIXTURES = Path.of("src/test/fixtures");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  static List<Path> listFixtures() throws IOException {
+    try (Stream<Path> fixtures = Files.list(FIXTURES)) {
+      return fixtures.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void resumesJobAndReusesGraphOfFixture(Path fixture) throws Exception {
+    copyFiles(fixture, directory);
+    List<Path> graphFiles = listFiles(directory.resolve("graph"), "");
+    try (var cluster = new RelocatableCluster(directory)) {
+      LorvikClient client = cluster.connectClient();
+      List<JobStatus> jobs = client.listJobs();
+      assertThat(jobs)
+          .extracting(job -> job.output().replace(ROOT_LOCATION, ""))
+          .containsExactly("graph", "expected", "resumed");
+      for (JobStatus job : jobs) {
+        awaitCompletion(client, job.id());
+      }
+      // After an unreadable checkpoint, a further recovery would start from the input.
+      assertThat(client.getEvents(jobs.getLast().id()))
+          .filteredOn(event -> event.getType().equals("recovery_started"))
+          .extracting(event -> String.valueOf(event.json().get("checkpoint_superstep")))
+          .containsOnly(Integer.toString(CHECKPOINT_SUPERSTEP));
+      awaitCompletion(client, client.submitJob(createRequest("repeated")));
+    }
+    String expectedHash = new JobOutput(directory.resolve("expected")).computeHash();
+    assertThat(new JobOutput(directory.resolve("resumed")).computeHash()).isEqualTo(expectedHash);
+    assertThat(new JobOutput(directory.resolve("repeated")).computeHash()).isEqualTo(expectedHash);
+    assertThat(listFiles(directory.resolve("graph"), "")).hasSameElementsAs(graphFiles);
+  }
+
+  static JobRequest createRequest(String outputName) {
+    return JobRequest.createRun(
+            FixtureProgram.class.getName(), ROOT_LOCATION + "graph", ROOT_LOCATION + outputName)
+        .setField("run.checkpoint_interval", CHECKPOINT_SUPERSTEP);
+  }
+
+  static void awaitCompletion(LorvikClient client, String jobId) throws InterruptedException {
+    JobStatus status = client.waitForJob(jobId);
+    assertThat(status.state()).as("%s: %s", jobId, status.reason()).isEqualTo(JobState.COMPLETED);
+  }
+}
