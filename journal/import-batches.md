@@ -46,7 +46,7 @@ A chain of `Math.min` on longs took 0.97 ns per element, and a branch 0.27. Unro
 
 A warm worker's load is mostly the kernel clearing fresh pages, about 1.7 ms per MB on this virtual machine, and then the construction of the inbox. The guess that threads
 duplicate faults on the huge pages of one malloc arena was not confirmed: loads took 354 to 524 ms with one arena, 318 to 646 with 16, and 499 to 584 without huge pages.
-A worker of t threads now reads and writes local storage on 4t − 3 threads. That was not timed alone; afterwards a load from a cold disk took 450 ms, and from the page cache 422.
+Reading a cold disk on 13 threads instead of 4 gained nothing either: a median of 366 against 360 ms in 15 loads each, and 188 against 170 ms for the output. Commit `58f22be` below still had them.
 
 ## Before and after
 
@@ -63,4 +63,4 @@ The outputs were equal, and after four iterations their weighted sums matched Gi
 | A later load from a cold disk, `58f22be` | 0.31, 0.30, 0.30 | 0.57, 0.56, 0.55 | 0.31, 0.30, 0.30 |
 
 Text to the first superstep fell by 17 to 19%, against a goal of 30%. What remains is mostly cold code: a process's first load takes several times as long as its fourth.
-Method profiles in the AOT cache are untried. Later loads became 8 to 14% slower, also from the page cache; whether the extra threads or the new inbox cause that was not isolated.
+Method profiles in the AOT cache are untried. Later loads became 8 to 14% slower, also from the page cache; the cause was not isolated, and the new inbox is the likely one.

@@ -118,8 +118,7 @@ final class JobContext implements AutoCloseable {
 
   private void runOnNewThreads(
       int concurrency, int count, BooleanSupplier shouldStop, ParallelExecutor.LoopBody body) {
-    // Extra threads cover a disk's latency. Workers of one thread share a machine, and get none.
-    int threadCount = Math.max(concurrency, 4 * executor.getThreadCount() - 3);
+    int threadCount = Math.max(concurrency, executor.getThreadCount());
     try (ParallelExecutor threads = ParallelExecutor.create(threadCount)) {
       runLoop(threads, count, shouldStop, body);
     }
