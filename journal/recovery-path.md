@@ -30,15 +30,63 @@ None was timed alone on those machines, where two crashes differ by more than mo
 | Drop queued frames, and stop building parts, when the epoch ends | Kept. A bundle must not follow skipped parts, or a receiver would compute on partial input. |
 | Read adopted partitions on another lane at once | Kept. It removes the second row. |
 | Select one partition's slots for all frames together | Kept; see `message-log.md` |
-| Keep the interrupted superstep's transfers across the epoch | Not built. It saves up to half a superstep, but a sender cannot know what a dead relay had forwarded. |
+| Keep the interrupted superstep's transfers across the epoch | Not built at first: a sender cannot know what a dead relay had forwarded. See below. |
 | Hold the next full exchange back until the redo ends | Not built. It delays the redo's small frames, but must be sent either way. |
-| Keep a standby copy of the topology on the likely adopters | Not built. It repeats the first load, 14 s, in every job to save about 1 s per crash, and a job of minutes rarely has a crash. |
-| Subscribe after reading only the imports, and replay during the rest of the reload | Not built, and the next step: it would hide most of the replay. |
+| Keep a standby copy of the topology on the likely adopters | Built later, as an [option](standby-copies.md) |
+| Subscribe after reading only the imports, and replay during the rest of the reload | Built next |
+
+## The second path
+
+The median stall was then 2.8 s, and the worst 5.3 s. The new traces combine async-profiler's CPU samples and method times with each machine's CPU, network and disk counters every 100 ms.
+
+| Finding | Evidence |
+|---|---|
+| The slow reads come from a few DataNodes | A worker's rows are five files of 96 MB. An open HDFS file reads only its first replica, so some DataNode sent at its limit of 35 MB per 200 ms while most cores were idle. |
+| The checkpoint is a second hot spot | It has two surviving replicas, and got 350 requests after the topology, during the replay. Some took 600 ms. |
+| The replay is bound by the network, not by the selection | A machine sends about 40 MB, which takes 500 to 700 ms, since traffic uses the cores. Reading the log costs 75 ms of CPU time, and copying 65. |
+| A redone superstep waits for its slowest adopter | 45 ms each, of which a typical adopter computes for 12 |
+| The JIT compiler takes 300 to 900 ms of CPU time per stall | The dead peer's error paths deoptimize Netty's loops, and the load's code becomes hot |
+
+The table has each change by itself, on 30 machines, with two or three crashes unless it says otherwise. Other changes landed between the rows, and the hosts' load varied, so only large differences count.
+
+| Change | Result |
+|---|---|
+| Subscribe after the imports, and load the rest in the background and across epochs (`cffd4c8`) | One crash: 2,805 to 2,031 ms. One nested: 3,888 to 2,990. Early delivery came in the same step. |
+| Retain received slot values across the epoch | Not timed alone. It saves what had arrived of an exchange of about 0.5 s. |
+| Suspend the running superstep | Not timed alone; see the compute-heavy program below |
+| Reads of 512 KiB or more open their file again, and so draw a replica each; the states are read first, with one request | Reload: 2,025 and 2,678 ms (profiled) to 1,075, 1,533 and 1,776 |
+| The states' prefetch alone, with standby copies | Reload: 1,216 and 814 ms (profiled) to 288 and 309 |
+| [No fast adopter reloads more than a median one can](recovery-placement.md) | Reload: 1,075, 1,533 and 1,776 ms to 1,061, 937 and 1,167 |
+| No optional move right after a crash (`moves.md`) | The superstep after the recovery: 1.9 to 3.2 s, then 1.1 to 1.3 |
+| No inlining of Netty's channels, Hadoop and streams, on every second machine | C2 took 65 to 85 ms less per stall, and the network thread 14% more in normal supersteps. **Not adopted.** |
+| All of it (`2fdaf76`), 10 crashes | Median 2.0 s, worst 2.6 s |
+
+Supersteps became shorter meanwhile, so the median is still 2.7 of them. A stall is now about 0.8 s until all subscriptions are in, 0.6 s of replay beside the end of the reload, and 0.6 s of redo.
+
+The roofline of 0.4 s above was wrong. It left out that the reload, the subscriptions and the replay move about 60 MB per machine, as much as a whole exchange, on cores that the traffic itself
+uses. That is 0.5 s, and the redo's compute and the log's reading add 0.25 s. Overlap cannot hide work on busy cores.
+
+**Retention.** The obstacle was that only the receiver knows what arrived. So it lists its parts, as ranges of its inbox, in the subscription round that every epoch has anyway. No frame of an old
+epoch is accepted, so fencing is unchanged. Letting the old exchange run on would also save the frames in flight, but needs both a weaker fence and acknowledgements.
+
+**Suspension.** With supersteps of 12 s, a survivor used to finish its superstep before it replayed, so the whole redo followed it. Now the redo runs between that superstep's partitions, and machines that
+are faster than the slowest have time to spare for it. A second set of compute threads would have needed its own program instances and scratch space. Suspension also replaced the cancellation of obsolete
+supersteps. Random simulator seeds rarely reach it: removing the rule that a suspended shard delivers from its log failed 2 of 7,000. A fault that slows every worker's compute did not raise that, so
+`SuspendedSuperstepTest` scripts the case, and fails without any of the three rules.
+
+| Not built | Why |
+|---|---|
+| Survivors compact the log to the dead shard's slots during the reload | It would move only the 75 ms of reading |
+| A subscription round per adopter | A replay reads each segment once for all adopters, and the redo needs them all |
+| Layout files striped over the partitions, so that all DataNodes serve a reload | It removes the hot spot at no cost to a job, but a layout task would read its shuffle in pieces of about 20 KB. This is the next candidate. |
+| One replayed frame for all supersteps | It saves frames, but the bytes are the cost |
 
 ## Prediction
 
 The first model had only the terms that depend on the placement, and predicted a third of the real time. It now adds 80 ms for the epoch, half a
 superstep for the interrupted work, and the log's size at 600 MB/s. Those constants were fitted to the traces above, and do not change a plan.
+
+With the second path, 20 single crashes on 30 machines took 0.89 to 1.56 times their prediction, with a median of 1.13. It is worst after several losses. The constants were not fitted again.
 
 ## Repeated exits
 

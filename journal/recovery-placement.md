@@ -49,6 +49,7 @@ that holds it. The first placement and moves still cut in proportion, because th
 | Stop after three counts without a gain | 25 ms | 4.4 ms |
 | With the bisection, after the job's first placement; three runs | 32, 37, 43 ms | 0.8 ms |
 | The same in a new JVM, as after a leader change | 73, 78, 87 ms | 1.1 ms |
+| The same without streams and lambdas; five runs, against 75, 90 and 92 ms just before | 38 to 39 ms | |
 
 The first two rows are CPU times, and the others wall times, all on a machine with other load. The first call is the one that a job's first crash pays. On 200 random cases of 2 to 4 workers and 7
 partitions, the plan's total is within 12% of an exhaustive search's (`PlannerTest`). Moves and swaps of single partitions were not tried.
@@ -62,6 +63,9 @@ stall of 6.9 s, which it had predicted, where another crash with 30 adopters sta
 That value has not been run on those machines, so the published stalls there are those of the weight 100. On one machine with 32 workers,
 three alternating runs of four crashes gave median stalls of 303, 263 and 260 ms at c9c7d32, against 246, 238 and 244 at e833356. The worst were 503 and
 475 ms. So it may cost a little there, where an adopter borrows idle cores; other commits lie between the two.
+
+Wrong guess: that a worker reloads as fast as it computes. Machines that were three times as fast got up to 36 partitions where the mean was 16, and their reload set the stall. The model now limits
+a worker's reload speed to the median, and the search also tries shares by those speeds. The largest share fell to 20.
 
 ## Moves
 

@@ -49,7 +49,7 @@ partition-major. Sending and computing do not overlap, and the cores are a third
 | Hedged reads after 150 ms | Reloads of 1,173 to 1,690 ms, against 948 to 2,364 without. Three crashes at once reloaded in 6.7 s. **Not adopted.** |
 
 The first wrong guess was that NameNode requests made the reload slow; they were under a tenth of it. The second was packet loss: a machine had 17,677 retransmissions, but 17,126 were
-reported as duplicates, and only 27 timeouts occurred. The cause of the slow reads is still unknown. A DataNode that competes for two cores with a worker, or reads a cold disk, is the likeliest.
+reported as duplicates, and only 27 timeouts occurred. The cause, found later, was a few DataNodes at their network limit (`recovery-path.md`).
 
 The superstep after a checkpoint takes 2 to 5 s instead of 1. It sends whole values instead of differences while the DataNodes replicate, and 18% of its samples were the kernel's
 allocation of fresh pages. The log is cheap beside that: on 8 machines with disks capped at 200 MiB/s, logs and a checkpoint every 10 supersteps added 7% to the median and 27% to the mean.
