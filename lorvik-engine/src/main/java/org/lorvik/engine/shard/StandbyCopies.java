@@ -37,7 +37,7 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
     this.disk = disk;
   }
 
-  /** Copies every section that {@code reader} reads, once. A failure only ends the copying. */
+  /** Copies every section that {@code reader} reads, once. A failure discards the copies. */
   public void copySections(Runnable reader) {
     if (file != null) {
       return;
@@ -47,7 +47,9 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
       isCopying = true;
       reader.run();
     } catch (IOException | RuntimeException exception) {
-      LOGGER.warn("the standby copies are incomplete: {}", exception.toString());
+      // The reader may have rejected a section, whose copy must not replace a later, intact read.
+      copies.clear();
+      LOGGER.warn("this worker keeps no standby copies: {}", exception.toString());
     } finally {
       isCopying = false;
     }

@@ -43,6 +43,22 @@ class StandbyCopiesTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void keepsNoCopyThatTheReaderRejected(@TempDir Path directory) throws IOException {
+    InMemoryStorage storage = new InMemoryStorage();
+    storage.writeFile(LOCATION, new byte[] {0, 0});
+    try (StandbyCopies copies = new StandbyCopies(storage, new FileLogDisk(directory))) {
+      copies.copySections(
+          () -> {
+            readTwoBytes(copies, 0);
+            throw new IllegalStateException("checksum mismatch");
+          });
+      storage.replaceContent(LOCATION, new byte[] {1, 2});
+
+      assertThat(readTwoBytes(copies, 0)).containsExactly(1, 2);
+    }
+  }
+
   @Property(tries = 200, seed = "1")
   void copiesEachPartitionToOneOtherWorker(@ForAll long seed) {
     Random random = new Random(seed);
