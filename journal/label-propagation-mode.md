@@ -87,6 +87,37 @@ libgrape-lite was not run for 150 rounds.
 Against the previous code, rounds 1 to 10 gain little at this size: 1,148 against 1,281 ms on `web` and 657 against 694 on `hub`, one warm run each. Cold runs were
 slower: 1,549 against 1,444, and 1,166 against 758. The gains are in later rounds and in the hub's bytes.
 
+## Long rows without a majority
+
+R-MAT's rounds were only 1.6 times as fast as libgrape-lite's. Timing the kernel by round, on real rows and labels, showed that round 2 cost more than rounds 1 and 3 to 6 together.
+In it, 82% of the messages go to rows of over 128 entries whose mode has between a quarter and half of them. The majority test read most of such a row, and then the table counted it.
+
+CPU ms for the whole graph, from every 24th partition, on a loaded machine:
+
+| Change | Round | Before | After |
+|---|---|---|---|
+| Take a sample's mode, count the other values in 8 hash buckets within one register, and accept it if it outnumbers every bucket | 2 | 5,749, 5,847 | 2,495, 2,557 |
+| End the majority test once mismatches lead by 16 | 2 | 2,388, 2,412 | 1,390, 2,514 |
+| Compare each entry with the one a best run's length later, instead of scoring every entry | 1 | 1,467, 1,736 | 434, 534 |
+| The buckets from 24 or 32 entries on, instead of 64 | 2 | | Within noise; not kept |
+
+The hub graph's rows are short and have no dominant label in round 2, and its kernel did not change beyond the noise.
+
+`shared-imports.md` removed most of the staging. It first made rounds 3 to 5 slower, 330 to 390 ms against 280 to 350 on 6 cores, probably because the shared array evicts the partition's values from the L2 cache.
+If all shared entries have one label, a fill now replaces that gather. That helps only graphs with one giant community, and was not timed alone.
+
+On an idle machine with 4 workers of 4 threads, the mean of rounds 1 to 10 on R-MAT, in each of three processes' second and third jobs:
+
+| Commit | Mean, ms | Slowest round | Until superstep 0 ends, s |
+|---|---|---|---|
+| `44aaaf1` | 139 (135 to 177) | 386 to 503 | 0.51 to 0.58 |
+| `6f050a3` | 91 (86 to 101) | 240 to 313 | 0.61 to 0.71 |
+
+The later commit also has early delivery, which moves one export into superstep 0.
+
+The serial merge of a hub with 60 million senders was timed again, on a loaded machine: 1.2 to 2.0 s in round 1, 0.13 to 0.17 s with one label per 8 senders, and 5 to 13 s
+with distinct labels without locality. It stays serial, since a worker at that size has two threads, and its other thread computes other partitions meanwhile.
+
 ## The first version
 
 It tested the middle message for a majority, compared up to 8 messages pairwise, and counted longer rows in a table.
