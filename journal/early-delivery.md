@@ -53,7 +53,8 @@ with AVX-512. The API's bounds checks were off, and the sums had the same bits.
 |---|---|---|---|
 | Loaded | 16,384, by 16-bit entries | 0.60 to 0.66 | 0.70 to 0.80 |
 | Loaded | 262,144, by 32-bit entries | 0.95 to 1.23 | 2.10 to 2.47; in a run of 50M entries, 0.94 to 0.97 |
-VECROWS
+| Two-core | 16,384, by 16-bit entries | 0.50 to 0.52 | 0.73 to 0.81 |
+| Two-core | 262,144, by 32-bit entries | 1.15 to 1.17 | 1.37 to 1.38 |
 
 It was not built into the engine. Besides gaining nothing, in JDK 25 it:
 

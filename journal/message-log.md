@@ -85,6 +85,45 @@ CPU time per superstep of 4 workers with 2 threads, web, supersteps 20 to 100, t
 737 to 759 ms with both off, which also skips the packing. That is 15%, against a target of 5%. Packing, snapshots and the packed frames at checkpoints are
 about 75 ms of it, and writing the log 18.
 
+## Third version: cheaper logging, and still above 5%
+
+| Change | Its own gain, on a loaded machine unless stated |
+|---|---|
+| A checkpoint's superstep logs whole values, but sends differences unless a target is new | 112 instead of 119 MiB per superstep on 8 machines, over 60 supersteps. The time gained was within the noise. |
+| Workers on one host send plain values at checkpoints too. The first superstep still compiles the replay's code. | Not timed alone |
+| Write aligned blocks of 256 KiB instead of each chunk of about 16 KB | The log threads' CPU time fell from 14-16 to 8-11 ms per superstep on the hub graph |
+| Pack 16 values per step, and store their byte counts once | 1.7 ns per value instead of 2.3 |
+| Copy a chunk to a buffer of its packed size while it waits for the disk | Less memory; not measured alone |
+| Pace a checkpoint's upload over 2.2 s, on 8 machines | **None**: a mean superstep of 374 and 374 ms against 372 and 371. It only spreads the cost, and commits 1.5 s later. Not kept. |
+
+PageRank's checkpoint already holds only the outbox, 6.4 bytes per vertex. Differences from the previous checkpoint would be smaller, but a restore would then read a chain of them. Not built.
+
+**One machine**, idle, 4 workers with 4 threads, `c82d1ee`. Ranges of the mean superstep in six warm jobs of 100 iterations, in ms:
+
+| Graph | Logs and checkpoints | Neither | Added to the job, median |
+|---|---|---|---|
+| Web | 46 to 55 | 41 to 47 | 14% |
+| R-MAT | 55 to 62 | 55 to 58 | 7% |
+| Hub | 31 to 37 | 27 to 29 | 18% |
+
+These shares are **higher** than the 3.8%, 3.3% and 12% measured before. Supersteps and output became faster, and early delivery fills the idle time in which the log used to be written.
+The two versions were not run side by side, so that explanation is untested. On the hub graph, 5% is 25 ms of CPU per superstep. Packing about 6M values takes 10, the log's write 10, and the snapshot and
+its file 5, before any competition for memory bandwidth.
+
+**Eight two-core machines** with 200 MiB/s disks and HDFS, 400M edges, `d29b546`, three alternating jobs of 100 iterations with equal hashes:
+
+| Checkpoint interval | Job, s | Mean superstep, ms | Median |
+|---|---|---|---|
+| None, and no log | 24.8, 23.6, 24.8 | 165, 163, 175 | 157, 157, 169 |
+| 50 | 25.9, 25.5, 26.8 | 180, 185, 194 | 169, 180, 180 |
+| 10 | 31.2, 29.8, 31.4 | 230, 224, 239 | 185, 185, 185 |
+
+At an interval of 10, the last five supersteps before a checkpoint are as fast as without a log, and a checkpoint costs 0.63 s. Its two remote replicas are 244 MiB, as much as three supersteps send, which take 0.5 s.
+So **the network's roofline is about 20% of such a job**, and 5% needs fewer replicas or a longer interval.
+
+With 133M edges per machine, one job of 40 iterations took 49 s against 36. The superstep after a checkpoint took 2.7 s instead of 0.5. The replicas' bytes explain 1 s of that. The guess that sending whole values
+was a large part was wrong. The rest is probably the DataNodes' fresh pages and syncs.
+
 ## A small shard's inbox
 
 Building an inbox cleared and scanned a bitmap of the whole slot space twice. `SlotWindow` marks the used words in a second bitmap, so the cost
