@@ -45,7 +45,7 @@ The hub graph fell from 424-458 to 382-422 MiB without sharing.
 On an idle machine with 4 workers of 4 threads, `44aaaf1` against `6f050a3`, PageRank on R-MAT peaked at 595 to 648 and at 443 to 459 MiB. A process's third job had a median superstep
 of 78 to 85 and of 69 to 71 ms. Early delivery and the vertex loop changed between those commits too. Those jobs of 10 iterations took no checkpoint. With 100 iterations, `c82d1ee` peaked
 at 488 to 514 MiB, and at 450 to 462 without logs and checkpoints. A snapshot kept buffers of its largest possible size. Copying it to smaller ones gave 464 and 468 MiB
-instead of 483 and 496 on a loaded machine. That change is not in the code.
+instead of 483 and 496 on a loaded machine.
 
 **The price is the load.** Counting readers and splitting the lists adds about 300 ms of CPU per shard. The first superstep ended after 0.43 to 0.46 s instead of 0.34 to 0.38.
 A shard with at most three imports per inbox entry skips the count.

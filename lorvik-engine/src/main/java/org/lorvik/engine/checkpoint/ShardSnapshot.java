@@ -27,7 +27,8 @@ public final class ShardSnapshot implements AutoCloseable {
     this.states = new NativeBuffer[partitions.length];
     try {
       executor.runLoop(
-          partitions.length, (_, index) -> states[index] = partitions[index].encodeState(pool));
+          partitions.length,
+          (_, index) -> states[index] = pool.shrinkBuffer(partitions[index].encodeState(pool)));
     } catch (RuntimeException exception) {
       close();
       throw exception;
