@@ -36,15 +36,19 @@ final class Simulation {
     return runScenario(queue, scenario, _ -> {});
   }
 
-  /** Runs a scenario with the further events that {@code script} schedules. */
-  static Cluster runScenario(EventQueue queue, Scenario scenario, Consumer<Cluster> script) {
+  /**
+   * Runs a scenario with the further events that {@code script} schedules. One runs at a time,
+   * because the leak check counts the whole process's native memory.
+   */
+  static synchronized Cluster runScenario(
+      EventQueue queue, Scenario scenario, Consumer<Cluster> script) {
     queue.printTrace(scenario::toString);
     Simulation simulation = new Simulation(queue, scenario);
     script.accept(simulation.cluster);
     return simulation.runJobs(true);
   }
 
-  static JobResult getReferenceResult(Workload workload) {
+  static synchronized JobResult getReferenceResult(Workload workload) {
     return REFERENCE_RESULTS.computeIfAbsent(
         workload,
         _ ->
