@@ -44,6 +44,8 @@ final class StageDriver {
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
   private final Map<Integer, Integer> lostCounts = new HashMap<>();
   private final List<Attempt> lostAttempts = new ArrayList<>();
+  // Not replicated: a power loss also ends the leadership, and so never counts toward the limit.
+  private int restartCount;
   private long stageNumber;
   private long stageStartMillis;
   private long planningStartMillis;
@@ -125,7 +127,7 @@ final class StageDriver {
         planningStartMillis - stageStartMillis,
         job.context.scheduler.getMonotonicMillis() - planningStartMillis);
     if (plan.hasStage()) {
-      proposeStage(job.data.getStage().toBuilder().setStage(plan.getStage()));
+      proposeStage(StageProgress.newBuilder().setStage(plan.getStage()));
     } else if (plan.hasGraph()) {
       job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), this::deleteRuns);
     } else {
@@ -155,7 +157,6 @@ final class StageDriver {
 
   private void handleFailure(int taskIndex, Failure failure) {
     int failureCount = failureCounts.merge(taskIndex, 1, Integer::sum);
-    int restartCount = job.data.getStage().getRestartCount();
     if (Failures.shouldRetry(failure, failureCount)) {
       if (failureCount >= Failures.DAMAGE_ATTEMPT_COUNT && pauseReason.isEmpty()) {
         pauseReason = "storage is unavailable: " + failure.getMessage();
@@ -171,7 +172,8 @@ final class StageDriver {
           });
     } else if (failure.getKind() == Failure.Kind.DAMAGED_FILE && restartCount < MAX_RESTART_COUNT) {
       // Temporary files do not survive a power loss, but the input does.
-      proposeStage(StageProgress.newBuilder().setRestartCount(restartCount + 1));
+      restartCount++;
+      proposeStage(StageProgress.newBuilder());
     } else {
       job.failJob(failure.getMessage());
     }

@@ -51,7 +51,7 @@ final class FaultInjector {
     return isLost;
   }
 
-  private void injectFault(Fault fault) {
+  void injectFault(Fault fault) {
     if (isHolding) {
       return;
     }

@@ -9,9 +9,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerStatus;
 
-/** A task that passes from one exiting worker to the next has not caused their exits. */
+/** Failures of the whole cluster do not count against the task that was running. */
 class MassFailureTest {
   private static final int WORKER_COUNT = 10;
+  private static final int POWER_LOSS_COUNT = 4;
   private static final long KILL_INTERVAL = 3 * MILLISECOND;
 
   static LongStream listSeeds() {
@@ -33,6 +34,42 @@ class MassFailureTest {
     assertThat(cluster.eventCounts)
         .containsEntry("worker exit", WORKER_COUNT)
         .containsKey("COMPLETED");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void importSurvivesRepeatedPowerLoss(long seed) {
+    Scenario reference = Scenario.createReference(new Workload(Workload.Program.WCC, 13));
+    Scenario scenario =
+        Scenario.createWithoutFaults(
+            1, /* maxWorkDuration= */ 500 * MILLISECOND, reference.jobs().getFirst());
+
+    Cluster cluster =
+        Simulation.runScenario(
+            new EventQueue(seed, false),
+            scenario,
+            each -> powerOffDuringImport(each, POWER_LOSS_COUNT, ""));
+
+    assertThat(cluster.eventCounts).containsKeys("power loss", "COMPLETED");
+  }
+
+  /** Cuts the power whenever the import reaches the stage that reads its temporary files. */
+  private static void powerOffDuringImport(Cluster cluster, int remainingCount, String lastStage) {
+    CoordinatorNode leader = cluster.log.findLeader();
+    String stage =
+        leader == null || leader.coordinator.listJobs().isEmpty()
+            ? lastStage
+            : leader.coordinator.listJobs().getFirst().getStageName();
+    boolean isDue = stage.equals("write adjacency") && !stage.equals(lastStage);
+    if (isDue) {
+      cluster.countEvent("power loss");
+      cluster.faults.injectFault(Fault.POWER_OFF_CLUSTER);
+    }
+    int nextCount = remainingCount - (isDue ? 1 : 0);
+    if (nextCount > 0) {
+      cluster.queue.scheduleEvent(
+          MILLISECOND, () -> powerOffDuringImport(cluster, nextCount, stage));
+    }
   }
 
   /** Kills the workers in the order in which they get tasks, and then adds one. */
