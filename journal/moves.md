@@ -24,7 +24,7 @@ planner moved whole shards, and still stalled for as long. Traces of the slower 
 | The superstep with the move | 8.8 | 5.3 | 1.7 |
 
 That superstep took 8.6 and 6.4 s at `44aaaf1`, and 5.4, 6.3 and 5.5 s at `f363224`. A superstep with an ordinary checkpoint takes 1.1 to 3 s.
-With 32 workers on one machine, the warm-up shortened the median stall from 542 to 320 ms (two jobs each).
+With 32 workers on one machine, the median stall was 542 ms before the warm-up and 320 ms with it (two jobs each, on different hosts).
 
 | Option | Outcome |
 |---|---|
@@ -88,3 +88,24 @@ On one machine with 10 workers, a crash and a join in each of six intervals, the
 moved six times, first at superstep 45. The first version with reservations was worse: a join during the checkpoint cancelled the prepared move, and it
 moved at 60, 75 and 120. Now a reservation that has outlasted a crash waits for no other, and five workers got their shares at 60, 75, 90 and 120.
 That is still about an interval later than before; the warm-up lengthens a preload by a second or more.
+
+## Result
+
+32 workers on one machine, with `--runs 4` and three jobs of six crashes. Each commit ran once, one after the other, and the host was busier during the old one.
+
+| Median, worst | `44aaaf1` | `82ecd88` |
+|---|---|---|
+| `degraded_ratio` | 1.18, 1.21 | 1.19, 1.29 |
+| `restored_ratio` | 1.14, 1.22 | 1.12, 1.19 |
+| `control_ratio` | | 1.08 |
+| `move_stall_ms` | 421, 547 | 305, 351 |
+| `lost_s` | 3.6, 4.6 | 2.9, 4.0 |
+
+On 30 machines (`fc6aa64`, one job, DataNodes alive), both targets are still missed. The mean superstep after six crashes was 1.37 times the failure-free
+job's, and the median 1.43. Only the failure-free job had relieved its stragglers by then, which explains a part. Six workers restarted at superstep 132.
+The preloads delayed the next supersteps by about 5 s in all, and partitions moved at 165 and again at 180, in supersteps of 7.9 and 6.4 s. The ratio was then 1.13.
+
+Both moves gave new shards to over 20 workers, so the planner combined the join with relief for stragglers. Moving only the lost ranges first might have
+been earlier and cheaper; that is untested. The failure-free job moved twice too. Its second move, at 165, took 6.3 s and gained nothing visible.
+
+On 300 machines, `cdlp` left little memory for preloads, and its two moves stalled for 16.4 and 12.2 s. The planner does not know whether a preload will fit.
