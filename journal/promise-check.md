@@ -207,3 +207,88 @@ A mutation that kept the differences through a rollback failed none of 300 seeds
 
 Two planner constants and the HDFS block size changed after the check above. At 5666ba3, 20,000 new simulator seeds passed, and a campaign of 36 jobs,
 31 of them with two or more faults, found no violation. The author of those changes ran both, so they are no independent check.
+
+## The soak, and the check of overlapped recovery
+
+A further checker, who wrote no engine code, covered 44aaaf1 to 5041b1f: early delivery, suspended supersteps, retained parts, preloads on any worker,
+standby copies, output in two rounds, and events that run on the submitting thread.
+
+### Design choices
+
+- **Campaigns hide leaks**, because every process restarts within a few jobs. The soak never kills one coordinator and two workers.
+- **Flatness compares minima.** Thread pools and the Raft log oscillate more than a slow leak grows: a coordinator had 42 to 63 threads. Only a leak raises
+  the minimum. The tolerances were fixed before the first run, and a slower leak passes; see the findings.
+- **A histogram's total is not the live heap.** The serial collector leaves dead space uncompacted, which was 2.2 and 2.9 MB in two coordinators. The
+  sampler now subtracts it. The three soaks below ran before that change.
+- **Stretched supersteps make faults hit idle workers.** The simulator cannot interrupt running work either, since its work takes one instant. So campaigns
+  now also run unstretched on larger graphs.
+- **A coordinator's state holds absolute locations**, so a copied directory would point at the original. The fixture's locations start with `/proc/self/cwd`.
+  Rewriting them would test other bytes than the stored ones, and a fixed directory would collide between builds. The fixture has a program of its own,
+  with exact arithmetic, so that tuning an algorithm does not invalidate it.
+
+### New claims, and what reaches them
+
+| Claim | Reached by |
+|---|---|
+| A suspended superstep is never undone; retained parts are not sent twice; a load outlasts an epoch | Simulator, by line coverage and mutations; unstretched runs |
+| Delivery timing and standby copies change no output | Simulator; drawn in campaigns from d8c71ef |
+| A preload and its warm-up run no program code and recompute nothing | Simulator; `compute_count` after drains and joins |
+| A user's jar recovers exactly, and is unloaded | Every sixth recorded job is the order-dependent `ApiProgram`, from an uploaded jar |
+| TLS changes nothing | One campaign, and two runs on separate machines |
+| String ids survive crashes during an import | No seed. One scripted run: 18 jobs with two kills each while loading, in three output formats, had the bytes of the runs without faults |
+| Resource use is flat | The soaks |
+| Later versions open today's files | `StoredFormatsTest`. It failed when the monotone checkpoint changed without a new version, and with four damaged checkpoint bytes |
+
+No seed under coverage reached a failure inside a resumed superstep, or the lock contention of `ExportPipeline`, which needs two threads.
+
+### Findings
+
+No run gave a wrong value.
+
+| Finding | State |
+|---|---|
+| A storage outage during the write of a high-water mark leaves a 28-byte uncommitted file: 2 of 24 outages. It was below the tolerance, and showed only in the printed minima | Not fixed; documented in storage.md |
+| The mutation `retired-state-matches-checkpoint` failed 22 of 300 seeds before, and 0 of 4,000 at e7b6a02 | A gap in coverage: no seed reaches that branch any more |
+| `suspended-shard-holds-the-barrier` and `suspended-shard-replays-its-log` fail only 2 and 1 of 4,000 seeds | The 1,000 seeds of the test suite may miss a regression |
+
+### Changed fault tests
+
+These verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `FencingTest` turns early delivery off for PageRank (cfc3a4e) | As strict: the same steps and assertions. Stale early frames pass the same gate, but only the simulator and campaigns can send them |
+| `PauseTest` has a log budget of 32 KiB instead of 64 | As strict: sssp's smaller log no longer spent the budget, which is the test's precondition |
+| The simulator draws `STANDBY` and the delivery timing | Stricter; no check changed |
+
+### Local runs
+
+These ran on 2 to 6 cores of a shared machine. None had a violation.
+
+| Commit | Run | Jobs or seeds | Faults, drains included | Workers lost (during a recovery) | Moves |
+|---|---|---|---|---|---|
+| 44aaaf1 | Soak, 60 minutes | 1,117 | 179 | 70 (4) | 34 |
+| e7b6a02 | Soak, 36 minutes, 2 threads | 482 | 269 | 95 (6) | 46 |
+| 802a497 | Campaign, 600,000 vertices, unstretched, TLS, 2 threads | 32 | 100 | 67 (20) | 23 |
+| 42dafb6 | Campaign, hub, 400,000 vertices, 3 threads | 18 | | 38 (2) | 11 |
+| Shortly before d8c71ef | Campaign, rmat, 400,000 vertices, 2 threads | 22 | 66 | 36 (8) | 10 |
+| cffd4c8 to f2b3979 | Seeds from 3000000 | 20,000 | | | |
+| 42dafb6, e7b6a02 | Seeds with small thresholds | 6,000 | | | |
+| f2b3979 | The same, with more faults, slow work, and a suspension after every resumed partition | 4,000 | | | |
+
+The minimum of each third of the 60-minute soak:
+
+| Resource | Coordinator | Worker `w0` |
+|---|---|---|
+| Threads | 40, 42, 42 | 17, 21, 18 |
+| File descriptors | 85, 89, 89 | 66, 68, 70 |
+| Heap after a collection, MB | 11.5, 18.9, 19.7 | 8.4, 8.5, 8.5 |
+| Anonymous resident memory, MB | 184, 284, 288 | 79, 94, 100 |
+| Data directory, MB | 0.3, 2.0, 2.2 | 0, 0, 0 |
+
+In the second soak, the workers' descriptors stayed at 70.
+
+### The manual's examples
+
+From a fresh clone, at commits up to c1013ab, these worked: the README, the archive, the commands of command-line.md, operations.md and http-api.md, every Java
+example, `examples/clustering`, HDFS from the Maven jars, and the benchmark and output checks on small graphs. Not run: systemd, Prometheus, DuckDB, Zsh and the peers.
