@@ -31,5 +31,7 @@ No copy is renewed after a loss: that would cost twice the reload that it saves,
 | From submission to the end of superstep 0 | 21, 14 s | 32, 35 s |
 | Sum of the 90 supersteps | 104, 95 s | 95, 99 s |
 
+A later job with new JVMs and four crashes during the exchange was worse: 1.5 to 2.8 s.
+
 The copies cost about 16 s and 460 MB of disk per machine, and save 0.65 s per crash, so a job would need 25 crashes to end sooner. They also make the slowest machines adopt, which `planned` avoids.
 `planned` therefore stays the default. With `file:` storage on one machine there is nothing to gain.
