@@ -248,6 +248,7 @@ No run gave a wrong value.
 | Finding | State |
 |---|---|
 | A storage outage during the write of a high-water mark leaves a 28-byte uncommitted file: 2 of 24 outages. It was below the tolerance, and showed only in the printed minima | Not fixed; documented in storage.md |
+| Seed 4027582 at bee7623, 1 of 100,000, which another author ran: an import failed at its third power loss | Fixed in a5f77bf, with a case in `MassFailureTest` |
 | The mutation `retired-state-matches-checkpoint` failed 22 of 300 seeds before, and 0 of 4,000 at e7b6a02 | A gap in coverage: no seed reaches that branch any more |
 | `suspended-shard-holds-the-barrier` and `suspended-shard-replays-its-log` fail only 2 and 1 of 4,000 seeds | The 1,000 seeds of the test suite may miss a regression |
 
@@ -287,6 +288,26 @@ The minimum of each third of the 60-minute soak:
 | Data directory, MB | 0.3, 2.0, 2.2 | 0, 0, 0 |
 
 In the second soak, the workers' descriptors stayed at 70.
+
+### Separate machines
+
+Each run had 10 virtual machines: 6 workers with DataNodes, 3 coordinators, and one for the NameNode and the client. Seeded process faults were kills,
+pauses, drains, empty data directories and a coordinator's old one. Network partitions, also one-way, and power losses followed a fixed schedule.
+No run had a violation, and no process exited by itself in the last two.
+
+| Commit | Configuration | Minutes of faults | Jobs | Process faults, partitions, power losses | Workers lost (during a recovery) | Moves | Outputs read again |
+|---|---|---|---|---|---|---|---|
+| 4028fd4 | TLS, 1 core, 200,000 vertices | 9 | 90 | 37, 4, 2 | 15 (0) | 10 | 0 |
+| cfc3a4e | The same | 60 | 513 | 271, 4, 4 | 123 (9) | 69 | 457 |
+| 5041b1f | No TLS, 2 cores, 900,000 vertices, unstretched | 14 | 76 | 126, 5, 4 | 69 (5) | 33 | 76 |
+
+- Two power losses of the last run hit every worker, DataNode and coordinator at once. The NameNode never failed.
+- In the 60-minute run, all 14 series of the spared coordinator and worker were flat, and the cluster's storage kept returning to 5 files.
+- A script matched evictions to the logged faults, and the remainder were matched to the schedule. Each had a cause.
+- Paused workers were evicted after 3.5 to 4.2 s, and killed ones within 0.5 s. Four evictions took 6 to 18 s. In the longest, two coordinators were
+  down; the other three were not traced.
+- **The 21 s until a cut link evicts a worker are not confirmed.** A job that was loading when the link was cut waited 24 s without an eviction, and then
+  another fault killed that worker. The cut also separated a DataNode, which may have delayed the load.
 
 ### The manual's examples
 
