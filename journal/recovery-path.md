@@ -53,7 +53,7 @@ The table has each change by itself, on 30 machines, with two or three crashes u
 |---|---|
 | Subscribe after the imports, and load the rest in the background and across epochs (`cffd4c8`) | One crash: 2,805 to 2,031 ms. One nested: 3,888 to 2,990. Early delivery came in the same step. |
 | Retain received slot values across the epoch | With standby copies and crashes during the exchange, one job each: 1,788, 1,899, 1,871 and 1,949 ms without; 2,769 (a slow reload in new JVMs), 1,485, 1,776 and 1,871 with. The medians are 2.25 and 2.09 supersteps, so the gain is within the noise. It is kept because it only removes traffic. |
-| Suspend the running superstep | Not timed alone; see the compute-heavy program below |
+| Suspend the running superstep | `CoupledOscillators` on 128 machines: 3.0 s for a crash at the end of a superstep, which leaves nothing to suspend, 2.1 s in the middle and 1.2 s near the start |
 | Reads of 512 KiB or more open their file again, and so draw a replica each; the states are read first, with one request | Reload: 2,025 and 2,678 ms (profiled) to 1,075, 1,533 and 1,776 |
 | The states' prefetch alone, with standby copies | Reload: 1,216 and 814 ms (profiled) to 288 and 309 |
 | [No fast adopter reloads more than a median one can](recovery-placement.md) | Reload: 1,075, 1,533 and 1,776 ms to 1,061, 937 and 1,167 |
