@@ -63,3 +63,15 @@ branch has run. `CompileCommand=inline` for `VertexCursor` cut the loop's sample
 
 The pattern also covered the cursor's constructor, and C2 then spent 2.1 s on four compilations of `PartitionRunner.runSuperstep`, with the hot loops queued behind it.
 Excluding the constructor made that 0.17 s. Together with unpacked frontiers, a new cluster's first `bfs` jobs on the web graph went from 1,156, 717 and 532 ms to 948, 451 and 419.
+
+## A trap that never recompiles
+
+In the comparison with the peers, `sssp` took 2,173, 1,504 and 1,278 ms on the three graphs, although a new cluster's second job took 1,243, 981 and 1,062. We first blamed cache
+lines shared by four threads, and then the placement. But the profiled worker was idle most of the time, and another spent 37% of its samples in the interpreter.
+
+That cluster had begun with the grid, where no vertex lacks out-edges. `-Xlog:deoptimization=debug` showed 8,863 traps in one job at one branch of `computeVertex`, with the action
+`none`: C2 had given up recompiling, so each partition entered the compiled loop and fell out of it. The probable cause is that its limit counts the recompilations of every inlined method,
+and each off-heap access inlines about ten.
+
+With `-XX:PerMethodRecompilationCutoff=-1`, a cluster that also began with the grid took 1,057, 729 and 614 ms and logged no such trap. The fault had hit one worker of four, so one
+clean run is weak evidence that the flag removes it.

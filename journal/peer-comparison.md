@@ -43,3 +43,18 @@ Giraph 1.3 runs on JDK 17 only with an older ZooKeeper client: 3.4.14 cannot par
 ## Separate machines
 
 The C++ peers ran without a launcher: each rank was started directly, and found the others through MPICH's `PMI_PORT` and a small key-value server.
+
+## Tuning libgrape-lite
+
+The second comparison loads binary edges with dense ids through each peer's own loader classes. Partitioning was chosen on quarter-size graphs, with four processes of two threads on
+a shared machine. Best of four runs, in ms:
+
+| Partitions | Web: `bfs`, `sssp`, `wcc`, 10 PageRank iterations, 3 `cdlp` rounds | R-MAT: the same |
+|---|---|---|
+| Ranges of equal vertex count | 160, 1,039, 297, 776, 664 | 62, 597, 416, 529, 1,013 |
+| The same with a sorted index | 165, 922, 326, 891, 751 | 76, 548, 398, 545, 1,004 |
+| Ranges rebalanced by edges | 161, 867, 281, 760, 765 | 64, 610, 334, 451, 1,065 |
+| Hashed | 215, 1,509, 581, 970, 897 | 84, 587, 379, 620, 1,110 |
+
+The timed runs use rebalanced ranges, and also try equal ones for `wcc` and `cdlp`. Before each algorithm a short trial chooses between pinned and free processes for both peers, and between three and four
+threads for Gemini's `bfs` and PageRank, and on R-MAT for all its programs. Free processes won most trials. The peers' times were 10 to 45% lower than in the first comparison, so the two sets of ratios are not comparable.

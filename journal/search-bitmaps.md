@@ -56,3 +56,4 @@ the reader compares each message with the property when it clears them. Both che
 
 `sssp` on the web graph takes 11 s of CPU time, or 50 ns per sent edge: 4 s in the table, 2.4 s reading rows, 1 s delivering, 1.1 s in the program and 1 s for logs and checkpoints.
 The roofline of 70 ms assumes memory bandwidth, but these accesses are bound by latency. A table of 16-bit bounds that fits in the cache is untried.
+With four threads per worker, a third of the table's samples are on its two compare-and-swap instructions; giving each thread its own range of targets is untried too.
