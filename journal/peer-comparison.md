@@ -57,4 +57,4 @@ a shared machine. Best of four runs, in ms:
 | Hashed | 215, 1,509, 581, 970, 897 | 84, 587, 379, 620, 1,110 |
 
 The timed runs use rebalanced ranges, and also try equal ones for `wcc` and `cdlp`. Before each algorithm a short trial chooses between pinned and free processes for both peers, and between three and four
-threads for Gemini's `bfs` and PageRank, and on R-MAT for all its programs. Free processes won most trials. The peers' times were 10 to 45% lower than in the first comparison, so the two sets of ratios are not comparable.
+threads for Gemini's `bfs` and PageRank, and on R-MAT for all its programs. Free processes won most trials. The peers' times were 17 to 48% lower than in the first comparison, so the two sets of ratios are not comparable.
