@@ -64,3 +64,16 @@ The outputs were equal, and after four iterations their weighted sums matched Gi
 
 Text to the first superstep fell by 17 to 19%, against a goal of 30%. What remains is mostly cold code: a process's first load takes several times as long as its fourth.
 Method profiles in the AOT cache are untried. Later loads became 8 to 14% slower, also from the page cache; the cause was not isolated, and the new inbox is the likely one.
+
+## Other paths at ten times the size
+
+A timeout cut the idle machine's runs of `scripts/benchmark-paths` short. These are a guide for the missing cells: one run each, on one worker with four threads of a loaded machine, without the AOT cache.
+
+| Path | 10M edges | 100M edges |
+|---|---|---|
+| `import` of one gzip file | 1.5 s, 145 MiB | 15.2 s, 192 MiB |
+| `import` of many gzip files | 1.2 s, 235 MiB | 7.6 s, 476 MiB |
+| Ten supersteps with a message per edge | 2.9 s, 587 MiB | 21.3 s, 4,738 MiB |
+| `job status --json` | 0.45 s | 1.0 s |
+
+None grows faster than its input. One gzip file is the worst gap, because it is one task on any cluster.
