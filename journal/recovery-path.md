@@ -63,6 +63,9 @@ The table has each change by itself, on 30 machines, with two or three crashes u
 
 Supersteps became shorter meanwhile, so the median is still 2.7 of them. A stall is now about 0.8 s until all subscriptions are in, 0.6 s of replay beside the end of the reload, and 0.6 s of redo.
 
+On one machine with 32 workers the new path gains nothing, and may cost a little. PageRank's five stalls were 594, 289, 273, 272 and 211 ms, where ten at `e833356` had a median of 189 and a worst of 433,
+and series of four had medians of about 244. The two commits were not run alternately.
+
 The roofline of 0.4 s above was wrong. It left out that the reload, the subscriptions and the replay move about 60 MB per machine, as much as a whole exchange, on cores that the traffic itself
 uses. That is 0.5 s, and the redo's compute and the log's reading add 0.25 s. Overlap cannot hide work on busy cores.
 

@@ -50,6 +50,7 @@ that holds it. The first placement and moves still cut in proportion, because th
 | With the bisection, after the job's first placement; three runs | 32, 37, 43 ms | 0.8 ms |
 | The same in a new JVM, as after a leader change | 73, 78, 87 ms | 1.1 ms |
 | The same without streams and lambdas; five runs, against 75, 90 and 92 ms just before | 38 to 39 ms | |
+| The same with the fifth way to share (below), on an idle machine | 40, 45, 46, 47, 59 ms | |
 
 The first two rows are CPU times, and the others wall times, all on a machine with other load. The first call is the one that a job's first crash pays. On 200 random cases of 2 to 4 workers and 7
 partitions, the plan's total is within 12% of an exhaustive search's (`PlannerTest`). Moves and swaps of single partitions were not tried.
