@@ -50,8 +50,17 @@ The rest of the profile is flat: no Java method has 0.5% on those threads, and e
 (64 workers) instead of 65 (125 workers). 20 MiB of that is the AOT cache's written pages, because it links the coordinator's and the command line's
 classes too. A cache of only the worker's classes is the next step, at the price of a second training run in every build.
 
-After a text import and `cdlp` on 125 workers it was 66 MiB, and 93 at most, which misses the target of 64. The likely cause is a heap that grew and that
-nothing collects between jobs. A full collection at a job's end is untried.
+After a text import and `cdlp` on 125 workers it was 66 MiB, and 93 at most, which misses the target of 64. With 1,000 workers it was 91 and 151 MiB. A busy
+worker had touched 26 MiB of heap, and had several malloc arenas, of which `malloc_trim` shrinks only the main one.
+
+| Attempt | Idle PSS after an import and `cdlp`, 16 workers on 4 loaded cores |
+|---|---|
+| Before | 56.9 MiB |
+| A full collection once idle, a heap that may shrink to 8 MiB, and one arena | 57.4 MiB, and 55.6 without huge pages |
+| Also `-XX:-AOTClassLinking`, which we guessed would write fewer of the cache's pages | 55.6 MiB, and a tiny job took 3.0 s instead of 2.2. Not adopted. |
+
+That experiment could not show a gain, since workers with so much memory already had one arena. We kept the second row. At full size it left 60 MiB after
+three PageRank jobs, with no figure from before for that case.
 
 ## At full size
 
@@ -66,6 +75,11 @@ The target of three times 32 workers' superstep is missed: 3.4 times after 48 su
 worker spent 9.4 ms on its I/O thread, 5.7 on its event thread, 7.9 computing and 8.9 still compiling. Without the compilers that would be 2.6 times,
 which is a projection: no job ran long enough to show it. The first build's failure-free job also lost 21 s and 8 workers at a checkpoint, probably to a
 move that run-queue noise had suggested. The coordinator now ignores speeds on such hosts.
+
+A later build (`20f3226`) runs a frame's event on the I/O thread, and sends while it computes. Over the first 40 supersteps, 1,000 workers went from 2,343 to
+1,868 ms, but 32 workers from 381 to 234, so the ratio rose to 8.0. Those runs were not side by side. **The projection above was wrong:** in a cluster's third job
+the ratio is still 5.2. Its 891 ms are 28 ms of CPU per worker, against 5.5 ms for the same edges with 32 workers. The C++ exchange of the same frames takes 2 ms
+per worker, so the roofline is about 1.4 times.
 
 What would come next, in order:
 
