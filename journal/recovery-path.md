@@ -96,3 +96,26 @@ With the second path, 20 single crashes on 30 machines took 0.89 to 1.56 times t
 Killing 30 workers within a second failed a job: its task went from each dying worker to the next, and five exits in a row mean that the task kills
 them. Requiring a sign of life from each worker would not help, since about four of 30 are alive when their turn comes. The last attempts now wait
 until no worker has exited for 3 s.
+
+## Alternating runs on one machine
+
+To test whether the second path lengthens the stall of 32 local workers, `44aaaf1`, which lacks `cffd4c8`, and `93d4bcb` ran alternately on machine A, three times each with four crashes per run.
+Other changes also lie between the two commits.
+
+    bin/lorvik-benchmark --vertices 10000000 --edges 200000000 --seed 921 --workers 32 --threads 1 --runs 2 --iterations 36 --crashes 4 \
+      --reference-edge-limit 0 --directory graphs
+
+| Per run, ms | `44aaaf1` | `93d4bcb` |
+|---|---|---|
+| Median stall | 246, 257, 259 | 267, 274, 276 |
+| Worst stall, always the cluster's first recovery | 451, 499, 484 | 528, 532, 546 |
+| `normal_ms`, which the stall subtracts | 100, 90, 103 | 72, 76, 69 |
+| Median stall plus `normal_ms` | 347, 347, 362 | 340, 351, 345 |
+| Worst stall plus `normal_ms` | 551, 589, 587 | 600, 608, 615 |
+| Median reload | 50, 52, 46 | 64, 62, 54 |
+| Reload of the first recovery | 85, 87, 90 | 116, 119, 125 |
+| Median redo | 240, 239, 240 | 223, 228, 229 |
+| Mean superstep of the failure-free job | 113, 98, 100 | 82, 80, 79 |
+
+The median stall is 7% longer and the worst 10%, both outside the old range. The median rose because the subtracted superstep is shorter: the time between the two completed supersteps
+is unchanged. The first recovery did regress, and its reload takes about 30 ms longer. The cause was not profiled.
