@@ -314,4 +314,6 @@ No run had a violation, and no process exited by itself in the last two.
 From a fresh clone, at commits up to c1013ab, these worked: the README, the archive, the commands of command-line.md, operations.md and http-api.md, every Java
 example, `examples/clustering`, HDFS from the Maven jars, and the benchmark and output checks on small graphs. Not run: systemd, Prometheus, DuckDB, Zsh and the peers.
 
-At `93d4bcb`, which has those fixes, 100,000 new seeds (from 5,000,000) and a campaign of 52 jobs (seed 5001) passed. An author of the code ran them, so they are not an independent check.
+### After the last fixes
+
+At `93d4bcb`, 100,000 new seeds (from 5,000,000) and a campaign of 52 jobs (seed 5001) passed. An author of the code ran them, so they are not an independent check.
