@@ -76,7 +76,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"org.lorvik.(*)..", "org.lorvik.engine.(*).."})
+  @ValueSource(strings = {"org.lorvik.(*)..", "org.lorvik.engine.(**)"})
   void packagesAreFreeOfCycles(String pattern) {
     slices().matching(pattern).should().beFreeOfCycles().check(MAIN_CLASSES);
   }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.lorvik.api.BytesMessages;
+import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.EdgeDirection;

@@ -3,6 +3,8 @@ package org.lorvik.engine.compute;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.ScratchBuffer;
 

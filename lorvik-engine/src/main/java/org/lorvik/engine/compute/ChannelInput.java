@@ -3,6 +3,7 @@ package org.lorvik.engine.compute;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.message.MessageRun;
 
 /**
  * One partition's whole input on one channel.

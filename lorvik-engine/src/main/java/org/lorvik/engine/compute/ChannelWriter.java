@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;

@@ -3,6 +3,7 @@ package org.lorvik.engine.compute;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.Reducer;

@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Arrays;
 import java.util.List;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.ScratchBuffer;
 
 /** One partition's point-to-point values, grouped by target with a stable counting sort. */

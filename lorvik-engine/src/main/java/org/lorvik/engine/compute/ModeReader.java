@@ -1,10 +1,16 @@
 package org.lorvik.engine.compute;
 
-import static org.lorvik.engine.compute.ModeGather.ABSENT_BITS;
+import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.mode.CountedPartials;
+import org.lorvik.engine.compute.mode.ModeCounter;
+import org.lorvik.engine.compute.mode.ModeGather;
+import org.lorvik.engine.compute.mode.ModeHistory;
+import org.lorvik.engine.compute.mode.ModeMerger;
+import org.lorvik.engine.compute.mode.RowModes;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.ScratchBuffer;
@@ -12,7 +18,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 /** Reduces each vertex's messages on a mode channel to the smallest of the most frequent values. */
 final class ModeReader extends ChannelReader {
   private final ModeCounter counter = new ModeCounter();
-  private final ModeMerger merger = new ModeMerger(counter, CountedRun.MAX_LENGTH);
+  private final ModeMerger merger = new ModeMerger(counter);
   private final RowModes rowModes = new RowModes(counter, merger);
   private final MessagesByVertex messages = new MessagesByVertex();
   private final ScratchBuffer scratch = new ScratchBuffer();

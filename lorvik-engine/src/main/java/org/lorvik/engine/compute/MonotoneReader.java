@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 

@@ -6,6 +6,9 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
+import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.mode.CountedPartials;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.BufferPool;

@@ -6,6 +6,8 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.mode.ModeHistory;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;

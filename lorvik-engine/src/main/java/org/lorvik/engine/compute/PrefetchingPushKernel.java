@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.graph.Adjacency;
 
 /** The template of every push kernel; see {@link ClassSpecializer}. */

@@ -2,6 +2,7 @@ package org.lorvik.engine.compute;
 
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.graph.Adjacency;
 
 /** Expands the senders of a monotone channel to one candidate per edge. */

@@ -4,6 +4,8 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeMemory;

@@ -19,6 +19,7 @@ import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Vertex;
+import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.NativeMemory;

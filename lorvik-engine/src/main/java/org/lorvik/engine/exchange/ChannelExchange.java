@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.CandidateSource;
 import org.lorvik.engine.compute.ChannelInput;
-import org.lorvik.engine.compute.MessageRun;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.proto.SectionKind;

@@ -3,9 +3,9 @@ package org.lorvik.engine.exchange;
 import java.util.List;
 import java.util.stream.Stream;
 import org.lorvik.engine.compute.BoundChannel;
-import org.lorvik.engine.compute.KeySpace;
-import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ScratchBuffer;
 

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.job.ParallelExecutor;
 
 /**
  * Sends each partition's export vectors as soon as it has computed, so the network works during the

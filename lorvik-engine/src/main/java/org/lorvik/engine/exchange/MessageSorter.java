@@ -3,7 +3,7 @@ package org.lorvik.engine.exchange;
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.compute.MessageList;
+import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.memory.BufferPool;
 
 /** One thread's stable sort of messages by key. */

@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 

@@ -3,10 +3,10 @@ package org.lorvik.engine.exchange;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 
 import java.util.List;
-import org.lorvik.engine.compute.KeySpace;
-import org.lorvik.engine.compute.MessageList;
-import org.lorvik.engine.compute.MessageRun;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.ShardAssignment;

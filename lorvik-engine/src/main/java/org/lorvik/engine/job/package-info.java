@@ -1,4 +1,7 @@
-/** What the coordinator and the workers share about a job: its failure, locations and stages. */
+/**
+ * What the coordinator and the workers share about a job: its failure, locations, stages and
+ * parallel loops.
+ */
 @NullMarked
 package org.lorvik.engine.job;
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
-import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.log.FileLogDisk;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;

@@ -5,9 +5,9 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.CheckpointReader;
-import org.lorvik.engine.compute.ParallelExecutor;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 

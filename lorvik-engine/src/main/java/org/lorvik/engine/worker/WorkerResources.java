@@ -1,6 +1,6 @@
 package org.lorvik.engine.worker;
 
-import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.memory.BufferPool;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 
 class ImportHistoryTest {

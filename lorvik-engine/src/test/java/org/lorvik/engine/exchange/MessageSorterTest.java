@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import org.lorvik.engine.compute.MessageList;
+import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.program.Reducer;
 

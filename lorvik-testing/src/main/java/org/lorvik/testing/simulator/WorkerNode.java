@@ -5,7 +5,7 @@ import static org.lorvik.testing.simulator.Violation.checkThat;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.compute.ParallelExecutor;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.placement.MemoryReserve;

@@ -1,6 +1,6 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
-import static org.lorvik.engine.compute.ModeGather.ABSENT_BITS;
+import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
@@ -10,7 +10,7 @@ import org.lorvik.engine.memory.CompilationBarrier;
  * Finds the unknown modes of one partition's rows, by the cheapest method that applies. Each method
  * is a loop of its own, so that its branches are predictable.
  */
-final class RowModes {
+public final class RowModes {
   private final ModeCounter counter;
   private final ModeMerger merger;
   private final PluralityFinder pluralityFinder;
@@ -18,7 +18,7 @@ final class RowModes {
   private int pendingCount;
   private long modes;
 
-  RowModes(ModeCounter counter, ModeMerger merger) {
+  public RowModes(ModeCounter counter, ModeMerger merger) {
     this.counter = counter;
     this.merger = merger;
     this.pluralityFinder = new PluralityFinder(counter);
@@ -28,7 +28,7 @@ final class RowModes {
    * Selects the rows that have entries and whose mode at {@code modesAddress} is the absent bits,
    * and returns whether there are any.
    */
-  boolean selectUnknownRows(ModeGather rows, int rowCount, long modesAddress) {
+  public boolean selectUnknownRows(ModeGather rows, int rowCount, long modesAddress) {
     if (pendingRows.length < rowCount) {
       pendingRows = new int[rowCount];
     }
@@ -44,7 +44,7 @@ final class RowModes {
   }
 
   /** Writes the mode of each selected row that has a value. */
-  void findModes(ModeGather gather, int vertexCount, int importCount) {
+  public void findModes(ModeGather gather, int vertexCount, int importCount) {
     DistinctValues distinct = DistinctValues.detect(gather, vertexCount, importCount);
     if (distinct != null) {
       CompilationBarrier.runSeparately(() -> findLongestRuns(distinct));

@@ -1,4 +1,4 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.job;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

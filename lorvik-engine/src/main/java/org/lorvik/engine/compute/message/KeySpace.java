@@ -1,4 +1,4 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.message;
 
 /** How a point-to-point message names its target. */
 public enum KeySpace {

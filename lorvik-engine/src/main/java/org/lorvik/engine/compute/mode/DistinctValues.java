@@ -1,4 +1,4 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 

@@ -1,8 +1,9 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
-import static org.lorvik.engine.compute.ModeGather.ABSENT_BITS;
+import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 
+import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.PlainRows;
 import org.lorvik.engine.memory.ScratchBuffer;
@@ -13,11 +14,11 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * <p>A partial travels as point-to-point words: the absent bits, a word count and a {@link
  * CountedRun}. A program's own message with the absent bits is sent twice.
  */
-final class CountedPartials {
+public final class CountedPartials {
   private CountedPartials() {}
 
   /** Adds the partials of the column at {@code values} to {@code messages}. */
-  static void addPartials(
+  public static void addPartials(
       PartitionLayout layout, long values, ScratchBuffer scratch, MessageList messages) {
     PlainRows rows = layout.getCountedRows();
     // Entry 1 is the first vertex.
@@ -47,7 +48,7 @@ final class CountedPartials {
   }
 
   /** Adds the partials and the single messages among one vertex's words to {@code merger}. */
-  static void readWords(long words, int wordCount, ModeMerger merger) {
+  public static void readWords(long words, int wordCount, ModeMerger merger) {
     for (int index = 0; index < wordCount; ) {
       long value = getLong(words, index++);
       long runWordCount = value == ABSENT_BITS ? getLong(words, index++) : ABSENT_BITS;

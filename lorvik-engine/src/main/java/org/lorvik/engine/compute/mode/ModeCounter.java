@@ -1,9 +1,9 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
 import java.util.Arrays;
 
 /** A list of (value, count) pairs that finds its most frequent value, and the smallest on a tie. */
-final class ModeCounter {
+public final class ModeCounter {
   static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private long[] values = new long[64];

@@ -1,6 +1,6 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
-import static org.lorvik.engine.compute.ModeGather.ABSENT_BITS;
+import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 import static org.lorvik.engine.memory.NativeMemory.getByte;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setByte;
@@ -17,7 +17,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * whose values equal those of two supersteps ago keeps that mode, which covers constant and
  * alternating values. The history only saves time, so no checkpoint holds it.
  */
-final class ModeHistory implements AutoCloseable {
+public final class ModeHistory implements AutoCloseable {
   // With more than one change per this many own values, most rows have changed.
   private static final int SPARSE_CHANGE_FACTOR = 32;
 
@@ -28,23 +28,24 @@ final class ModeHistory implements AutoCloseable {
   private final int[] computeCounts = {Integer.MIN_VALUE, Integer.MIN_VALUE};
   private int parity;
 
-  ModeHistory(int vertexCount) {
+  public ModeHistory(int vertexCount) {
     this.vertexCount = vertexCount;
     this.columnBytes = (long) vertexCount * Long.BYTES;
     this.columns = NativeBuffer.allocate(4 * columnBytes);
   }
 
   /** Returns the address of this superstep's modes, in which the absent bits mean unknown. */
-  long getModesAddress() {
+  public long getModesAddress() {
     return columns.getAddress() + parity * columnBytes;
   }
 
   /**
    * Starts a superstep with the modes of two supersteps ago, and clears those that may be outdated.
    *
-   * @param changedImports as in {@link ChannelInput}
+   * @param changedImports the indexes of the imports that differ from those of two supersteps ago,
+   *     or null if unknown
    */
-  void clearChangedRows(
+  public void clearChangedRows(
       int computeCount,
       long ownValues,
       int @Nullable [] changedImports,

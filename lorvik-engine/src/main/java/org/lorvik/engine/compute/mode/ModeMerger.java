@@ -1,4 +1,4 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +13,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * Finds the mode of any number of values and {@link CountedRun}s. It counts one range of values at
  * a time, so the table stays in the CPU cache however many distinct values there are.
  */
-final class ModeMerger implements AutoCloseable {
+public final class ModeMerger implements AutoCloseable {
   private static final int RANGES_PER_LIST = 4;
   private static final int SAMPLES_PER_RANGE = 64;
 
@@ -25,6 +25,10 @@ final class ModeMerger implements AutoCloseable {
   private int runCount;
   // The single values in the counter.
   private int listLength;
+
+  public ModeMerger(ModeCounter counter) {
+    this(counter, CountedRun.MAX_LENGTH);
+  }
 
   /** Creates a merger that encodes single values as a run whenever it has {@code maxListLength}. */
   ModeMerger(ModeCounter counter, int maxListLength) {
@@ -40,7 +44,7 @@ final class ModeMerger implements AutoCloseable {
   }
 
   /** Adds the values of a row that are not absent. */
-  void addRow(ModeGather gather, int row) {
+  public void addRow(ModeGather gather, int row) {
     for (int position = gather.getRowStart(row);
         position < gather.getRowStart(row + 1);
         position++) {
@@ -60,7 +64,7 @@ final class ModeMerger implements AutoCloseable {
   }
 
   /** Returns the smallest most frequent value, or the absent bits, and empties the merger. */
-  long takeMode() {
+  public long takeMode() {
     long pairCount = listLength;
     for (int index = 0; index < runCount; index++) {
       pairCount += new CountedRun(runAddresses[index]).getRemainingCount();

@@ -1,4 +1,4 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;

@@ -1,6 +1,6 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
-import static org.lorvik.engine.compute.ModeGather.ABSENT_BITS;
+import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 
 import java.util.Arrays;
 

@@ -1,7 +1,7 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lorvik.engine.compute.ModeGather.ABSENT_BITS;
+import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -53,7 +53,7 @@ class RowModesTest {
         NativeBuffer entryBuffer = copyToBuffer(MemorySegment.ofArray(entries));
         NativeBuffer valueBuffer = copyToBuffer(MemorySegment.ofArray(values));
         NativeBuffer modes = NativeBuffer.allocateLongs(ROW_COUNT, ABSENT_BITS);
-        ModeMerger merger = new ModeMerger(counter, CountedRun.MAX_LENGTH)) {
+        ModeMerger merger = new ModeMerger(counter)) {
       ModeGather gather =
           new ModeGather(
               offsetBuffer.getAddress(), entryBuffer.getAddress(), true, valueBuffer.getAddress());

@@ -1,4 +1,4 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.message;
 
 import static org.lorvik.engine.memory.NativeMemory.copyBytes;
 import static org.lorvik.engine.memory.NativeMemory.getLong;

@@ -1,4 +1,4 @@
-package org.lorvik.engine.compute;
+package org.lorvik.engine.compute.mode;
 
 import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
@@ -12,14 +12,14 @@ import org.lorvik.engine.program.ChannelSpec;
  *
  * @param values the address of the array that the entries index
  */
-record ModeGather(long offsets, long entries, boolean isWide, long values) {
-  static final long ABSENT_BITS = ChannelSpec.UNCOMBINED_ABSENT_BITS;
+public record ModeGather(long offsets, long entries, boolean isWide, long values) {
+  public static final long ABSENT_BITS = ChannelSpec.UNCOMBINED_ABSENT_BITS;
 
   private static final int BLOCK_LENGTH = PlainRows.PADDING_ENTRY_COUNT;
 
   private static final int MAX_MISMATCH_LEAD = 16;
 
-  ModeGather(PlainRows rows, long values) {
+  public ModeGather(PlainRows rows, long values) {
     this(rows.getOffsetsAddress(), rows.getEntriesAddress(), rows.isWide(), values);
   }
 
