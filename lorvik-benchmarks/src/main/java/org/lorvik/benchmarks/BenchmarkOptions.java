@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.client.JobRequest;
-import org.lorvik.formats.GraphGenerator;
+import org.lorvik.formats.generator.GraphGenerator;
 import picocli.CommandLine.Option;
 
 /** The options of the benchmark command. */

@@ -6,7 +6,7 @@ import static org.lorvik.cli.UsageException.checkUsage;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.lorvik.client.JobRequest;
-import org.lorvik.formats.GraphGenerator;
+import org.lorvik.formats.generator.GraphGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

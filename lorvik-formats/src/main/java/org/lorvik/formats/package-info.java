@@ -1,4 +1,4 @@
-/** Reads users' graph files, generates synthetic graphs and writes results. */
+/** The stream of edges that connects the readers, generators and writers in the subpackages. */
 @NullMarked
 package org.lorvik.formats;
 

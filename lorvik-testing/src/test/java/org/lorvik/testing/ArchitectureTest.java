@@ -76,7 +76,13 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"org.lorvik.(*)..", "org.lorvik.engine.(**)"})
+  @ValueSource(
+      strings = {
+        "org.lorvik.(*)..",
+        "org.lorvik.engine.(*)..",
+        "org.lorvik.engine.(**)",
+        "org.lorvik.formats.(*).."
+      })
   void packagesAreFreeOfCycles(String pattern) {
     slices().matching(pattern).should().beFreeOfCycles().check(MAIN_CLASSES);
   }

@@ -5,8 +5,8 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.lorvik.formats.EdgeSink;
-import org.lorvik.formats.GraphGenerator;
-import org.lorvik.formats.GraphInput;
+import org.lorvik.formats.generator.GraphGenerator;
+import org.lorvik.formats.input.GraphInput;
 import org.lorvik.storage.RoutingStorage;
 
 /** A graph's edges, which can be read repeatedly. */

@@ -15,10 +15,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.lorvik.formats.EdgeSink;
-import org.lorvik.formats.GraphGenerator;
-import org.lorvik.formats.OutputFormat;
-import org.lorvik.formats.ResultColumn;
-import org.lorvik.formats.ResultWriter;
+import org.lorvik.formats.generator.GraphGenerator;
+import org.lorvik.formats.output.OutputFormat;
+import org.lorvik.formats.output.ResultColumn;
+import org.lorvik.formats.output.ResultWriter;
 
 /** One generated web graph, with ids from 1, and its files in each input format. */
 final class SampleFiles implements EdgeSink {

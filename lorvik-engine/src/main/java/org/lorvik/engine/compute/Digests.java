@@ -1,6 +1,6 @@
 package org.lorvik.engine.compute;
 
-import org.lorvik.formats.SplitMix;
+import org.lorvik.formats.generator.SplitMix;
 
 /** Hashes what a superstep produced, so that a redo with another result is detected. */
 final class Digests {

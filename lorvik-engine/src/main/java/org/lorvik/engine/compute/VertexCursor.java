@@ -28,7 +28,7 @@ import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.program.SuperstepValues;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SuperstepRecord;
-import org.lorvik.formats.SplitMix;
+import org.lorvik.formats.generator.SplitMix;
 
 /** The flyweight that a program sees: one object per partition and superstep. */
 final class VertexCursor extends SuperstepValues implements Vertex {

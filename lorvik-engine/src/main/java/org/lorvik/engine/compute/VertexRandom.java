@@ -1,7 +1,7 @@
 package org.lorvik.engine.compute;
 
-import static org.lorvik.formats.SplitMix.INCREMENT;
-import static org.lorvik.formats.SplitMix.mixBits;
+import static org.lorvik.formats.generator.SplitMix.INCREMENT;
+import static org.lorvik.formats.generator.SplitMix.mixBits;
 
 import java.util.random.RandomGenerator;
 

@@ -18,7 +18,7 @@ import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.StringFile;
-import org.lorvik.formats.IdType;
+import org.lorvik.formats.input.IdType;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
 

@@ -14,7 +14,7 @@ import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.RunSpec;
-import org.lorvik.formats.OutputFormat;
+import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.storage.Locations;
 
 /** Parses and validates a submitted job, so that a malformed one is never replicated. */

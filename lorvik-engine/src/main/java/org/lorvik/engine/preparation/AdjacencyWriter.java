@@ -7,6 +7,7 @@ import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.BitPacking;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.SectionKind;
 
 /** Encodes the sections of {@link Adjacency}, one partition at a time. */

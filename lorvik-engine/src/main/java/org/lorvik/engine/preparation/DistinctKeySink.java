@@ -1,6 +1,9 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
 
 /** Counts records, and forwards those whose key differs from the previous record's. */
 final class DistinctKeySink implements BatchSink {

@@ -2,9 +2,13 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.stream.LongStream;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
-import org.lorvik.formats.GraphGenerator;
+import org.lorvik.formats.generator.GraphGenerator;
 
 /**
  * Samples a generated graph whose vertex ids are their own indexes. It shuffles only the edges

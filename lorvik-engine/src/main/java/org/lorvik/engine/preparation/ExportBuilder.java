@@ -5,6 +5,12 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordBuffer;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RecordSource;
 import org.lorvik.engine.proto.LayoutKey;
 
 /** Divides one partition's remote edges into direct edges and partials. */

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RecordSource;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;

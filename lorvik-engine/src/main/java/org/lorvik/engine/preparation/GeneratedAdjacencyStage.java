@@ -6,9 +6,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SectionKind;
-import org.lorvik.formats.GraphGenerator;
+import org.lorvik.formats.generator.GraphGenerator;
 
 /** Writes the ids and out-edges of the graph that {@link EdgeSampleStage} sampled. */
 final class GeneratedAdjacencyStage implements PreparationStage {

@@ -18,7 +18,7 @@ import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.StagePlan;
-import org.lorvik.formats.InvalidInputException;
+import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.storage.Durability;
 
 /** Generates, imports and lays out graphs. Stateless. docs/stored-graphs.md lists the stages. */

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 
 /** A growing off-heap set of small ids, which can also number them in ascending order. */
 final class IdBitmap implements AutoCloseable {

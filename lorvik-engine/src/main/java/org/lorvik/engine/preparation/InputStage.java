@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.DeclaredSplit;
 import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.GraphProperties;
@@ -18,9 +19,9 @@ import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
-import org.lorvik.formats.GraphInput;
-import org.lorvik.formats.InputSplit;
-import org.lorvik.formats.SplitSummary;
+import org.lorvik.formats.input.GraphInput;
+import org.lorvik.formats.input.InputSplit;
+import org.lorvik.formats.input.SplitSummary;
 
 /**
  * Parses, generates or numbers the edges. If the ids are small, it shuffles (source id, target id)

@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation;
 import java.util.Objects;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 
 /** An off-heap array of int32, initially zero. */
 final class IntArray implements AutoCloseable {

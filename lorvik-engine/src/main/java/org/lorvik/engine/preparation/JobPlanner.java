@@ -17,9 +17,9 @@ import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
-import org.lorvik.formats.GraphInput;
-import org.lorvik.formats.IdType;
-import org.lorvik.formats.InputSplit;
+import org.lorvik.formats.input.GraphInput;
+import org.lorvik.formats.input.IdType;
+import org.lorvik.formats.input.InputSplit;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
@@ -105,7 +107,7 @@ final class MergeStage implements PreparationStage {
       throws IOException {
     long[] firstKeys =
         task.getState().getFirstMergeKeysList().stream().mapToLong(Long::longValue).toArray();
-    int groupCount = (task.getState().getTaskBoundsCount() - 1) / firstKeys.length;
+    int groupCount = task.getTaskCount() / firstKeys.length;
     int range = task.getTaskIndex() % firstKeys.length;
     // Groups interleave, because consecutive runs of a graph with locality fill the same range.
     List<SortedRun> group =

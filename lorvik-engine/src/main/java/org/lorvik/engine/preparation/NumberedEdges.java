@@ -5,6 +5,7 @@ import java.util.stream.LongStream;
 import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.StringChunk;
 import org.lorvik.formats.EdgeSink;

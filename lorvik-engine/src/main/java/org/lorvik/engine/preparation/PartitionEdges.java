@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SectionKind;
 

@@ -4,6 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordBuffer;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SortedRun;
 

@@ -5,15 +5,16 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
+import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.storage.Storage;
 
 /** One attempt of a task or of a planning step, with the state of its stage. */
-final class PreparationTask {
+final class PreparationTask implements SortContext {
   /** Processes one partition. */
   interface PartitionAction {
     void processPartition(int partition) throws IOException;
@@ -41,20 +42,19 @@ final class PreparationTask {
     return state;
   }
 
-  Storage getStorage() {
+  @Override
+  public Storage getStorage() {
     return context.storage();
   }
 
-  /** Returns the useful number of concurrent reads of runs, which is 1 unless they are remote. */
-  int getRequestConcurrency() {
+  @Override
+  public int getRequestConcurrency() {
     return getStorage().getRequestConcurrency(state.getTemporaryDirectory());
   }
 
-  /** Runs a loop whose iterations mostly wait for storage. */
-  void runRequests(int count, ParallelExecutor.LoopBody body) {
-    try (ParallelExecutor executor = ParallelExecutor.create(getRequestConcurrency())) {
-      executor.runLoop(count, body);
-    }
+  @Override
+  public int getTaskCount() {
+    return state.getTaskBoundsCount() - 1;
   }
 
   int getTaskIndex() {
@@ -70,12 +70,13 @@ final class PreparationTask {
     return state.getTaskBounds(taskIndex + 1);
   }
 
-  /** Returns {@code memoryShare} sixteenths of the task's memory. */
-  long getMemoryBytes(int memoryShare) {
+  @Override
+  public long getMemoryBytes(int memoryShare) {
     return context.taskMemoryBytes() / 16 * memoryShare;
   }
 
-  void checkCancellation() {
+  @Override
+  public void checkCancellation() {
     if (context.isCancelled().getAsBoolean()) {
       throw new CancellationException("attempt " + context.attemptName() + " was cancelled");
     }
@@ -88,7 +89,8 @@ final class PreparationTask {
     }
   }
 
-  String createRunLocation() {
+  @Override
+  public String createRunLocation() {
     return "%s/run-%s-%s-%s"
         .formatted(state.getTemporaryDirectory(), taskIndex, runCount++, context.attemptName());
   }

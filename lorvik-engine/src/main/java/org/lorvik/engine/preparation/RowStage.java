@@ -3,6 +3,8 @@ package org.lorvik.engine.preparation;
 import java.io.IOException;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SectionKind;

@@ -4,6 +4,7 @@ import org.lorvik.engine.graph.PlainRows;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.LayoutKey;
 
 /** Appends {@link SlicedRows} or {@link PlainRows} to a section, given the rows' lengths first. */

@@ -2,6 +2,10 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.formats.EdgeSink;
 
 /** Samples the input's edges and ids, and passes them to the sorters of {@link InputStage}. */

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.lorvik.engine.graph.StringCursor;
 import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
@@ -17,9 +18,9 @@ import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.StringChunk;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
-import org.lorvik.formats.GraphInput;
-import org.lorvik.formats.StringEdgeSink;
-import org.lorvik.formats.StringId;
+import org.lorvik.formats.input.GraphInput;
+import org.lorvik.formats.input.StringEdgeSink;
+import org.lorvik.formats.input.StringId;
 import org.lorvik.storage.Durability;
 
 /** Parses an input with string ids into chunks: sorted distinct ids, and edges between numbers. */

@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation;
 import java.io.IOException;
 import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
@@ -41,8 +42,7 @@ final class StringMergeStage implements PreparationStage {
             task,
             Math.ceilDiv(range * state.getFirstStringsCount(), rangeCount),
             Math.ceilDiv((range + 1) * state.getFirstStringsCount(), rangeCount));
-    merger.addChunks(
-        task.getTaskIndex() / rangeCount, (state.getTaskBoundsCount() - 1) / rangeCount);
+    merger.addChunks(task.getTaskIndex() / rangeCount, task.getTaskCount() / rangeCount);
     String location = task.createRunLocation();
     int blockBytes = RecordSorter.getBlockBytes(task.getMemoryBytes(10));
     try (StringFileWriter writer =

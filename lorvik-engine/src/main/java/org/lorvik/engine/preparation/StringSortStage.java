@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;

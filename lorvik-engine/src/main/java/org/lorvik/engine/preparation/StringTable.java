@@ -12,7 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.formats.StringId;
+import org.lorvik.engine.preparation.sort.RadixSort;
+import org.lorvik.formats.input.StringId;
 
 /**
  * Numbers distinct string ids in the order of their first occurrence, off the heap.

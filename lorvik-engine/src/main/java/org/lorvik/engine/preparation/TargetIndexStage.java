@@ -2,6 +2,8 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import org.lorvik.engine.graph.SectionTable;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SectionKind;

@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;

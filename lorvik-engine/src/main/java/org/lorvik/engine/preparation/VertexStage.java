@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;

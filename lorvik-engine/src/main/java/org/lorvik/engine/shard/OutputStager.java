@@ -19,9 +19,9 @@ import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.TopValue;
-import org.lorvik.formats.OutputFormat;
-import org.lorvik.formats.ResultColumn;
-import org.lorvik.formats.ResultWriter;
+import org.lorvik.formats.output.OutputFormat;
+import org.lorvik.formats.output.ResultColumn;
+import org.lorvik.formats.output.ResultWriter;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.StorageOutput;
 

@@ -11,6 +11,8 @@ import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.GenerateSpec;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;

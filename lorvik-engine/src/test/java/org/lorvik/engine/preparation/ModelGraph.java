@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.storage.Storage;

@@ -18,6 +18,7 @@ import org.lorvik.engine.graph.VertexTable;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;

@@ -1,8 +1,0 @@
-package org.lorvik.engine.preparation;
-
-import java.io.IOException;
-
-/** Receives batches that are not empty. It may change a batch, and must not keep it. */
-interface BatchSink {
-  void addBatch(RecordBatch batch) throws IOException;
-}

@@ -1,0 +1,97 @@
+package org.lorvik.engine.preparation.sort;
+
+import java.io.IOException;
+
+/**
+ * A few records as columns on the heap. Short loops over them are compiled quickly and without
+ * calls, unlike a chain of sinks per record (journal/import-batches.md).
+ */
+public final class RecordBatch {
+  public static final int CAPACITY = 512;
+
+  public long[] keys = new long[CAPACITY];
+  public long[] values = new long[CAPACITY];
+  public final long[] weights = new long[CAPACITY];
+  public int count;
+
+  /** Appends a record, and passes a full batch to {@code sink}. */
+  public void addRecord(long key, long value, long weightBits, BatchSink sink) throws IOException {
+    setRecord(count++, key, value, weightBits);
+    if (count == CAPACITY) {
+      flushRecords(sink);
+    }
+  }
+
+  /** Returns the minimum of {@code column[start, end)} and {@code initial}. */
+  static long findMin(long[] column, int start, int end, long initial) {
+    long min = initial;
+    for (int index = start; index < end; index++) {
+      // A rarely taken branch is several times faster than a chain of Math.min.
+      if (column[index] < min) {
+        min = column[index];
+      }
+    }
+    return min;
+  }
+
+  /** Returns the maximum of {@code column[start, end)} and {@code initial}. */
+  static long findMax(long[] column, int start, int end, long initial) {
+    long max = initial;
+    for (int index = start; index < end; index++) {
+      if (column[index] > max) {
+        max = column[index];
+      }
+    }
+    return max;
+  }
+
+  public void setRecord(int index, long key, long value, long weightBits) {
+    keys[index] = key;
+    values[index] = value;
+    weights[index] = weightBits;
+  }
+
+  /** Passes the records, if there are any, to {@code sink}, and removes them. */
+  public void flushRecords(BatchSink sink) throws IOException {
+    if (count > 0) {
+      sink.addBatch(this);
+      count = 0;
+    }
+  }
+
+  void scanRecords(RecordSink sink) throws IOException {
+    for (int index = 0; index < count; index++) {
+      sink.addRecord(keys[index], values[index], weights[index]);
+    }
+  }
+
+  /** Returns the first index after {@code start} with another key, but at most {@code end}. */
+  public int findKeyEnd(int start, int end) {
+    int index = start + 1;
+    while (index < end && keys[index] == keys[start]) {
+      index++;
+    }
+    return index;
+  }
+
+  public void swapKeysAndValues() {
+    long[] previousKeys = keys;
+    keys = values;
+    values = previousKeys;
+  }
+
+  /** Adds {@code addend} to each record's field in {@code column}. */
+  public void addToColumn(long[] column, long addend) {
+    for (int index = 0; index < count; index++) {
+      column[index] += addend;
+    }
+  }
+
+  boolean isWeighted() {
+    long differences = 0;
+    for (int index = 0; index < count; index++) {
+      differences |= weights[index] ^ RecordSink.UNIT_WEIGHT;
+    }
+    return differences != 0;
+  }
+}

@@ -1,0 +1,77 @@
+package org.lorvik.engine.preparation.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.lorvik.engine.preparation.Edge;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+class RecordSorterTest {
+  private record LocalContext(Storage storage, long memoryBytes) implements SortContext {
+    @Override
+    public Storage getStorage() {
+      return storage;
+    }
+
+    @Override
+    public String createRunLocation() {
+      return "mem:/runs/" + UUID.randomUUID();
+    }
+
+    @Override
+    public int getTaskCount() {
+      return 1;
+    }
+
+    @Override
+    public long getMemoryBytes(int memoryShare) {
+      return memoryBytes / 16 * memoryShare;
+    }
+
+    @Override
+    public int getRequestConcurrency() {
+      return 1;
+    }
+
+    @Override
+    public void checkCancellation() {}
+  }
+
+  @Property(tries = 100, seed = "1")
+  void scansRecordsInOrderWithAnyMemory(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    int recordCount = random.nextInt(random.nextInt(10) == 0 ? 150_000 : 1000);
+    int[] shifts = random.ints(3, 0, 64).toArray();
+    int firstWeightedRecord = random.nextInt(2 * recordCount + 1);
+    SortContext context = new LocalContext(new InMemoryStorage(), 1L << random.nextInt(10, 26));
+    List<Edge> expected = new ArrayList<>();
+    List<Edge> actual = new ArrayList<>();
+
+    try (RecordSorter sorter = new RecordSorter(context, 16)) {
+      for (int index = 0; index < recordCount; index++) {
+        Edge edge =
+            new Edge(
+                random.nextLong() >> shifts[0],
+                random.nextLong() >> shifts[1],
+                index < firstWeightedRecord
+                    ? RecordSink.UNIT_WEIGHT
+                    : random.nextLong() << shifts[2]);
+        expected.add(edge);
+        sorter.addRecord(edge.source(), edge.target(), edge.weightBits());
+      }
+      sorter.scanRecords((key, value, weight) -> actual.add(new Edge(key, value, weight)));
+      sorter.clearRecords();
+    }
+
+    expected.sort(Edge.ORDER);
+    assertThat(actual).isEqualTo(expected);
+    assertThat(context.getStorage().listDirectory("mem:/runs")).isEmpty();
+  }
+}

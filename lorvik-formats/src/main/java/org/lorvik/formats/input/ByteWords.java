@@ -1,0 +1,51 @@
+package org.lorvik.formats.input;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Examines text eight bytes at a time. */
+final class ByteWords {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+  private static final long SIGN_BITS = ONES << 7;
+  private static final long SPACES = ' ' * ONES;
+
+  private ByteWords() {}
+
+  static long getWord(byte[] bytes, int index) {
+    return (long) LONGS.get(bytes, index);
+  }
+
+  /**
+   * Returns the first index from {@code start} that holds the ASCII {@code character} or a control
+   * character. Such an index must exist, with seven readable bytes after it.
+   */
+  static int findCharacterOrControl(byte[] bytes, int start, char character) {
+    for (int index = start; ; index += Long.BYTES) {
+      long word = getWord(bytes, index);
+      // A borrow can mark only bytes after the first match.
+      long matches = (((word ^ character * ONES) - ONES) | (word - SPACES)) & ~word & SIGN_BITS;
+      if (matches != 0) {
+        return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+      }
+    }
+  }
+
+  /** Returns whether every byte in the range is ASCII and at least a space. */
+  static boolean isPrintableAscii(byte[] bytes, int start, int end) {
+    long signBits = 0;
+    if (end - start < Long.BYTES) {
+      for (int index = start; index < end; index++) {
+        signBits |= bytes[index] - ' ';
+      }
+      return signBits >= 0;
+    }
+    for (int index = start; index < end; index += Long.BYTES) {
+      long word = getWord(bytes, Math.min(index, end - Long.BYTES));
+      signBits |= word | (word - SPACES);
+    }
+    return (signBits & SIGN_BITS) == 0;
+  }
+}

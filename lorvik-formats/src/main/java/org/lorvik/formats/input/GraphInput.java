@@ -1,0 +1,150 @@
+package org.lorvik.formats.input;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import org.apache.commons.io.function.Uncheck;
+import org.lorvik.formats.EdgeSink;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Storage;
+
+/**
+ * Divides graph input into splits and reads them. Every method throws {@link InvalidInputException}
+ * for bad input or options, and {@link IOException} for a storage failure.
+ */
+public final class GraphInput {
+  private static final int CONCURRENT_REQUEST_COUNT = 16;
+
+  private GraphInput() {}
+
+  /**
+   * Returns splits of about {@code targetBytes} that cover a file, a directory or a glob. Opens
+   * only the first file with rows, which decides the id type, and files above {@code targetBytes}.
+   *
+   * @param options the input options in docs/input-and-output.md. Pass the same ones for the vertex
+   *     file, with {@code id_type} set to that of the edges. {@code undirected=true} says that the
+   *     caller adds reverse edges, so a symmetric file's edges are read in one direction only.
+   */
+  public static List<InputSplit> planSplits(
+      Storage storage,
+      String location,
+      boolean isVertexFile,
+      Map<String, String> options,
+      long targetBytes)
+      throws IOException {
+    if (targetBytes <= 0) {
+      throw new IllegalArgumentException("targetBytes must be positive, but is " + targetBytes);
+    }
+    InputOptions userOptions = InputOptions.create(options, isVertexFile);
+    List<FileStatus> files = InputLister.listFiles(storage, location);
+    InputOptions resolvedOptions =
+        userOptions.withIdType(detectIdType(storage, files, userOptions));
+    try {
+      return files.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  CONCURRENT_REQUEST_COUNT,
+                  file ->
+                      Uncheck.get(() -> splitFile(storage, file, resolvedOptions, targetBytes))))
+          .flatMap(List::stream)
+          .toList();
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
+    }
+  }
+
+  private static IdType detectIdType(Storage storage, List<FileStatus> files, InputOptions options)
+      throws IOException {
+    Optional<IdType> detected = Optional.empty();
+    for (int index = 0; index < files.size() && detected.isEmpty(); index++) {
+      if (files.get(index).size() == 0) {
+        continue;
+      }
+      InputFile file = new InputFile(storage, files.get(index).location(), options);
+      if (file.isParquet()) {
+        try (ParquetReader reader = new ParquetReader(file)) {
+          detected = Optional.of(reader.detectIdType());
+        }
+      } else {
+        detected =
+            file.isBvGraph()
+                ? Optional.of(IdType.INTEGER)
+                : Preamble.detectLayout(file).sampledIdType;
+      }
+    }
+    return options.hasValue("id_type") ? options.getIdType() : detected.orElse(IdType.INTEGER);
+  }
+
+  private static List<InputSplit> splitFile(
+      Storage storage, FileStatus file, InputOptions options, long targetBytes) throws IOException {
+    if (file.size() <= targetBytes
+        || !new InputFile(storage, file.location(), options).isSplittable()) {
+      String format = options.withValue("is_whole_file", "true").encodeText();
+      if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|parquet|graph)")) {
+        throw new InvalidInputException(file.location() + ": the file is truncated to 0 bytes");
+      }
+      return file.size() == 0
+          ? List.of()
+          : List.of(new InputSplit(file.location(), 0, file.size(), format));
+    }
+    String format = options.encodeText();
+    List<InputSplit> splits = new ArrayList<>();
+    for (long offset = 0; offset < file.size(); offset += targetBytes) {
+      splits.add(
+          new InputSplit(
+              file.location(), offset, Math.min(targetBytes, file.size() - offset), format));
+    }
+    return splits;
+  }
+
+  /** Returns the id type, which is the same for all splits of one input. */
+  public static IdType getIdType(InputSplit split) {
+    return InputOptions.decodeText(split.format()).getIdType();
+  }
+
+  /** Passes the edges and vertices of a split with integer ids to {@code sink}, in file order. */
+  public static SplitSummary readSplit(Storage storage, InputSplit split, EdgeSink sink)
+      throws IOException {
+    if (getIdType(split) == IdType.STRING) {
+      throw new InvalidInputException(
+          split.location() + ": the ids are strings, but this job needs signed 64-bit integer ids");
+    }
+    return readToOutput(storage, split, new SplitOutput(sink, null));
+  }
+
+  /** Passes the edges and vertices of a split with string ids to {@code sink}, in file order. */
+  public static SplitSummary readSplit(Storage storage, InputSplit split, StringEdgeSink sink)
+      throws IOException {
+    if (getIdType(split) != IdType.STRING) {
+      throw new IllegalArgumentException(
+          "split " + split + " has integer ids and needs an EdgeSink");
+    }
+    return readToOutput(storage, split, new SplitOutput(null, sink));
+  }
+
+  private static SplitSummary readToOutput(Storage storage, InputSplit split, SplitOutput output)
+      throws IOException {
+    InputFile file =
+        new InputFile(storage, split.location(), InputOptions.decodeText(split.format()));
+    long endOffset =
+        file.options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
+    if (file.isParquet()) {
+      try (ParquetReader reader = new ParquetReader(file)) {
+        reader.readRange(split.offset(), endOffset, output);
+      }
+    } else if (file.isBvGraph()) {
+      BvGraphReader.readFile(file, output);
+    } else {
+      TextReader.readRange(file, split.offset(), endOffset, output);
+    }
+    return new SplitSummary(
+        output.hasWeights,
+        output.invalidWeightMessage,
+        output.declaredEdgeCount,
+        output.edgeLineCount);
+  }
+}

@@ -1,0 +1,160 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.util.HexFormat;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.input.ReaderInputStream;
+import org.lorvik.storage.Storage;
+
+/** An input file, whose first bytes identify its compression, encoding or binary format. */
+final class InputFile {
+  final Storage storage;
+  final String location;
+  final InputOptions options;
+  private final byte[] head;
+  private final String compression;
+  private final String contentMagic;
+
+  InputFile(Storage storage, String location, InputOptions options) throws IOException {
+    this.storage = storage;
+    this.location = location;
+    this.options = options;
+    try (InputStream input = storage.openStream(location, 0)) {
+      head = input.readNBytes(LineBuffer.BLOCK_BYTES);
+    }
+    compression = detectCompression(HexFormat.of().formatHex(head, 0, Math.min(head.length, 6)));
+    try (InputStream input = openDecompressed(0)) {
+      contentMagic = HexFormat.of().formatHex(input.readNBytes(5));
+    }
+  }
+
+  private static String detectCompression(String magic) {
+    if (magic.startsWith("1f8b")) {
+      return "gzip";
+    }
+    // The second pattern is a skippable frame, with which pzstd starts a file.
+    if (magic.startsWith("28b52ffd") || magic.startsWith("2a4d18", 2)) {
+      return "zstd";
+    }
+    return magic.startsWith("425a683") && magic.matches(".{8}(3141|1772)") ? "bzip2" : "";
+  }
+
+  boolean isParquet() {
+    // "PAR1" and the first byte of a Thrift struct, which text that starts with PAR1 lacks.
+    return options.getValue("format").equals("parquet")
+        || (compression.isEmpty() && contentMagic.startsWith("504152311"));
+  }
+
+  boolean isBvGraph() {
+    return options.hasValue("format")
+        ? options.getValue("format").equals("bvgraph")
+        : location.endsWith(BvGraphReader.EXTENSION);
+  }
+
+  boolean isSplittable() {
+    return compression.isEmpty()
+        && getCharset().equals(UTF_8)
+        && !isBvGraph()
+        && !options.isTrue("multiline");
+  }
+
+  private Charset getCharset() {
+    if (contentMagic.startsWith("fffe") || contentMagic.startsWith("feff")) {
+      return UTF_16;
+    }
+    if (!options.hasValue("encoding") || contentMagic.startsWith("efbbbf")) {
+      return UTF_8;
+    }
+    Charset charset = Charset.forName(options.getValue("encoding"), null);
+    if (charset == null) {
+      throw createError("the encoding '" + options.getValue("encoding") + "' is unknown");
+    }
+    return charset;
+  }
+
+  /** Opens the content as UTF-8. {@code offset} is 0 unless the file is splittable. */
+  InputStream openText(long offset) throws IOException {
+    Charset charset = getCharset();
+    InputStream content = openDecompressed(offset);
+    if (!compression.isEmpty() && head.length == LineBuffer.BLOCK_BYTES) {
+      content = new ReadAheadStream(content);
+    }
+    return charset.equals(UTF_8)
+        ? content
+        : decodeStream(
+            content,
+            charset.name(),
+            input ->
+                ReaderInputStream.builder()
+                    .setReader(new InputStreamReader(input, charset.newDecoder()))
+                    .setCharset(UTF_8)
+                    .get());
+  }
+
+  private InputStream openDecompressed(long offset) throws IOException {
+    InputStream stored = offset == 0 ? new HeadFirstStream() : storage.openStream(location, offset);
+    return compression.isEmpty()
+        ? stored
+        : decodeStream(stored, compression, this::openDecompressor);
+  }
+
+  private InputStream openDecompressor(InputStream input) throws IOException {
+    return switch (compression) {
+      // The JDK's GZIPInputStream ignores a damaged header of a later member.
+      case "gzip" ->
+          GzipCompressorInputStream.builder()
+              .setInputStream(input)
+              .setDecompressConcatenated(true)
+              .get();
+      case "zstd" -> new ZstdInputStreamNoFinalizer(input);
+      default -> new BZip2CompressorInputStream(input, true);
+    };
+  }
+
+  private InputStream decodeStream(
+      InputStream input, String codecName, IOFunction<InputStream, InputStream> openDecoder) {
+    return new DecodingStream(
+        input,
+        source -> openDecoder.apply(new BufferedInputStream(source, LineBuffer.BLOCK_BYTES)),
+        location + ": the " + codecName + " data is truncated or corrupt");
+  }
+
+  InvalidInputException createError(String cause) {
+    return new InvalidInputException(location + ": " + cause);
+  }
+
+  /** Serves the head from memory, so that detection costs no further storage request. */
+  private final class HeadFirstStream extends BlockInputStream {
+    private int position;
+    private boolean isRestOpen;
+
+    HeadFirstStream() {
+      super(InputStream.nullInputStream());
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      if (position < head.length) {
+        int count = Math.min(length, head.length - position);
+        System.arraycopy(head, position, buffer, offset, count);
+        position += count;
+        return count;
+      }
+      if (!isRestOpen && head.length == LineBuffer.BLOCK_BYTES) {
+        delegate = storage.openStream(location, head.length);
+        isRestOpen = true;
+      }
+      return delegate.read(buffer, offset, length);
+    }
+  }
+}

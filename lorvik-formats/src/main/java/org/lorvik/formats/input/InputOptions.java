@@ -1,0 +1,123 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** The options of one input, as docs/input-and-output.md lists them. An unset option is empty. */
+record InputOptions(Map<String, String> values) {
+  private static final String BOOLEAN = "true|false";
+  private static final String ANY_TEXT = ".+";
+  private static final Map<String, String> VALUE_PATTERNS =
+      Map.ofEntries(
+          Map.entry("format", "edges|snap|csv|tsv|adjacency|konect|mtx|dimacs|parquet|bvgraph"),
+          Map.entry("id_type", "integer|string"),
+          Map.entry("source_column", ANY_TEXT),
+          Map.entry("target_column", ANY_TEXT),
+          Map.entry("weight_column", ANY_TEXT),
+          Map.entry("vertex_column", ANY_TEXT),
+          Map.entry("header", BOOLEAN),
+          Map.entry("vertex_header", BOOLEAN),
+          Map.entry("delimiter", "whitespace|tab|[,;|:]"),
+          Map.entry("decimal_separator", "[.,]"),
+          Map.entry("encoding", "[A-Za-z0-9][-A-Za-z0-9_]*"),
+          Map.entry("skip_lines", "[0-9]{1,9}"),
+          Map.entry("comments", BOOLEAN),
+          Map.entry("multiline", BOOLEAN),
+          Map.entry("bipartite", "negate|merge"),
+          Map.entry("undirected", BOOLEAN));
+
+  /** Maps each option that applies to a vertex file to the name under which readers find it. */
+  private static final Map<String, String> VERTEX_FILE_NAMES =
+      Map.of(
+          "id_type", "id_type",
+          "encoding", "encoding",
+          "comments", "comments",
+          "multiline", "multiline",
+          "vertex_column", "source_column",
+          "vertex_header", "header");
+
+  static InputOptions create(Map<String, String> userValues, boolean isVertexFile) {
+    Map<String, String> values = new HashMap<>();
+    userValues.forEach(
+        (name, value) -> {
+          String pattern = VALUE_PATTERNS.get(name);
+          if (pattern == null) {
+            throw new InvalidInputException(
+                "unknown input option '%s'; the options are %s"
+                    .formatted(name, new TreeSet<>(VALUE_PATTERNS.keySet())));
+          }
+          if (!value.matches(pattern)) {
+            throw new InvalidInputException(
+                "input option %s must match %s, but is '%s'".formatted(name, pattern, value));
+          }
+          String readerName = isVertexFile ? VERTEX_FILE_NAMES.get(name) : name;
+          if (readerName != null) {
+            values.put(readerName, value);
+          }
+        });
+    values.put("is_vertex_file", Boolean.toString(isVertexFile));
+    return new InputOptions(values);
+  }
+
+  /** Reverses {@link #encodeText}. */
+  static InputOptions decodeText(String text) {
+    Map<String, String> values = new HashMap<>();
+    for (String entry : text.split("&", -1)) {
+      String[] nameAndValue = entry.split("=", 2);
+      values.put(nameAndValue[0], URLDecoder.decode(nameAndValue[1], UTF_8));
+    }
+    return new InputOptions(values);
+  }
+
+  String encodeText() {
+    return new TreeMap<>(values)
+        .entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), UTF_8))
+            .collect(Collectors.joining("&"));
+  }
+
+  InputOptions withIdType(IdType idType) {
+    return withValue("id_type", idType.getName());
+  }
+
+  InputOptions withValue(String name, String value) {
+    Map<String, String> newValues = new HashMap<>(values);
+    newValues.put(name, value);
+    return new InputOptions(newValues);
+  }
+
+  String getValue(String name) {
+    return values.getOrDefault(name, "");
+  }
+
+  boolean hasValue(String name) {
+    return values.containsKey(name);
+  }
+
+  boolean isTrue(String name) {
+    return getValue(name).equals("true");
+  }
+
+  boolean isVertexFile() {
+    return isTrue("is_vertex_file");
+  }
+
+  boolean hasStringIds() {
+    return getValue("id_type").equals("string");
+  }
+
+  IdType getIdType() {
+    return hasStringIds() ? IdType.STRING : IdType.INTEGER;
+  }
+
+  boolean hasColumnOption() {
+    return hasValue("source_column") || hasValue("target_column") || hasValue("weight_column");
+  }
+}

@@ -1,0 +1,209 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers the complete lines that start in a byte range of a file.
+ *
+ * <p>CR and LF each end a line, so CRLF yields an extra empty line. Every buffered line has its
+ * terminator, and 16 bytes can be read at any index, so a parser needs no end-of-buffer checks.
+ */
+final class LineBuffer implements Closeable {
+  static final int BLOCK_BYTES = 1 << 16;
+  private static final int MAX_LINE_BYTES = 1 << 20;
+  private static final int MAX_ADJACENCY_LINE_BYTES = 64 << 20;
+  private static final int PADDING = 32;
+  private static final byte[] UTF8_BOM = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  byte[] bytes = new byte[BLOCK_BYTES + 1024];
+
+  /** The index of the next byte to parse. */
+  int position;
+
+  private final InputFile file;
+  private final InputStream input;
+  private final long startOffset;
+  private long endOffset;
+  private final int maxLineBytes;
+  private long bufferOffset;
+  private int completeEnd;
+  private int filledEnd;
+  private int lineStart;
+  private boolean isEndOfFile;
+
+  LineBuffer(InputFile file, long startOffset, long endOffset) throws IOException {
+    this.file = file;
+    this.startOffset = startOffset;
+    this.endOffset = endOffset;
+    this.maxLineBytes = TextLayout.isAdjacency(file) ? MAX_ADJACENCY_LINE_BYTES : MAX_LINE_BYTES;
+    this.bufferOffset = Math.max(0, startOffset - 1);
+    this.input = file.openText(bufferOffset);
+  }
+
+  static boolean isTerminator(byte value) {
+    return value == '\n' || value == '\r';
+  }
+
+  /** Starts the line at {@code position}. Returns false after the last line of the range. */
+  boolean startLine() throws IOException {
+    while (position >= completeEnd) {
+      if (!fillBuffer()) {
+        return false;
+      }
+    }
+    lineStart = position;
+    return bufferOffset + position < endOffset;
+  }
+
+  /** Moves {@code position} past the next terminator. */
+  void skipLine() {
+    int index = position;
+    while (!isTerminator(bytes[index])) {
+      index++;
+    }
+    position = index + 1;
+  }
+
+  /** Consumes and returns the next line, with CRLF as one terminator, or null after the last. */
+  @Nullable String readLine() throws IOException {
+    if (!startLine()) {
+      return null;
+    }
+    skipLine();
+    String line = getLineText(position - 1);
+    if (bytes[position - 1] == '\r' && (position < completeEnd || appendLine())) {
+      skipLineFeed();
+    }
+    return line;
+  }
+
+  /** Skips the LF of a CRLF, if it is buffered. */
+  void skipLineFeed() {
+    if (position < completeEnd && bytes[position] == '\n') {
+      position++;
+    }
+  }
+
+  /** Returns the current line up to index {@code end}. */
+  String getLineText(int end) {
+    return new String(bytes, lineStart, end - lineStart, UTF_8);
+  }
+
+  /** Returns the offset of {@code position} in the file's text. */
+  long getOffset() {
+    return bufferOffset + position;
+  }
+
+  /** Continues a quoted field after the terminator at {@code index}. Indexes stay valid. */
+  void continueQuotedField(int index) throws IOException {
+    if (index - lineStart > maxLineBytes || (index + 1 == completeEnd && !appendLine())) {
+      throw createError("a quoted field has no closing quote");
+    }
+    if (bufferOffset + index + 1 >= endOffset) {
+      throw createError(
+          "a quoted field contains a line break; close the quote or set the option multiline=true");
+    }
+  }
+
+  private boolean fillBuffer() throws IOException {
+    if (bufferOffset + completeEnd >= endOffset) {
+      return false;
+    }
+    boolean isFirstFill = filledEnd == 0 && !isEndOfFile;
+    filledEnd -= completeEnd;
+    System.arraycopy(bytes, completeEnd, bytes, 0, filledEnd);
+    bufferOffset += completeEnd;
+    position = 0;
+    lineStart = 0;
+    completeEnd = 0;
+    if (!appendLine()) {
+      return false;
+    }
+    completeEnd = filledEnd;
+    while (!isTerminator(bytes[completeEnd - 1])) {
+      completeEnd--;
+    }
+    if (isFirstFill && startOffset > 0) {
+      skipLine();
+    } else if (isFirstFill && Arrays.equals(bytes, 0, 3, UTF8_BOM, 0, 3)) {
+      position = UTF8_BOM.length;
+      endOffset = Math.max(endOffset, position + 1L); // The first line still starts at offset 0.
+    }
+    return true;
+  }
+
+  /** Moves {@code completeEnd} past one more line. Returns false at the end of the file. */
+  private boolean appendLine() throws IOException {
+    for (int index = completeEnd; index - completeEnd <= maxLineBytes; index++) {
+      if (index == filledEnd && !readBlock()) {
+        return false;
+      }
+      if (isTerminator(bytes[index])) {
+        completeEnd = index + 1;
+        return true;
+      }
+    }
+    lineStart = completeEnd;
+    throw createError("the line is longer than the limit of " + maxLineBytes + " bytes");
+  }
+
+  private boolean readBlock() throws IOException {
+    if (isEndOfFile) {
+      return false;
+    }
+    if (filledEnd + BLOCK_BYTES + PADDING > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    }
+    int count = input.readNBytes(bytes, filledEnd, BLOCK_BYTES);
+    filledEnd += count;
+    isEndOfFile = count < BLOCK_BYTES;
+    if (isEndOfFile) {
+      bytes[filledEnd++] = '\n';
+    }
+    return true;
+  }
+
+  InvalidInputException createError(String cause) throws IOException {
+    return new InvalidInputException(describeLine() + ": " + cause);
+  }
+
+  /** Returns the file and the current line's number. Reads the file again up to that line. */
+  private String describeLine() throws IOException {
+    long lineNumber = 1;
+    byte previous = 0;
+    byte[] block = new byte[BLOCK_BYTES];
+    try (InputStream text = file.openText(0)) {
+      for (long remaining = bufferOffset + lineStart; remaining > 0; remaining -= block.length) {
+        int count = text.readNBytes(block, 0, (int) Math.min(remaining, block.length));
+        for (int index = 0; index < count; index++) {
+          if (block[index] == '\r' || (block[index] == '\n' && previous != '\r')) {
+            lineNumber++;
+          }
+          previous = block[index];
+        }
+      }
+    }
+    return file.location + ", line " + lineNumber;
+  }
+
+  /**
+   * Describes the line for a condition that every split may report. Far into a file it gives a byte
+   * offset, since counting lines for each split would take quadratic time.
+   */
+  String describeLineCheaply() throws IOException {
+    return startOffset <= 256 << 20
+        ? describeLine()
+        : file.location + ", line at byte offset " + (bufferOffset + lineStart);
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+}

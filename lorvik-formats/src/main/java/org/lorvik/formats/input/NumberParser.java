@@ -1,0 +1,135 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import java.io.IOException;
+import java.util.Locale;
+
+/**
+ * Parses ids and weights in a {@link LineBuffer}, eight digits at a time and without allocating.
+ */
+final class NumberParser {
+  private static final long[] POWERS_OF_TEN = {
+    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
+  private static final long ZERO_DIGITS = 0x3030303030303030L;
+
+  private final LineBuffer lines;
+  private final boolean hasDecimalComma;
+
+  /** Locales that separate fields with semicolons write 1234 as 1.234. */
+  private final boolean mayGroupWithPoints;
+
+  NumberParser(LineBuffer lines, InputOptions options, char delimiter) {
+    this.lines = lines;
+    this.hasDecimalComma = options.getValue("decimal_separator").equals(",");
+    this.mayGroupWithPoints = delimiter == ';' && !options.hasValue("decimal_separator");
+  }
+
+  /** Returns the number of consecutive digits at {@code start}, but at most 16. */
+  static int countDigits(byte[] bytes, int start) {
+    int count = countWordDigits(bytes, start);
+    return count < 8 ? count : 8 + countWordDigits(bytes, start + 8);
+  }
+
+  /** Returns the value of 1 to 16 digits. */
+  static long convertDigits(byte[] bytes, int start, int count) {
+    return count <= 8
+        ? convertWord(bytes, start, count)
+        : convertWord(bytes, start, 8) * POWERS_OF_TEN[count - 8]
+            + convertWord(bytes, start + 8, count - 8);
+  }
+
+  private static int countWordDigits(byte[] bytes, int start) {
+    long word = ByteWords.getWord(bytes, start) ^ ZERO_DIGITS;
+    long nonDigits = ((word + 0x7676767676767676L) | word) & 0x8080808080808080L;
+    return Long.numberOfTrailingZeros(nonDigits) >>> 3;
+  }
+
+  private static long convertWord(byte[] bytes, int start, int count) {
+    long digits = (ByteWords.getWord(bytes, start) ^ ZERO_DIGITS) << (64 - 8 * count);
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
+  }
+
+  /** Parses a signed 64-bit integer, which may end in ".0", as data frames write it. */
+  long parseId(int start, int end) throws IOException {
+    byte[] bytes = lines.bytes;
+    boolean isNegative = bytes[start] == '-';
+    int index = isNegative || bytes[start] == '+' ? start + 1 : start;
+    int digitsEnd =
+        end - index > 2 && bytes[end - 2] == '.' && bytes[end - 1] == '0' ? end - 2 : end;
+    long negatedValue = 0;
+    try {
+      do {
+        int count = Math.min(8, digitsEnd - index);
+        if (count == 0 || countWordDigits(bytes, index) < count) {
+          throw createIdError(start, end, "is not an integer");
+        }
+        negatedValue = Math.multiplyExact(negatedValue, POWERS_OF_TEN[count]);
+        negatedValue = Math.subtractExact(negatedValue, convertWord(bytes, index, count));
+        index += count;
+      } while (index < digitsEnd);
+      return isNegative ? negatedValue : Math.negateExact(negatedValue);
+    } catch (ArithmeticException exception) {
+      throw createIdError(start, end, "is outside the signed 64-bit range");
+    }
+  }
+
+  private InvalidInputException createIdError(int start, int end, String cause) throws IOException {
+    return lines.createError(
+        "id '%s' %s; if the ids are text, set the option id_type=string"
+            .formatted(getExcerpt(start, end), cause));
+  }
+
+  double parseWeight(int start, int end) throws IOException {
+    byte[] bytes = lines.bytes;
+    if (mayGroupWithPoints
+        && end - start > 4
+        && bytes[end - 4] == '.'
+        && getExcerpt(start, end).matches("[-+]?[1-9]\\d{0,2}\\.\\d{3}")) {
+      throw lines.createError(
+          "the point in weight '%s' may mark decimals or thousands; set the option decimal_separator=. or remove the thousands separators"
+              .formatted(getExcerpt(start, end)));
+    }
+    for (int index = start; hasDecimalComma && index < end; index++) {
+      if (bytes[index] == '.') {
+        throw lines.createError("a weight contains '.', but decimal_separator is ','");
+      }
+      bytes[index] = bytes[index] == ',' ? (byte) '.' : bytes[index];
+    }
+    // The library follows Java's syntax, in which "5d" and "5f" are numbers.
+    if (bytes[end - 1] > '9') {
+      return parseSpecialWeight(start, end);
+    }
+    try {
+      return JavaDoubleParser.parseDouble(bytes, start, end - start);
+    } catch (NumberFormatException exception) {
+      return parseSpecialWeight(start, end);
+    }
+  }
+
+  private double parseSpecialWeight(int start, int end) throws IOException {
+    String text = getExcerpt(start, end);
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "nan", "-nan" -> Double.NaN;
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default ->
+          throw lines.createError(
+              "weight '%s' is not a number; %s"
+                  .formatted(
+                      text,
+                      text.contains(",")
+                          ? "if the comma marks decimals, set the option decimal_separator=,"
+                          : "to ignore the column, set the option weight_column=none"));
+    };
+  }
+
+  private String getExcerpt(int start, int end) {
+    return new String(lines.bytes, start, Math.min(end - start, 60), UTF_8)
+        .replaceAll("\\p{Cntrl}", "?");
+  }
+}

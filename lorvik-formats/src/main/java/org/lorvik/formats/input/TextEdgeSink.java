@@ -1,0 +1,86 @@
+package org.lorvik.formats.input;
+
+import java.io.IOException;
+
+/** Applies what a text file's preamble or header declares to its edges, and passes them on. */
+final class TextEdgeSink {
+  private final TextLayout layout;
+  private final LineBuffer lines;
+  private final SplitOutput output;
+
+  TextEdgeSink(TextLayout layout, LineBuffer lines, SplitOutput output) {
+    this.layout = layout;
+    this.lines = lines;
+    this.output = output;
+  }
+
+  double recordWeight(double weight) throws IOException {
+    if (output.recordWeight(weight)) {
+      output.invalidWeightMessage = lines.describeLineCheaply() + ": the weight is " + weight;
+    }
+    return weight;
+  }
+
+  void addEdge(long source, long target, double weight) throws IOException {
+    if (layout.declaredEdgeCount >= 0) {
+      output.edgeLineCount++;
+      checkDeclaredRange(source, layout.declaredSourceCount);
+      checkDeclaredRange(target, layout.declaredTargetCount);
+    }
+    output.getSink().addEdge(source, layout.negatesTargets ? -target : target, weight);
+    if (layout.reverseWeightFactor != 0 && source != target) {
+      boolean isNegated = layout.reverseWeightFactor < 0 && layout.columns.weight() != Columns.NONE;
+      output
+          .getSink()
+          .addEdge(
+              /* source= */ target,
+              /* target= */ source,
+              isNegated ? recordWeight(-weight) : weight);
+    }
+  }
+
+  void addEdge(StringId source, StringId target, double weight) throws IOException {
+    checkNotHeader(source, target);
+    output.getStringSink().addEdge(source, target, weight);
+  }
+
+  void applyDeclaredCounts(String location, boolean isWholeFile) {
+    if (isWholeFile) {
+      SplitSummary.checkEdgeCount(location, layout.declaredEdgeCount, output.edgeLineCount);
+    }
+    for (long id = 1; id <= layout.declaredSourceCount; id++) {
+      output.getSink().addVertex(id);
+    }
+    long firstTarget = layout.negatesTargets ? 1 : layout.declaredSourceCount + 1;
+    for (long id = firstTarget; id <= layout.declaredTargetCount; id++) {
+      output.getSink().addVertex(layout.negatesTargets ? -id : id);
+    }
+  }
+
+  private void checkDeclaredRange(long id, long count) throws IOException {
+    if (id < 1 || id > count) {
+      throw lines.createError("id " + id + " is outside the declared range of 1 to " + count);
+    }
+  }
+
+  private void checkNotHeader(StringId sourceId, StringId targetId) throws IOException {
+    if (layout.header.isEmpty()) {
+      return;
+    }
+    String sourceName = layout.header.get(layout.columns.source());
+    String targetName = layout.header.get(layout.columns.target());
+    // Concatenated files repeat their header, which would otherwise be a valid edge.
+    if (sourceId.hasText(sourceName) && targetId.hasText(targetName)) {
+      throw lines.createError("the line repeats the header");
+    }
+    if (layout.mayHeaderBeData
+        && (sourceId.hasText(sourceName)
+            || sourceId.hasText(targetName)
+            || targetId.hasText(sourceName)
+            || targetId.hasText(targetName))) {
+      throw lines.createError(
+          "an id also occurs in the first row %s, which may be a header or data; set the option header to true or false"
+              .formatted(layout.header));
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package org.lorvik.formats.input;
+
+import java.io.IOException;
+
+/** Reads the lines of one split of any text format, as its {@link TextLayout} describes them. */
+final class TextReader {
+  private final InputFile file;
+  private final TextLayout layout;
+  private final LineBuffer lines;
+  private final FieldScanner fields;
+  private final NumberParser numbers;
+  private final SplitOutput output;
+  private final TextEdgeSink edges;
+  private final boolean hasStringIds;
+  private final StringId sourceId = new StringId();
+  private final StringId targetId = new StringId();
+
+  private TextReader(InputFile file, TextLayout layout, LineBuffer lines, SplitOutput output) {
+    this.file = file;
+    this.layout = layout;
+    this.lines = lines;
+    this.output = output;
+    this.edges = new TextEdgeSink(layout, lines, output);
+    this.hasStringIds = file.options.hasStringIds();
+    this.fields = new FieldScanner(lines, layout.delimiter, file.options, hasStringIds);
+    this.numbers = new NumberParser(lines, file.options, layout.delimiter);
+  }
+
+  /** {@code endOffset} is {@link Long#MAX_VALUE} if the split is the whole file. */
+  static void readRange(InputFile file, long startOffset, long endOffset, SplitOutput output)
+      throws IOException {
+    TextLayout layout = Preamble.detectLayout(file);
+    output.invalidWeightMessage = layout.columns.weightProblem();
+    output.declaredEdgeCount = layout.declaredEdgeCount;
+    try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
+      TextReader reader = new TextReader(file, layout, lines, output);
+      reader.readLines();
+      if (startOffset == 0 && layout.declaredEdgeCount >= 0) {
+        reader.edges.applyDeclaredCounts(file.location, endOffset == Long.MAX_VALUE);
+      }
+    }
+  }
+
+  private void readLines() throws IOException {
+    while (lines.startLine() && lines.getOffset() < layout.dataOffset) {
+      lines.skipLine();
+    }
+    boolean isAdjacency = TextLayout.isAdjacency(file);
+    Columns columns = layout.columns;
+    int firstColumn = layout.edgeTag == 0 ? 0 : 1;
+    boolean mayHavePlainLines =
+        !hasStringIds
+            && !isAdjacency
+            && columns.source() == firstColumn
+            && columns.target() == firstColumn + 1
+            && (columns.weight() == Columns.NONE || columns.weight() > columns.target());
+    while (lines.startLine()) {
+      if (isAdjacency) {
+        readAdjacencyList();
+      } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
+        continue;
+      } else {
+        readRow();
+      }
+      lines.skipLine();
+    }
+  }
+
+  /**
+   * Reads a line of two unsigned ids and an optional weight, with single delimiters, in one pass.
+   * Returns false, having consumed nothing, for any other line.
+   */
+  private boolean readPlainLine(int firstColumn) throws IOException {
+    byte[] bytes = lines.bytes;
+    int sourceStart = lines.position + 2 * firstColumn;
+    if (firstColumn > 0
+        && (bytes[sourceStart - 2] != layout.edgeTag || bytes[sourceStart - 1] != ' ')) {
+      return false;
+    }
+    int sourceLength = NumberParser.countDigits(bytes, sourceStart);
+    if (sourceLength == 0 || !isDelimiter(bytes[sourceStart + sourceLength])) {
+      return false;
+    }
+    int targetStart = sourceStart + sourceLength + 1;
+    int targetLength = NumberParser.countDigits(bytes, targetStart);
+    if (targetLength == 0) {
+      return false;
+    }
+    int end = targetStart + targetLength;
+    double weight = 1;
+    if (isDelimiter(bytes[end])) {
+      int weightStart = ++end;
+      while (bytes[end] >= '-' && (bytes[end] <= '9' || (bytes[end] | 0x20) == 'e')) {
+        end++;
+      }
+      if (end == weightStart
+          || !LineBuffer.isTerminator(bytes[end])
+          || layout.columns.weight() != firstColumn + 2
+          || layout.maxFieldCount < firstColumn + 3) {
+        return false;
+      }
+      weight = readWeight(weightStart, end);
+    } else if (!LineBuffer.isTerminator(bytes[end]) || layout.minFieldCount > firstColumn + 2) {
+      return false;
+    }
+    edges.addEdge(
+        NumberParser.convertDigits(bytes, sourceStart, sourceLength),
+        NumberParser.convertDigits(bytes, targetStart, targetLength),
+        weight);
+    lines.position = end + 1;
+    if (bytes[end] == '\r') {
+      lines.skipLineFeed();
+    }
+    return true;
+  }
+
+  private boolean isDelimiter(byte value) {
+    return value == layout.delimiter
+        || (value == '\t' && layout.delimiter == FieldScanner.WHITESPACE);
+  }
+
+  private void readRow() throws IOException {
+    Columns columns = layout.columns;
+    int sourceStart = 0;
+    int sourceEnd = 0;
+    int targetStart = 0;
+    int targetEnd = 0;
+    int weightStart = 0;
+    int weightEnd = 0;
+    int fieldCount = 0;
+    for (int column = 0; fields.findField(column == 0); column++) {
+      if (column == 0 && layout.edgeTag != 0 && !isEdgeTag()) {
+        return;
+      }
+      if (column == columns.source()) {
+        sourceStart = fields.start;
+        sourceEnd = fields.end;
+      } else if (column == columns.target()) {
+        targetStart = fields.start;
+        targetEnd = fields.end;
+      }
+      if (column == columns.weight()) {
+        weightStart = fields.start;
+        weightEnd = fields.end;
+      }
+      fieldCount = fields.start < fields.end ? column + 1 : fieldCount;
+    }
+    if (fieldCount == 0) {
+      return;
+    }
+    checkFieldCount(fieldCount);
+    if (sourceStart == sourceEnd
+        || (columns.target() != Columns.NONE && targetStart == targetEnd)) {
+      throw lines.createError("an id is empty");
+    }
+    if (columns.target() == Columns.NONE) {
+      addVertex(sourceStart, sourceEnd);
+    } else if (hasStringIds) {
+      setId(sourceId, sourceStart, sourceEnd);
+      setId(targetId, targetStart, targetEnd);
+      edges.addEdge(sourceId, targetId, readWeight(weightStart, weightEnd));
+    } else {
+      edges.addEdge(
+          numbers.parseId(sourceStart, sourceEnd),
+          numbers.parseId(targetStart, targetEnd),
+          readWeight(weightStart, weightEnd));
+    }
+  }
+
+  /** Returns false for a DIMACS comment. */
+  private boolean isEdgeTag() throws IOException {
+    byte tag = lines.bytes[fields.start];
+    if (tag != 'c' && (tag != layout.edgeTag || fields.end != fields.start + 1)) {
+      throw lines.createError("expected a line that starts with '" + layout.edgeTag + "' or 'c'");
+    }
+    return tag != 'c';
+  }
+
+  private void checkFieldCount(int fieldCount) throws IOException {
+    if (fieldCount < layout.minFieldCount) {
+      throw lines.createError(
+          "expected at least %d fields, but found %d; if the line is not malformed, set the option delimiter, skip_lines or format=adjacency"
+              .formatted(layout.minFieldCount, fieldCount));
+    }
+    if (fieldCount > layout.maxFieldCount) {
+      String options =
+          file.options.isVertexFile()
+              ? "vertex_column"
+              : "weight_column (a number or none), delimiter or format=adjacency";
+      throw lines.createError(
+          "expected at most %d fields, but found %d%s"
+              .formatted(
+                  layout.maxFieldCount,
+                  fieldCount,
+                  layout.header.isEmpty() && layout.declaredEdgeCount < 0
+                      ? "; if the line is not malformed, set the option " + options
+                      : ""));
+    }
+    if (fieldCount < layout.tabSeparatedFieldCount) {
+      String line = lines.getLineText(lines.position).stripTrailing();
+      if (line.startsWith("\t") || line.contains("\t\t")) {
+        throw lines.createError(
+            "the tabs may enclose an empty id; if they are padding, set the option"
+                + " delimiter=whitespace");
+      }
+    }
+  }
+
+  private void readAdjacencyList() throws IOException {
+    long source = 0;
+    boolean hasSource = false;
+    for (int column = 0; fields.findField(column == 0); column++) {
+      if (fields.start == fields.end) {
+        continue;
+      }
+      if (column == 0) {
+        hasSource = true;
+        source = addVertex(fields.start, fields.end);
+      } else if (!hasSource) {
+        throw lines.createError("an id is empty");
+      } else if (hasStringIds) {
+        setId(targetId, fields.start, fields.end);
+        output.getStringSink().addEdge(sourceId, targetId, 1);
+      } else {
+        output.getSink().addEdge(source, numbers.parseId(fields.start, fields.end), 1);
+      }
+    }
+  }
+
+  /** Returns an integer id, or leaves a string id in {@code sourceId}. */
+  private long addVertex(int start, int end) throws IOException {
+    if (hasStringIds) {
+      setId(sourceId, start, end);
+      output.getStringSink().addVertex(sourceId);
+      return 0;
+    }
+    long id = numbers.parseId(start, end);
+    output.getSink().addVertex(id);
+    return id;
+  }
+
+  private void setId(StringId id, int start, int end) throws IOException {
+    String defect = id.setRange(lines.bytes, start, end);
+    if (!defect.isEmpty()) {
+      throw lines.createError(defect);
+    }
+  }
+
+  private double readWeight(int start, int end) throws IOException {
+    return start == end ? 1 : edges.recordWeight(numbers.parseWeight(start, end));
+  }
+}

@@ -1,0 +1,99 @@
+package org.lorvik.formats.output;
+
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnBatch;
+import dev.hardwood.writer.ColumnEncoding;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.WriterConfig;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
+
+/** Writes one Parquet file with the columns {@code id} and {@code value} to a stream. */
+final class ParquetResultWriter implements OutputFile {
+  private final WritableByteChannel channel;
+  private long position;
+
+  private ParquetResultWriter(OutputStream output) {
+    channel = Channels.newChannel(output);
+  }
+
+  static void writeFile(OutputStream output, ResultColumn ids, ResultColumn values)
+      throws IOException {
+    FileSchema schema =
+        addColumn(addColumn(FileSchema.builder("result"), "id", ids), "value", values).build();
+    WriterConfig config =
+        WriterConfig.builder()
+            .codec(CompressionCodec.SNAPPY)
+            .encoding(ColumnEncoding.PLAIN)
+            .rowGroupTargetRows(1 << 20)
+            .build();
+    try (ParquetFileWriter writer =
+        ParquetFileWriter.create(new ParquetResultWriter(output), schema, config)) {
+      ResultBatch.forEachBatch(
+          ids,
+          values,
+          (idBatch, valueBatch) ->
+              writer
+                  .columnWriter()
+                  .writeBatch(
+                      batch -> {
+                        setColumn(batch, 0, idBatch);
+                        setColumn(batch, 1, valueBatch);
+                      }));
+    }
+  }
+
+  private static FileSchema.Builder addColumn(
+      FileSchema.Builder schema, String name, ResultColumn column) {
+    RepetitionType required = RepetitionType.REQUIRED;
+    return switch (column) {
+      case ResultColumn.Longs _ -> schema.addColumn(name, PhysicalType.INT64, required);
+      case ResultColumn.Doubles _ -> schema.addColumn(name, PhysicalType.DOUBLE, required);
+      case ResultColumn.Strings _ ->
+          schema.addColumn(name, PhysicalType.BYTE_ARRAY, required, new LogicalType.StringType());
+    };
+  }
+
+  private static void setColumn(ColumnBatch batch, int columnIndex, ResultBatch rows) {
+    if (rows.strings != null) {
+      batch.bytes(columnIndex, rows.strings);
+    } else if (rows.isDouble) {
+      batch.doubles(
+          columnIndex, Arrays.stream(rows.values).mapToDouble(Double::longBitsToDouble).toArray());
+    } else {
+      batch.longs(columnIndex, rows.values);
+    }
+  }
+
+  @Override
+  public void write(ByteBuffer buffer) throws IOException {
+    while (buffer.hasRemaining()) {
+      position += channel.write(buffer);
+    }
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  // The caller owns the stream, and commits or discards it.
+
+  @Override
+  public void create() {}
+
+  @Override
+  public void discard() {}
+
+  @Override
+  public void close() {}
+}

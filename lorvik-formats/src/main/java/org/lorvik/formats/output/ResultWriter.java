@@ -1,0 +1,72 @@
+package org.lorvik.formats.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** Writes a job's result from two columns with segments of equal sizes. */
+public final class ResultWriter {
+  private ResultWriter() {}
+
+  /** Writes one complete file, with its header or footer. Does not flush or close the stream. */
+  public static void writeRows(
+      OutputStream output, ResultColumn ids, ResultColumn values, OutputFormat format)
+      throws IOException {
+    List<Long> idSizes = ids.segments().stream().map(MemorySegment::byteSize).toList();
+    List<Long> valueSizes = values.segments().stream().map(MemorySegment::byteSize).toList();
+    if (!idSizes.equals(valueSizes)) {
+      throw new IllegalArgumentException(
+          "the segments of ids (%s bytes) and values (%s bytes) must have the same sizes"
+              .formatted(idSizes, valueSizes));
+    }
+    if (format == OutputFormat.PARQUET) {
+      ParquetResultWriter.writeFile(output, ids, values);
+      return;
+    }
+    TextOutput text = new TextOutput(output);
+    char delimiter = format == OutputFormat.CSV ? ',' : '\t';
+    if (format == OutputFormat.CSV) {
+      text.appendAscii("id,value\n");
+    }
+    ResultBatch.forEachBatch(
+        ids,
+        values,
+        (idBatch, valueBatch) -> {
+          for (int row = 0; row < idBatch.values.length; row++) {
+            appendField(text, idBatch, row, format);
+            text.appendCharacter(delimiter);
+            appendField(text, valueBatch, row, format);
+            text.endLine();
+          }
+        });
+    text.writeBuffer();
+  }
+
+  private static void appendField(TextOutput text, ResultBatch batch, int row, OutputFormat format)
+      throws IOException {
+    if (batch.strings != null) {
+      text.appendBytes(quoteIfNeeded(batch.strings[row], format));
+    } else if (batch.isDouble) {
+      text.appendDouble(Double.longBitsToDouble(batch.values[row]));
+    } else {
+      text.appendLong(batch.values[row]);
+    }
+  }
+
+  /** TSV has no standard quoting, but readers take a field's first quote for an opening one. */
+  private static byte[] quoteIfNeeded(byte[] field, OutputFormat format) {
+    boolean needsQuotes = field.length > 0 && field[0] == '"';
+    if (format == OutputFormat.CSV && field.length > 0) {
+      needsQuotes = field[0] == ' ' || field[0] == '#' || field[field.length - 1] == ' ';
+      for (byte character : field) {
+        needsQuotes |= character == '"' || character == ',';
+      }
+    }
+    return needsQuotes
+        ? ('"' + new String(field, UTF_8).replace("\"", "\"\"") + '"').getBytes(UTF_8)
+        : field;
+  }
+}

@@ -1,0 +1,84 @@
+package org.lorvik.formats.input;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lorvik.formats.EdgeSink;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** Records edges as {@code source>target}, with {@code :weight} unless the weight is 1. */
+public final class RecordedGraph implements EdgeSink, StringEdgeSink {
+  static final String LOCATION = "file:/data/input";
+
+  public final List<String> edges = new ArrayList<>();
+  final Set<String> ids = new HashSet<>();
+  IdType idType = IdType.INTEGER;
+  boolean hasWeights;
+  String invalidWeightMessage = "";
+
+  public static RecordedGraph readBytes(byte[] content, String options, long splitBytes)
+      throws IOException {
+    Storage storage = new InMemoryStorage();
+    storage.writeFile(LOCATION, content);
+    return readInput(storage, LOCATION, options, splitBytes);
+  }
+
+  /**
+   * {@code options} holds space-separated {@code name=value} pairs, or the word {@code vertices}.
+   */
+  static RecordedGraph readInput(Storage storage, String location, String options, long splitBytes)
+      throws IOException {
+    Map<String, String> values = new HashMap<>();
+    for (String option : options.split(" ", -1)) {
+      if (option.contains("=")) {
+        values.put(option.split("=", 2)[0], option.split("=", 2)[1]);
+      }
+    }
+    RecordedGraph graph = new RecordedGraph();
+    for (InputSplit split :
+        GraphInput.planSplits(
+            storage, location, options.startsWith("vertices"), values, splitBytes)) {
+      graph.idType = GraphInput.getIdType(split);
+      SplitSummary summary =
+          graph.idType == IdType.STRING
+              ? GraphInput.readSplit(storage, split, (StringEdgeSink) graph)
+              : GraphInput.readSplit(storage, split, (EdgeSink) graph);
+      graph.hasWeights |= summary.hasWeights();
+      if (graph.invalidWeightMessage.isEmpty()) {
+        graph.invalidWeightMessage = summary.invalidWeightMessage();
+      }
+    }
+    return graph;
+  }
+
+  void recordEdge(String source, String target, double weight) {
+    ids.add(source);
+    ids.add(target);
+    edges.add(source + ">" + target + (weight == 1 ? "" : ":" + weight));
+  }
+
+  @Override
+  public void addEdge(long source, long target, double weight) {
+    recordEdge(Long.toString(source), Long.toString(target), weight);
+  }
+
+  @Override
+  public void addEdge(StringId source, StringId target, double weight) {
+    recordEdge(source.toString(), target.toString(), weight);
+  }
+
+  @Override
+  public void addVertex(long id) {
+    ids.add(Long.toString(id));
+  }
+
+  @Override
+  public void addVertex(StringId id) {
+    ids.add(id.toString());
+  }
+}
