@@ -3,6 +3,7 @@ package org.lorvik.engine.compute;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.CompilationBarrier;
@@ -18,16 +19,20 @@ public final class CandidateBatch {
 
   private final MonotoneChannel channel;
   private final CandidateTable table;
-  private final MessageList otherMessages;
+  private final @Nullable MessageList otherMessages;
   private final long entries;
   private final Runnable flushLoop = this::offerCandidates;
   private int count;
 
-  /** Creates an empty batch. Messages to targets outside the table go to {@code otherMessages}. */
+  /**
+   * Creates an empty batch.
+   *
+   * @param otherMessages receives the messages to targets outside the table; null if there are none
+   */
   public CandidateBatch(
       MonotoneChannel channel,
       CandidateTable table,
-      MessageList otherMessages,
+      @Nullable MessageList otherMessages,
       ScratchBuffer scratch) {
     this.channel = channel;
     this.table = table;
@@ -72,10 +77,12 @@ public final class CandidateBatch {
     consumePrefetch(
         table.offerCandidates(
             entries,
-            table.coversGraph() ? count : (int) ((divertCandidates(end) - entries) / ENTRY_BYTES)));
+            otherMessages == null
+                ? count
+                : (int) ((divertCandidates(end, otherMessages) - entries) / ENTRY_BYTES)));
   }
 
-  private long divertCandidates(long end) {
+  private long divertCandidates(long end, MessageList destination) {
     long kept = entries;
     for (long entry = entries; entry != end; entry += ENTRY_BYTES) {
       long target = getLong(entry, 0);
@@ -85,7 +92,7 @@ public final class CandidateBatch {
         setLong(kept, 1, rank);
         kept += ENTRY_BYTES;
       } else {
-        otherMessages.addMessage(target, channel.toBits(rank));
+        destination.addMessage(target, channel.toBits(rank));
       }
     }
     return kept;

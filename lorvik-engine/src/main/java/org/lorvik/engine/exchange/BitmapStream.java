@@ -11,6 +11,7 @@ import org.lorvik.engine.compute.MonotoneChannel;
 import org.lorvik.engine.compute.MonotoneReader;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -121,7 +122,7 @@ final class BitmapStream implements PartStream, AutoCloseable {
   }
 
   @Override
-  public void replayLists(LogSegment segment) {
+  public void restoreMessages(LogSegment segment) {
     if (!segment.hasChunk(type.getChunkKey(0, channel))) {
       return;
     }
@@ -148,12 +149,13 @@ final class BitmapStream implements PartStream, AutoCloseable {
       return;
     }
     long[] firstIndexes = context.getFirstKeys(KeySpace.INDEX);
-    long endIndex = firstIndexes[target.getFirstPartition() + target.getPartitionCount()];
+    PartitionRange range = PartitionRange.of(target);
     boolean isBroadcast = type == Part.Type.FRONTIER;
-    int startWord =
-        isBroadcast ? baseWord : (int) (firstIndexes[target.getFirstPartition()] / Long.SIZE);
+    int startWord = isBroadcast ? baseWord : (int) (firstIndexes[range.first()] / Long.SIZE);
     int endWord =
-        isBroadcast ? baseWord + bitmapWordCount : (int) Math.ceilDiv(endIndex, Long.SIZE);
+        isBroadcast
+            ? baseWord + bitmapWordCount
+            : (int) Math.ceilDiv(firstIndexes[range.end()], Long.SIZE);
     for (int word = startWord; word < endWord; word += Part.MAX_VALUE_COUNT) {
       int firstWord = word;
       parts.add(() -> buildPayload(firstWord, endWord));

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
@@ -111,9 +112,9 @@ final class DenseInbox implements AutoCloseable {
    */
   List<Part.Builder> planSubscription(ShardAssignment source) {
     List<Part.Builder> parts = new ArrayList<>();
-    int end = findEntry(firstSlots[source.getFirstPartition() + source.getPartitionCount()]);
-    int first = findEntry(firstSlots[source.getFirstPartition()]);
-    for (int start = first; start < end; ) {
+    PartitionRange range = PartitionRange.of(source);
+    int end = findEntry(firstSlots[range.end()]);
+    for (int start = findEntry(firstSlots[range.first()]); start < end; ) {
       int offset = start;
       int count =
           Math.min(ImportStage.BLOCK_LENGTH - offset % ImportStage.BLOCK_LENGTH, end - offset);

@@ -54,7 +54,7 @@ public final class ExchangeContext implements AutoCloseable {
   }
 
   /** Returns each partition's smallest key. A key belongs to the last bound at or below it. */
-  public long[] getFirstKeys(KeySpace keySpace) {
+  long[] getFirstKeys(KeySpace keySpace) {
     return keySpace == KeySpace.INDEX ? firstVertexIndexes : firstVertexIds;
   }
 

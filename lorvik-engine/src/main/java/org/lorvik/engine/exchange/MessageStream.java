@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -62,7 +63,7 @@ final class MessageStream implements PartStream {
   }
 
   @Override
-  public void replayLists(LogSegment segment) {
+  public void restoreMessages(LogSegment segment) {
     int[] loggedIndexes =
         IntStream.range(0, lists.length)
             .filter(index -> segment.hasChunk(type.getChunkKey(index, channel)))
@@ -87,18 +88,18 @@ final class MessageStream implements PartStream {
     boolean isBroadcast = type == Part.Type.FRONTIER;
     long[] firstKeys =
         context.getFirstKeys(type == Part.Type.ID_MESSAGES ? KeySpace.ID : KeySpace.INDEX);
-    int endPartition = target.getFirstPartition() + target.getPartitionCount();
+    PartitionRange range = PartitionRange.of(target);
     List<MessageRun> runs = new ArrayList<>();
     int count = 0;
     for (MessageList list : lists) {
       if (list == null) {
         continue;
       }
-      int start = isBroadcast ? 0 : list.findFirstIndex(firstKeys[target.getFirstPartition()]);
+      int start = isBroadcast ? 0 : list.findFirstIndex(firstKeys[range.first()]);
       int end =
-          isBroadcast || endPartition == firstKeys.length
+          isBroadcast || range.end() == firstKeys.length
               ? list.getCount()
-              : list.findFirstIndex(firstKeys[endPartition]);
+              : list.findFirstIndex(firstKeys[range.end()]);
       while (start < end) {
         int length = Math.min(end - start, MAX_PART_COUNT - count);
         runs.add(list.getRun(start, start + length));
@@ -137,6 +138,7 @@ final class MessageStream implements PartStream {
     return () -> {
       MessageList list = new MessageList(context.pool);
       try {
+        // Reserves the capacity, so that the list does not grow with each run.
         list.setCount(count);
         list.setCount(0);
         runs.forEach(list::addRun);

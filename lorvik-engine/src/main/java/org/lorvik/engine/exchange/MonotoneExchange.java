@@ -13,19 +13,15 @@ import org.lorvik.engine.compute.CandidateBatch;
 import org.lorvik.engine.compute.CandidateSource;
 import org.lorvik.engine.compute.CandidateTable;
 import org.lorvik.engine.compute.MonotoneChannel;
-import org.lorvik.engine.compute.MonotoneReader;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.SenderSet;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
-import org.lorvik.engine.graph.SectionTable;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.log.LogSegment;
-import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeAllocator;
-import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -36,7 +32,7 @@ import org.lorvik.engine.proto.ShardAssignment;
  * targets. Each way delivers the same improving messages, so the choice may depend on the
  * placement.
  */
-final class MonotoneExchange implements CandidateSource, AutoCloseable {
+final class MonotoneExchange implements AutoCloseable {
   // A table or a bitmap of the whole graph pays only in a shard with enough edges for its size.
   private static final int MAX_TABLE_VERTICES_PER_EDGE = 2;
   private static final int MAX_BITMAP_VERTICES_PER_EDGE = 8;
@@ -54,7 +50,6 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private final ExchangeContext context;
   private final int channelIndex;
   private final MonotoneChannel channel;
-
   private final boolean canBroadcast;
   private final int groupLength;
   private final CandidateTable table;
@@ -65,26 +60,21 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   private final MessageStream candidates;
   private final BitmapStream frontier;
   private final BitmapStream targets;
-  // Valid during a superstep.
-  private List<Part> receivedTargets = List.of();
-  private final ScratchBuffer frontierStorage = new ScratchBuffer();
-  private @Nullable FrontierBitmap receivedFrontier;
-
+  private final MonotoneInbox inbox;
   private boolean hasUnconsumedEncoding;
 
   MonotoneExchange(ExchangeContext context, BoundChannel boundChannel, ShardAssignment shard) {
     this.context = context;
     this.channelIndex = boundChannel.index();
     this.channel = Objects.requireNonNull(boundChannel.monotone());
-    int endPartition = shard.getFirstPartition() + shard.getPartitionCount();
-
-    long firstIndex = context.getFirstKeys(KeySpace.INDEX)[shard.getFirstPartition()];
-    long endIndex = context.getFirstKeys(KeySpace.INDEX)[endPartition];
-    SectionTable edges = context.graph.getAdjacencyTable(EdgeDirection.OUT);
+    PartitionRange range = PartitionRange.of(shard);
+    long firstIndex = context.getFirstKeys(KeySpace.INDEX)[range.first()];
+    long endIndex = context.getFirstKeys(KeySpace.INDEX)[range.end()];
     long edgeCount =
-        IntStream.range(shard.getFirstPartition(), endPartition)
-            .mapToLong(partition -> edges.getElementCount(SectionKind.TARGETS, partition))
-            .sum();
+        context
+            .graph
+            .getAdjacencyTable(EdgeDirection.OUT)
+            .sumElementCounts(SectionKind.TARGETS, range);
     long vertexCount = context.graph.getVertexCount();
     int threadCount = context.executor.getThreadCount();
     long tableBytes = vertexCount * (Long.SIZE + threadCount) / Byte.SIZE;
@@ -112,13 +102,14 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
             ? new CandidateTable(channel, 0, (int) vertexCount, true)
             : new CandidateTable(
                 channel, firstIndex, Math.toIntExact(endIndex - firstIndex), false);
+    this.inbox = new MonotoneInbox(context, channel, table);
     try {
       if (channel.hasReverseEdges() && canBroadcast) {
         frontier.allocateBitmaps();
       }
       if (channel.hasReverseEdges() && coversGraph) {
         targets.allocateBitmaps();
-        FrontierBitmap.clearBitmap(context, frontierStorage);
+        inbox.allocateFrontier();
       }
     } catch (RuntimeException exception) {
       close();
@@ -166,57 +157,20 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
 
   /** Starts a superstep, given its input by part type. */
   void receiveParts(Function<Part.Type, List<Part>> parts) {
-    List<Part> candidateParts = parts.apply(Part.Type.CANDIDATES);
-    List<Part> frontierParts = parts.apply(Part.Type.FRONTIER);
-    receivedTargets = parts.apply(Part.Type.TARGETS);
     hasUnconsumedEncoding = false;
-    receivedFrontier =
-        frontierParts.isEmpty()
-            ? null
-            : new FrontierBitmap(context, channel, frontierParts, frontierStorage);
-    context.executor.runLoop(
-        candidateParts.size(),
-        (threadIndex, index) -> {
-          CandidateBatch batch =
-              new CandidateBatch(
-                  channel, table, new MessageList(context.pool), context.scratches[threadIndex]);
-          batch.addMessages(
-              MessageList.decodeRun(
-                  candidateParts.get(index).data(), context.secondScratches[threadIndex]));
-          batch.flushCandidates();
-        });
+    inbox.receiveParts(parts);
   }
 
-  /** Returns false only if {@link #offerCandidates} would offer nothing. */
-  boolean mayHaveCandidates(PartitionTopology topology) {
-    long start = topology.getFirstVertexIndex();
-    return receivedFrontier != null
-        || !receivedTargets.isEmpty()
-        || table.mayHaveChanges(start, start + topology.getVertexCount());
-  }
-
-  @Override
-  public void offerCandidates(Partition partition, MonotoneReader reader, ScratchBuffer scratch) {
-    FrontierBitmap bitmap = receivedFrontier;
-    if (bitmap != null) {
-      CompilationBarrier.runSeparately(() -> bitmap.pullMessages(partition, reader, scratch));
-    }
-    if (!receivedTargets.isEmpty()) {
-      CompilationBarrier.runSeparately(
-          () ->
-              BitmapStream.offerParts(
-                  receivedTargets, partition.getTopology(), channel, reader, scratch));
-    }
-    long start = partition.getTopology().getFirstVertexIndex();
-    reader.offerMessages(
-        table.drainMessages(start, start + partition.getTopology().getVertexCount(), scratch));
+  /** Returns the source of a partition's messages, or null if it has none. */
+  @Nullable CandidateSource findCandidates(Partition partition) {
+    return inbox.mayHaveCandidates(partition.getTopology()) ? inbox : null;
   }
 
   @Override
   public void close() {
     frontier.close();
     targets.close();
-    frontierStorage.close();
+    inbox.close();
     table.close();
   }
 
@@ -235,7 +189,6 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
   }
 
   private void markTargets(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
-
     context.executor.runLoop(
         indexes.length,
         (threadIndex, position) -> {
@@ -275,14 +228,10 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
 
   private void encodeGroup(
       int threadIndex, int group, List<Partition> members, @Nullable LogSegment segment) {
-
-    // This list stays empty if the table covers the graph.
-    MessageList others =
-        table.coversGraph() ? new MessageList(context.pool) : candidates.getOwnList(group);
+    MessageList others = table.coversGraph() ? null : candidates.getOwnList(group);
     CandidateBatch batch =
         new CandidateBatch(channel, table, others, context.scratches[threadIndex]);
     for (Partition partition : members) {
-
       for (MessageRun senders :
           getSenders(partition).listSenders(context.secondScratches[threadIndex])) {
         channel.pushValues(partition.getTopology(), senders, batch);
@@ -290,7 +239,7 @@ final class MonotoneExchange implements CandidateSource, AutoCloseable {
     }
     batch.flushCandidates();
 
-    if (others.getCount() > 0) {
+    if (others != null && others.getCount() > 0) {
       context.sorters[threadIndex].sortMessages(
           others, (left, right) -> channel.toRank(left) <= channel.toRank(right) ? left : right);
       candidates.addList(group, others, segment);

@@ -7,7 +7,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 /** What one shard sends on one channel in parts of one type, in one delivery. */
 interface PartStream {
   /** Restores the messages that an earlier delivery logged in {@code segment}. */
-  void replayLists(LogSegment segment);
+  void restoreMessages(LogSegment segment);
 
   /** Adds the parts for {@code target}. */
   void planParts(ShardAssignment target, List<Part.Builder> parts);

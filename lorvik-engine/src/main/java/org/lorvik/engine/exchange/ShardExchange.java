@@ -2,6 +2,7 @@ package org.lorvik.engine.exchange;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -19,9 +20,9 @@ import org.lorvik.engine.proto.ShardAssignment;
 public final class ShardExchange implements AutoCloseable {
   private final ExchangeContext context;
 
-  private final List<ChannelExchange> channels = new ArrayList<>();
+  // By channel index. Only the channels with a layout have one.
+  private final Map<Integer, DenseExchange> denseExchanges = new LinkedHashMap<>();
   private final List<SparseExchange> sparseExchanges = new ArrayList<>();
-  private final List<DenseInbox> denseInboxes = new ArrayList<>();
   private ShardAssignment shard;
 
   /**
@@ -33,12 +34,10 @@ public final class ShardExchange implements AutoCloseable {
     this.shard = shard;
     try {
       for (BoundChannel channel : context.channels) {
-        channels.add(new ChannelExchange(context, channel, shard));
-        sparseExchanges.add(new SparseExchange(context, channel, shard));
-        DenseInbox inbox = channels.getLast().getDenseInbox();
-        if (inbox != null) {
-          denseInboxes.add(inbox);
+        if (channel.layoutKey() != null) {
+          denseExchanges.put(channel.index(), new DenseExchange(context, channel, shard));
         }
+        sparseExchanges.add(new SparseExchange(context, channel, shard));
       }
     } catch (RuntimeException exception) {
       close();
@@ -50,21 +49,22 @@ public final class ShardExchange implements AutoCloseable {
   public void addPartition(int partitionIndex, PartitionTopology topology) {
     // Channels with the same layout share one list of imports.
     Map<LayoutKey, long[]> imports = new HashMap<>();
-    for (DenseInbox inbox : denseInboxes) {
-      inbox.addPartition(
-          partitionIndex, imports.computeIfAbsent(inbox.getLayoutKey(), topology::decodeImports));
+    for (DenseExchange dense : denseExchanges.values()) {
+      dense.inbox.addPartition(
+          partitionIndex,
+          imports.computeIfAbsent(dense.inbox.getLayoutKey(), topology::decodeImports));
     }
   }
 
   /** Takes the identity of another shard with the same range, and drops undelivered input. */
   public void setShard(ShardAssignment newShard) {
     shard = newShard;
-    channels.forEach(ChannelExchange::clearHistory);
+    denseExchanges.values().forEach(DenseExchange::clearHistory);
     sparseExchanges.forEach(SparseExchange::resetState);
   }
 
   public void buildInboxes(ParallelExecutor executor) {
-    denseInboxes.forEach(inbox -> inbox.buildIndex(executor));
+    denseExchanges.values().forEach(dense -> dense.inbox.buildIndex(executor));
   }
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */
@@ -73,7 +73,9 @@ public final class ShardExchange implements AutoCloseable {
     for (ShardAssignment source : batch.rotateTargets(sources)) {
       batch.addTransfer(
           source,
-          denseInboxes.stream().flatMap(inbox -> inbox.planSubscription(source).stream()).toList());
+          denseExchanges.values().stream()
+              .flatMap(dense -> dense.inbox.planSubscription(source).stream())
+              .toList());
     }
     batch.sendParts();
   }
@@ -81,8 +83,7 @@ public final class ShardExchange implements AutoCloseable {
   /** Sends the current outboxes, and returns the number of bytes for other workers. */
   public long sendOutboxes(ExportRequest request) {
     encodeMessages(request);
-    return sendTransfers(
-        request.delivery(), (channel, batch) -> channel.sendOutboxes(request, batch));
+    return sendTransfers(request.delivery(), (dense, batch) -> dense.sendOutboxes(request, batch));
   }
 
   /**
@@ -91,8 +92,8 @@ public final class ShardExchange implements AutoCloseable {
    */
   public ExportPipeline openPipeline(ExportRequest request) {
     TransferBatch batch = new TransferBatch(context, shard, request.delivery().sink());
-    List<ExportVector.Export> exports = new ArrayList<>();
-    channels.forEach(channel -> channel.addExport(request, batch, exports));
+    List<ExportVector.Export> exports =
+        denseExchanges.values().stream().map(dense -> dense.createExport(request, batch)).toList();
     return new ExportPipeline(request, batch, exports, context.executor.getThreadCount());
   }
 
@@ -109,14 +110,13 @@ public final class ShardExchange implements AutoCloseable {
   public long resendOutboxes(Partition[] partitions, Delivery delivery, LogSegment segment) {
     sparseExchanges.forEach(
         sparse -> sparse.encodeOutboxes(partitions, delivery.denseChannels(), null));
-    return sendTransfers(
-        delivery, (channel, batch) -> channel.replaySegment(segment, delivery, batch));
+    return sendTransfers(delivery, (dense, batch) -> dense.replaySegment(segment, delivery, batch));
   }
 
   /** Sends an earlier superstep's outboxes from the log. */
   public void replayOutboxes(Delivery delivery, LogSegment segment) {
     sparseExchanges.forEach(sparse -> sparse.replayOutboxes(segment));
-    sendTransfers(delivery, (channel, batch) -> channel.replaySegment(segment, delivery, batch));
+    sendTransfers(delivery, (dense, batch) -> dense.replaySegment(segment, delivery, batch));
   }
 
   /**
@@ -125,9 +125,7 @@ public final class ShardExchange implements AutoCloseable {
    */
   public void receivePayloads(List<NativeBuffer> payloads) {
     List<Part> parts = payloads.stream().map(Part::parsePayload).toList();
-    for (ChannelExchange channel : channels) {
-      channel.receiveParts(parts);
-    }
+    denseExchanges.values().forEach(dense -> dense.receiveParts(parts));
     sparseExchanges.forEach(sparse -> sparse.receiveParts(parts));
     payloads.removeIf(
         payload -> {
@@ -141,16 +139,17 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Returns a partition's input on each channel, valid until {@link #clearInputs}. */
   public ChannelInput[] getInputs(int partitionIndex, Partition partition, long denseChannels) {
-    ChannelInput[] inputs = new ChannelInput[channels.size()];
-    for (int channel = 0; channel < inputs.length; channel++) {
-      inputs[channel] =
-          channels
-              .get(channel)
-              .getInput(
-                  partitionIndex,
-                  denseChannels,
-                  sparseExchanges.get(channel).collectRuns(partitionIndex, partition),
-                  sparseExchanges.get(channel).findCandidates(partition));
+    ChannelInput[] inputs = new ChannelInput[context.channels.size()];
+    for (BoundChannel channel : context.channels) {
+      DenseExchange dense =
+          channel.isDense(denseChannels) ? denseExchanges.get(channel.index()) : null;
+      SparseExchange sparse = sparseExchanges.get(channel.index());
+      inputs[channel.index()] =
+          new ChannelInput(
+              dense == null ? null : target -> dense.inbox.copyImports(partitionIndex, target),
+              dense == null ? null : dense.inbox.findChangedImports(partitionIndex),
+              sparse.collectRuns(partitionIndex, partition),
+              sparse.findCandidates(partition));
     }
     return inputs;
   }
@@ -164,7 +163,7 @@ public final class ShardExchange implements AutoCloseable {
 
   @Override
   public void close() {
-    channels.forEach(ChannelExchange::close);
+    denseExchanges.values().forEach(DenseExchange::close);
     sparseExchanges.forEach(SparseExchange::close);
   }
 
@@ -177,11 +176,9 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Sends the export slots, and then the encoded point-to-point messages. */
   private long sendTransfers(
-      Delivery delivery, BiConsumer<ChannelExchange, TransferBatch> sendSlots) {
+      Delivery delivery, BiConsumer<DenseExchange, TransferBatch> sendSlots) {
     TransferBatch batch = new TransferBatch(context, shard, delivery.sink());
-    for (ChannelExchange channel : channels) {
-      sendSlots.accept(channel, batch);
-    }
+    denseExchanges.values().forEach(dense -> sendSlots.accept(dense, batch));
     return sendMessages(delivery, batch);
   }
 

@@ -82,7 +82,7 @@ final class SparseExchange implements AutoCloseable {
   }
 
   void replayOutboxes(LogSegment segment) {
-    streams.forEach(stream -> stream.replayLists(segment));
+    streams.forEach(stream -> stream.restoreMessages(segment));
   }
 
   void planParts(ShardAssignment target, List<Part.Builder> parts) {
@@ -117,9 +117,7 @@ final class SparseExchange implements AutoCloseable {
    * Returns the source of a partition's other messages on a monotone channel, if it may have any.
    */
   @Nullable CandidateSource findCandidates(Partition partition) {
-    return monotone != null && monotone.mayHaveCandidates(partition.getTopology())
-        ? monotone
-        : null;
+    return monotone == null ? null : monotone.findCandidates(partition);
   }
 
   void clearInput(int partitionIndex) {

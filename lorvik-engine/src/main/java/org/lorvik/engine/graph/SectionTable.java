@@ -34,6 +34,10 @@ public final class SectionTable {
     return getColumn(kind).getElementCounts(partition);
   }
 
+  public long sumElementCounts(SectionKind kind, PartitionRange range) {
+    return range.streamPartitions().mapToLong(getColumn(kind)::getElementCounts).sum();
+  }
+
   public long getSectionBytes(SectionKind kind, int partition) {
     return getColumn(kind).getLengths(partition);
   }

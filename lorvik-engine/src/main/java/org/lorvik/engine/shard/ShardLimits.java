@@ -29,11 +29,7 @@ final class ShardLimits {
 
   static void checkCount(SectionTable table, SectionKind kind, String name, ShardAssignment shard) {
     PartitionRange range = PartitionRange.of(shard);
-    long count =
-        range
-            .streamPartitions()
-            .mapToLong(partition -> table.getElementCount(kind, partition))
-            .sum();
+    long count = table.sumElementCounts(kind, range);
     if (count >= Integer.MAX_VALUE) {
       throw new JobFailedException(
           ("one worker would load partitions %d to %d with %d %s, but the limit is %d;"

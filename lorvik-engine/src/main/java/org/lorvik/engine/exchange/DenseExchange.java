@@ -1,0 +1,80 @@
+package org.lorvik.engine.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** One shard's export vectors on one channel that has a layout, outgoing and incoming. */
+final class DenseExchange implements AutoCloseable {
+  final DenseInbox inbox;
+  private final BoundChannel channel;
+  private final ExportVector exportVector;
+
+  DenseExchange(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
+    this.channel = channel;
+    long importCount =
+        context
+            .graph
+            .getLayoutTable(channel.getLayoutKey())
+            .sumElementCounts(SectionKind.IMPORTS, PartitionRange.of(shard));
+    this.exportVector = new ExportVector(context, channel, shard);
+    try {
+      this.inbox = new DenseInbox(context, channel, shard.getPartitionCount(), importCount);
+    } catch (RuntimeException exception) {
+      exportVector.close();
+      throw exception;
+    }
+  }
+
+  /** Forgets the previous superstep's values, which differences refer to. */
+  void clearHistory() {
+    inbox.clearHistory();
+    exportVector.clearHistory();
+  }
+
+  /** Sends and logs the outboxes if they are dense. */
+  void sendOutboxes(ExportRequest request, TransferBatch batch) {
+    if (channel.isDense(request.delivery().denseChannels())) {
+      exportVector.sendOutboxes(request, findSubscribers(request.delivery(), batch), batch);
+    }
+  }
+
+  ExportVector.Export createExport(ExportRequest request, TransferBatch batch) {
+    return exportVector.createExport(request, findSubscribers(request.delivery(), batch), batch);
+  }
+
+  void replaySegment(LogSegment segment, Delivery delivery, TransferBatch batch) {
+    if (channel.isDense(delivery.denseChannels())) {
+      exportVector.replaySegment(segment, findSubscribers(delivery, batch), batch);
+    }
+  }
+
+  /** Stages this channel's slot values among {@code parts}. */
+  void receiveParts(List<Part> parts) {
+    inbox.receiveParts(
+        parts.stream()
+            .filter(part -> part.channel() == channel.index() && part.type().hasSlotValues())
+            .toList());
+  }
+
+  @Override
+  public void close() {
+    exportVector.close();
+    inbox.close();
+  }
+
+  private List<Subscriber> findSubscribers(Delivery delivery, TransferBatch batch) {
+    List<Subscriber> subscribers = new ArrayList<>();
+    for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
+      List<Part> parts = delivery.getSubscription(target, channel.index());
+      if (!parts.isEmpty()) {
+        subscribers.add(new Subscriber(target, parts, delivery.isOnSameHost().test(target)));
+      }
+    }
+    return subscribers;
+  }
+}

@@ -1,0 +1,90 @@
+package org.lorvik.engine.exchange;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.CandidateBatch;
+import org.lorvik.engine.compute.CandidateSource;
+import org.lorvik.engine.compute.CandidateTable;
+import org.lorvik.engine.compute.MonotoneChannel;
+import org.lorvik.engine.compute.MonotoneReader;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+/** One shard's incoming sendToNeighbors values on a monotone channel: candidates and bitmaps. */
+final class MonotoneInbox implements CandidateSource, AutoCloseable {
+  private final ExchangeContext context;
+  private final MonotoneChannel channel;
+  private final CandidateTable table;
+  private final ScratchBuffer frontierStorage = new ScratchBuffer();
+  // Valid during a superstep.
+  private List<Part> receivedTargets = List.of();
+  private @Nullable FrontierBitmap receivedFrontier;
+
+  /** The caller owns {@code table}, which also has the candidates that the shard sends itself. */
+  MonotoneInbox(ExchangeContext context, MonotoneChannel channel, CandidateTable table) {
+    this.context = context;
+    this.channel = channel;
+    this.table = table;
+  }
+
+  /** Allocates and touches the frontier bitmap, so that no superstep waits for its page faults. */
+  void allocateFrontier() {
+    FrontierBitmap.clearBitmap(context, frontierStorage);
+  }
+
+  /** Takes a superstep's input by part type. Its payloads must stay open during the superstep. */
+  void receiveParts(Function<Part.Type, List<Part>> parts) {
+    List<Part> candidateParts = parts.apply(Part.Type.CANDIDATES);
+    List<Part> frontierParts = parts.apply(Part.Type.FRONTIER);
+    receivedTargets = parts.apply(Part.Type.TARGETS);
+    receivedFrontier =
+        frontierParts.isEmpty()
+            ? null
+            : new FrontierBitmap(context, channel, frontierParts, frontierStorage);
+    context.executor.runLoop(
+        candidateParts.size(),
+        (threadIndex, index) -> {
+          CandidateBatch batch =
+              new CandidateBatch(
+                  channel, table, /* otherMessages= */ null, context.scratches[threadIndex]);
+          batch.addMessages(
+              MessageList.decodeRun(
+                  candidateParts.get(index).data(), context.secondScratches[threadIndex]));
+          batch.flushCandidates();
+        });
+  }
+
+  /** Returns false only if {@link #offerCandidates} would offer nothing. */
+  boolean mayHaveCandidates(PartitionTopology topology) {
+    long start = topology.getFirstVertexIndex();
+    return receivedFrontier != null
+        || !receivedTargets.isEmpty()
+        || table.mayHaveChanges(start, start + topology.getVertexCount());
+  }
+
+  @Override
+  public void offerCandidates(Partition partition, MonotoneReader reader, ScratchBuffer scratch) {
+    FrontierBitmap bitmap = receivedFrontier;
+    if (bitmap != null) {
+      CompilationBarrier.runSeparately(() -> bitmap.pullMessages(partition, reader, scratch));
+    }
+    if (!receivedTargets.isEmpty()) {
+      CompilationBarrier.runSeparately(
+          () ->
+              BitmapStream.offerParts(
+                  receivedTargets, partition.getTopology(), channel, reader, scratch));
+    }
+    long start = partition.getTopology().getFirstVertexIndex();
+    reader.offerMessages(
+        table.drainMessages(start, start + partition.getTopology().getVertexCount(), scratch));
+  }
+
+  @Override
+  public void close() {
+    frontierStorage.close();
+  }
+}
