@@ -10,7 +10,6 @@ import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.job.ParallelExecutor;
-import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CheckpointManifest;
@@ -21,25 +20,15 @@ import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.shard.LogSink;
+import org.lorvik.engine.shard.ShardResources;
 import org.lorvik.engine.shard.ShardSet;
+import org.lorvik.engine.shard.ShardSupersteps;
 
 /**
  * Workers with one shard each, whose operations run one after another. A worker's index is its
  * shard's id. With one thread, payloads arrive in the order in which they must be read.
  */
 final class InProcessCluster implements AutoCloseable {
-  /** Leaves the segments in memory. */
-  private static final LogSink MEMORY_LOG =
-      new LogSink() {
-        @Override
-        public void appendSegment(LogSegment segment) {}
-
-        @Override
-        public void releaseSegment(LogSegment segment) {
-          segment.releaseSegment();
-        }
-      };
-
   private final PreparedJob job;
   private final BufferPool pool = new BufferPool();
   private final ParallelExecutor executor = ParallelExecutor.create(1);
@@ -100,7 +89,7 @@ final class InProcessCluster implements AutoCloseable {
     CheckpointManifest.Builder manifest =
         CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
     for (ShardSet worker : workers) {
-      try (ShardSnapshot snapshot = worker.takeSnapshots(superstep).getFirst()) {
+      try (ShardSnapshot snapshot = worker.getSupersteps().takeSnapshots(superstep).getFirst()) {
         manifest.addAllBlocks(ShardSnapshot.writeFile(List.of(snapshot), job.storage(), request));
       }
       worker.releaseLog(superstep);
@@ -126,14 +115,15 @@ final class InProcessCluster implements AutoCloseable {
 
   private ShardSet createWorker() {
     return new ShardSet(
-        job.storage(),
-        job.storage()::readImmutableRange,
-        pool,
-        executor,
-        MEMORY_LOG,
-        () -> 0,
-        ReadRetryPolicy.NONE,
-        () -> false);
+        new ShardResources(
+            job.storage(),
+            job.storage()::readImmutableRange,
+            pool,
+            executor,
+            LogSink.IN_MEMORY,
+            () -> 0,
+            ReadRetryPolicy.NONE,
+            () -> false));
   }
 
   private void loadShard(int worker) throws IOException {
@@ -160,13 +150,17 @@ final class InProcessCluster implements AutoCloseable {
                 subscriptions.get(worker),
                 _ -> false,
                 (_, target, _, payload) -> getBuffers(inputs, target.getId()).add(payload));
-        workers.get(worker).deliverOutboxes(worker, previous.getSuperstep(), delivery);
+        workers
+            .get(worker)
+            .getSupersteps()
+            .deliverOutboxes(worker, previous.getSuperstep(), delivery);
       }
       List<ShardReport> reports = new ArrayList<>();
       for (ShardAssignment target : targets) {
         int id = target.getId();
-        workers.get(id).startSuperstep(id, previous, getBuffers(inputs, id), null);
-        reports.addAll(workers.get(id).continueSupersteps(List.of(id), () -> false));
+        ShardSupersteps supersteps = workers.get(id).getSupersteps();
+        supersteps.startSuperstep(id, previous, getBuffers(inputs, id), null);
+        reports.addAll(supersteps.continueSupersteps(List.of(id), () -> false));
       }
       return reports;
     } finally {

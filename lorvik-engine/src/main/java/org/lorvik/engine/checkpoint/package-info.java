@@ -1,4 +1,4 @@
-/** Checkpoint files: one per shard, with each partition's packed state. */
+/** Checkpoint files: one per worker, with each partition's packed state. */
 @NullMarked
 package org.lorvik.engine.checkpoint;
 

@@ -17,8 +17,7 @@ final class ImportList implements AutoCloseable {
 
   /** Takes {@code entries}, which has space for one int32 per slot. */
   ImportList(NativeBuffer entries, long[] slots, int windowBits, int windowCount) {
-    this.entries = entries;
-    windowStarts = new int[windowCount + 1];
+    this(entries, windowCount);
     int index = 0;
     for (int window = 0; window < windowCount; window++) {
       long firstSlot = (long) window << windowBits;
@@ -30,11 +29,16 @@ final class ImportList implements AutoCloseable {
     }
   }
 
+  private ImportList(NativeBuffer entries, int windowCount) {
+    this.entries = entries;
+    this.windowStarts = new int[windowCount + 1];
+  }
+
   /** Returns a list that already holds its inbox {@code indexes}. */
   static ImportList fromIndexes(int[] indexes) {
     NativeBuffer entries = NativeBuffer.allocate((long) indexes.length * Integer.BYTES);
     entries.getSegment().copyFrom(MemorySegment.ofArray(indexes));
-    return new ImportList(entries, new long[0], 0, 0);
+    return new ImportList(entries, /* windowCount= */ 0);
   }
 
   long getAddress() {

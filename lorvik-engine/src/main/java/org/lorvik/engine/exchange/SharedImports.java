@@ -46,7 +46,7 @@ final class SharedImports implements AutoCloseable {
 
   private SharedImports(ImportList[] lists, long[] isShared) {
     this.isShared = isShared;
-    this.entryCount = BitSet.valueOf(isShared).cardinality();
+    this.entryCount = Arrays.stream(isShared).mapToInt(Long::bitCount).sum();
     this.firstSteps = new int[lists.length + 1];
     this.gaps = new NativeBuffer[lists.length];
     for (int index = 0; index < lists.length; index++) {

@@ -12,7 +12,6 @@ import org.lorvik.engine.compute.PartitionRunner;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.ExchangeContext;
-import org.lorvik.engine.graph.SectionSource;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
@@ -30,6 +29,7 @@ final class JobContext implements AutoCloseable {
   final Storage storage;
   final BufferPool pool;
   final ParallelExecutor executor;
+  final LogSink logSink;
   final LongSupplier clock;
   final ReadRetryPolicy retryPolicy;
   final boolean keepsLog;
@@ -42,22 +42,14 @@ final class JobContext implements AutoCloseable {
   final ExchangeContext exchange;
   private final BooleanSupplier hasJobEnded;
 
-  JobContext(
-      Configure configuration,
-      Storage storage,
-      SectionSource sections,
-      BufferPool pool,
-      ParallelExecutor executor,
-      LongSupplier clock,
-      ReadRetryPolicy retryPolicy,
-      BooleanSupplier hasJobEnded)
-      throws IOException {
-    this.storage = storage;
-    this.pool = pool;
-    this.executor = executor;
-    this.clock = clock;
-    this.retryPolicy = retryPolicy;
-    this.hasJobEnded = hasJobEnded;
+  JobContext(Configure configuration, ShardResources resources) throws IOException {
+    this.storage = resources.storage();
+    this.pool = resources.pool();
+    this.executor = resources.executor();
+    this.logSink = resources.logSink();
+    this.clock = resources.clock();
+    this.retryPolicy = resources.retryPolicy();
+    this.hasJobEnded = resources.hasJobEnded();
     this.readConcurrency =
         GraphDescriptor.parseFrom(configuration.getGraphDescriptor()).getManifestsList().stream()
             .mapToInt(manifest -> storage.getRequestConcurrency(manifest.getDataDirectory()))
@@ -65,7 +57,8 @@ final class JobContext implements AutoCloseable {
             .orElseThrow();
     this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;
     this.run = configuration.getRun();
-    this.graph = StoredGraph.open(storage, sections, configuration.getGraphDescriptor());
+    this.graph =
+        StoredGraph.open(storage, resources.sections(), configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
     ProgramClass programClass = ProgramClass.load(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);

@@ -26,7 +26,6 @@ final class Shard implements AutoCloseable {
 
   private final JobContext context;
 
-  private final LogSink logSink;
   private final ShardPartitions contents;
   private final Partition[] partitions;
   private final ShardExchange exchange;
@@ -44,14 +43,12 @@ final class Shard implements AutoCloseable {
       ShardAssignment assignment,
       @Nullable CheckpointManifest checkpoint,
       ShardPartitions contents,
-      ShardExchange exchange,
-      LogSink logSink) {
+      ShardExchange exchange) {
     this.context = context;
     this.assignment = assignment;
-    this.logSink = logSink;
     this.contents = contents;
     this.partitions = contents.partitions;
-    this.sender = new ShardSender(context, assignment.getId(), exchange, partitions, logSink);
+    this.sender = new ShardSender(context, assignment.getId(), exchange, partitions);
     this.exchange = exchange;
     this.completedSuperstep = getRestoredSuperstep(checkpoint);
   }
@@ -69,7 +66,7 @@ final class Shard implements AutoCloseable {
   void rollBack(ShardAssignment newAssignment, @Nullable CheckpointManifest checkpoint) {
     closeStartedSuperstep();
     sender.close();
-    sender = new ShardSender(context, newAssignment.getId(), exchange, partitions, logSink);
+    sender = new ShardSender(context, newAssignment.getId(), exchange, partitions);
     assignment = newAssignment;
     exchange.setShard(newAssignment);
     reports.clear();

@@ -109,10 +109,10 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /** Runs the missing steps, and passes their results to a new shard. */
-  Shard finishShard(@Nullable CheckpointManifest checkpoint, LogSink logSink) {
+  Shard finishShard(@Nullable CheckpointManifest checkpoint) {
     buildExchange();
     readPartitions(context.openCheckpoint(checkpoint));
     isFinished = true;
-    return new Shard(context, assignment, checkpoint, partitions, getExchange(), logSink);
+    return new Shard(context, assignment, checkpoint, partitions, getExchange());
   }
 }

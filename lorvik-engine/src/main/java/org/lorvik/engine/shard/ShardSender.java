@@ -26,16 +26,11 @@ final class ShardSender implements AutoCloseable {
   private long networkBytes;
   private long logBytes;
 
-  ShardSender(
-      JobContext context,
-      int shardId,
-      ShardExchange exchange,
-      Partition[] partitions,
-      LogSink logSink) {
+  ShardSender(JobContext context, int shardId, ShardExchange exchange, Partition[] partitions) {
     this.context = context;
     this.exchange = exchange;
     this.partitions = partitions;
-    this.logSink = logSink;
+    this.logSink = context.logSink;
     this.log = new MessageLog(shardId);
   }
 

@@ -1,8 +1,6 @@
 package org.lorvik.engine.shard;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,75 +8,38 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.ReadRetryPolicy;
-import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.PartitionRange;
-import org.lorvik.engine.graph.SectionSource;
-import org.lorvik.engine.job.Failures;
-import org.lorvik.engine.job.ParallelExecutor;
-import org.lorvik.engine.memory.BufferPool;
-import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
-import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
-import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WriteOutput;
-import org.lorvik.storage.Storage;
 
 /**
- * One worker's shards of one job. Its operations block, and run one at a time.
- *
- * <p>A failed delivery or superstep leaves the shards unusable, so every later operation repeats
- * that failure. The other operations can be retried.
+ * Loads, keeps and drops one worker's shards of one job. Its operations block, run one at a time,
+ * and can be retried.
  */
 public final class ShardSet implements AutoCloseable {
-  private final Storage storage;
-  private final SectionSource sections;
-  private final BufferPool pool;
-  private final ParallelExecutor executor;
-  private final LogSink logSink;
-  private final LongSupplier clock;
-  private final ReadRetryPolicy retryPolicy;
-  private final BooleanSupplier isCancelled;
+  private final ShardResources resources;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
+  private final ShardSupersteps supersteps = new ShardSupersteps(shards);
   private volatile IntPredicate isAnnounced = _ -> true;
   private final Map<ShardAssignment, ShardLoad> preloads = new HashMap<>();
   private Map<Integer, ShardLoad> backgroundLoads = Map.of();
   private volatile @Nullable JobContext context;
-  private @Nullable RuntimeException permanentFailure;
 
-  /**
-   * Creates an empty set. {@code clock} gives nanoseconds. Long operations stop early once {@code
-   * isCancelled} is true.
-   */
-  public ShardSet(
-      Storage storage,
-      SectionSource sections,
-      BufferPool pool,
-      ParallelExecutor executor,
-      LogSink logSink,
-      LongSupplier clock,
-      ReadRetryPolicy retryPolicy,
-      BooleanSupplier isCancelled) {
-    this.storage = storage;
-    this.sections = sections;
-    this.pool = pool;
-    this.executor = executor;
-    this.logSink = logSink;
-    this.clock = clock;
-    this.retryPolicy = retryPolicy;
-    this.isCancelled = isCancelled;
+  public ShardSet(ShardResources resources) {
+    this.resources = resources;
+  }
+
+  public ShardSupersteps getSupersteps() {
+    return supersteps;
   }
 
   /**
@@ -133,15 +94,13 @@ public final class ShardSet implements AutoCloseable {
   /** Completes a background load whose steps have ended, unless its shard exists already. */
   public void finishLoad(int shardId, Configure configuration) {
     shards.computeIfAbsent(
-        shardId, id -> getBackgroundLoad(id).finishShard(getCheckpoint(configuration), logSink));
+        shardId, id -> getBackgroundLoad(id).finishShard(getCheckpoint(configuration)));
   }
 
   private void replaceShards(
       Configure configuration, List<ShardAssignment> ownShards, RetiredPartitions retired)
       throws IOException {
-    if (permanentFailure != null) {
-      throw permanentFailure;
-    }
+    supersteps.checkUsable();
     JobContext current = openContext(configuration);
     CheckpointManifest checkpoint = getCheckpoint(configuration);
 
@@ -174,7 +133,7 @@ public final class ShardSet implements AutoCloseable {
                 preloads.remove(assignment),
                 () -> new ShardLoad(current, assignment, () -> !isAnnounced.test(id)))) {
           load.takePartitions(retired, checkpoint);
-          shards.put(id, load.finishShard(checkpoint, logSink));
+          shards.put(id, load.finishShard(checkpoint));
         }
       }
     }
@@ -195,77 +154,6 @@ public final class ShardSet implements AutoCloseable {
     } else {
       getBackgroundLoad(shardId).getExchange().sendSubscriptions(sources, sink);
     }
-  }
-
-  /** Sends a shard's outboxes of {@code superstep}, from memory or from its log. */
-  public void deliverOutboxes(int shardId, int superstep, Delivery delivery) {
-    runIrreversible(
-        () -> {
-          getShard(shardId).deliverOutboxes(superstep, delivery);
-          return true;
-        });
-  }
-
-  /**
-   * Starts a shard's next superstep on its whole input, given in source partition order.
-   *
-   * @param nextDelivery where the new outboxes go, if that is known; see {@link #hasSentEarly}
-   */
-  public void startSuperstep(
-      int shardId,
-      @Nullable SuperstepRecord previous,
-      List<NativeBuffer> payloads,
-      @Nullable Delivery nextDelivery) {
-    runIrreversible(
-        () -> {
-          getShard(shardId).startSuperstep(previous, payloads, nextDelivery);
-          return true;
-        });
-  }
-
-  /**
-   * Computes the started supersteps of {@code shardIds} in order, until {@code shouldSuspend} is
-   * true, and returns the reports of those that completed.
-   */
-  public List<ShardReport> continueSupersteps(
-      Collection<Integer> shardIds, BooleanSupplier shouldSuspend) {
-    return runIrreversible(
-        () ->
-            shardIds.stream()
-                .map(id -> getShard(id).continueSuperstep(shouldSuspend))
-                .takeWhile(Objects::nonNull)
-                .toList());
-  }
-
-  /** Returns, by shard id, each superstep that has started and not completed. */
-  public Map<Integer, Integer> getStartedSupersteps() {
-    Map<Integer, Integer> supersteps = new HashMap<>();
-    shards.forEach(
-        (id, shard) ->
-            shard.getStartedSuperstep().ifPresent(superstep -> supersteps.put(id, superstep)));
-    return supersteps;
-  }
-
-  /** Returns whether a shard's last superstep has made its {@code nextDelivery}. */
-  public boolean hasSentEarly(int shardId) {
-    return getShard(shardId).hasSentEarly();
-  }
-
-  /** Copies each shard's state. The caller closes the snapshots. */
-  public List<ShardSnapshot> takeSnapshots(int superstep) {
-    runIrreversible(
-        () -> {
-          shards.values().forEach(shard -> shard.prepareCheckpoint(superstep));
-          return true;
-        });
-    List<ShardSnapshot> snapshots = new ArrayList<>();
-    try {
-      shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot()));
-    } catch (RuntimeException exception) {
-      snapshots.forEach(ShardSnapshot::close);
-      throw exception;
-    }
-    return snapshots;
   }
 
   /** Drops the log segments below a committed checkpoint. */
@@ -291,9 +179,7 @@ public final class ShardSet implements AutoCloseable {
 
   private JobContext openContext(Configure configuration) throws IOException {
     if (context == null) {
-      context =
-          new JobContext(
-              configuration, storage, sections, pool, executor, clock, retryPolicy, isCancelled);
+      context = new JobContext(configuration, resources);
     }
     return context;
   }
@@ -327,22 +213,5 @@ public final class ShardSet implements AutoCloseable {
 
   private Shard getShard(int id) {
     return Objects.requireNonNull(shards.get(id));
-  }
-
-  private <T> T runIrreversible(Supplier<T> operation) {
-    if (permanentFailure == null) {
-      try {
-        return operation.get();
-      } catch (RuntimeException | Error throwable) {
-        Failure failure = Failures.classifyFailure(throwable);
-        boolean keepsKind =
-            failure.getKind() == Failure.Kind.JOB_FAILED
-                || failure.getKind() == Failure.Kind.MEMORY_LIMIT;
-        permanentFailure =
-            Failures.reclassifyFailure(
-                failure, keepsKind ? failure.getKind() : Failure.Kind.WORKER_FAULT);
-      }
-    }
-    throw permanentFailure;
   }
 }

@@ -81,7 +81,7 @@ final class RetainedParts {
             });
   }
 
-  /** Reads and frees an entry of the subscription round if it is a listing, and returns whether. */
+  /** Returns whether an entry of the subscription round is a listing, which it reads and frees. */
   boolean readListing(BundleEntry entry) {
     NativeBuffer payload = Objects.requireNonNull(entry.payload());
     List<InboxRange> ranges = InboxRange.decodeRanges(payload);

@@ -17,6 +17,7 @@ import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.shard.ShardSupersteps;
 
 /**
  * One worker's part of one superstep, the same in normal execution and in redo: every shard
@@ -36,6 +37,7 @@ final class SuperstepRun {
       Round round) {}
 
   private final WorkerJob job;
+  private final ShardSupersteps supersteps;
   private final EpochPeers peers;
   private final int superstep;
   private final @Nullable SuperstepRecord previous;
@@ -52,6 +54,7 @@ final class SuperstepRun {
   SuperstepRun(
       WorkerJob job, EpochPeers peers, RunSuperstep command, @Nullable SuperstepRun lastRun) {
     this.job = job;
+    this.supersteps = job.shards.getSupersteps();
     this.peers = peers;
     this.superstep = command.getSuperstep();
     this.previous = command.hasPrevious() ? command.getPrevious() : null;
@@ -122,7 +125,7 @@ final class SuperstepRun {
     return () -> {
       try (output) {
         deliveries.forEach(
-            (id, delivery) -> job.shards.deliverOutboxes(id, superstep - 1, delivery));
+            (id, delivery) -> supersteps.deliverOutboxes(id, superstep - 1, delivery));
         output.sendBundles(shards.stream().filter(participants.ownSenders()::contains).toList());
       }
       return true;
@@ -161,13 +164,13 @@ final class SuperstepRun {
     return () -> {
       try (nextOutput) {
         inputs.forEach(
-            (id, input) -> job.shards.startSuperstep(id, previous, input, nextDeliveries.get(id)));
+            (id, input) -> supersteps.startSuperstep(id, previous, input, nextDeliveries.get(id)));
         // Only the first step of a later epoch can be waiting.
         List<ShardReport> reports =
-            job.shards.continueSupersteps(inputs.keySet(), job::hasWaitingStep);
+            supersteps.continueSupersteps(inputs.keySet(), job::hasWaitingStep);
         getOwnTargets().stream()
             .limit(reports.size())
-            .filter(shard -> job.shards.hasSentEarly(shard.getId()))
+            .filter(shard -> supersteps.hasSentEarly(shard.getId()))
             .forEach(earlySenders::add);
         nextOutput.sendBundles(earlySenders);
         return reports;

@@ -48,7 +48,7 @@ final class SuspendedSupersteps {
             .toList();
     isComputing = true;
     job.runOnShards(
-        () -> job.shards.continueSupersteps(shardIds, job::hasWaitingStep),
+        () -> job.shards.getSupersteps().continueSupersteps(shardIds, job::hasWaitingStep),
         reports -> {
           isComputing = false;
           if (!reports.isEmpty()) {

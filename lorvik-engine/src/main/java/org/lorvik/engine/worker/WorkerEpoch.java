@@ -101,7 +101,7 @@ final class WorkerEpoch {
             output.sendBundles(peers.getOwnShards());
           }
           job.copyStandbyShards(configuration);
-          startedSupersteps.putAll(job.shards.getStartedSupersteps());
+          startedSupersteps.putAll(job.shards.getSupersteps().getStartedSupersteps());
           return reports;
         },
         reports -> {
@@ -229,7 +229,7 @@ final class WorkerEpoch {
 
   private void takeCheckpoint(TakeCheckpoint request) {
     steps.runStep(
-        () -> job.shards.takeSnapshots(request.getSuperstep()),
+        () -> job.shards.getSupersteps().takeSnapshots(request.getSuperstep()),
         snapshots -> uploadCheckpoint(request, snapshots, 1));
   }
 

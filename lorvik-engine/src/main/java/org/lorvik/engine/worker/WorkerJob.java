@@ -20,6 +20,7 @@ import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.ShardResources;
 import org.lorvik.engine.shard.ShardSet;
 import org.lorvik.engine.shard.StandbyCopies;
 
@@ -53,14 +54,15 @@ final class WorkerJob {
     this.standbyCopies = new StandbyCopies(resources.storage(), resources.logDisk());
     this.shards =
         new ShardSet(
-            resources.storage(),
-            standbyCopies,
-            resources.pool(),
-            resources.executor(),
-            logWriter,
-            channel.scheduler::getMonotonicNanos,
-            this::awaitReadRetry,
-            channel::isClosed);
+            new ShardResources(
+                resources.storage(),
+                standbyCopies,
+                resources.pool(),
+                resources.executor(),
+                logWriter,
+                channel.scheduler::getMonotonicNanos,
+                this::awaitReadRetry,
+                channel::isClosed));
   }
 
   /** Ends the process for a failure of work that cannot fail. */

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -17,21 +15,14 @@ import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.Failures;
-import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.ParallelExecutor;
-import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.preparation.GraphPreparation;
-import org.lorvik.engine.preparation.SequentialStageDriver;
 import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Failure;
-import org.lorvik.engine.proto.InputSpec;
-import org.lorvik.engine.proto.JobSpec;
-import org.lorvik.engine.proto.RunSpec;
-import org.lorvik.engine.proto.StagePlan;
 import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.engine.shard.PathGraphs;
 import org.lorvik.storage.InMemoryStorage;
 
 class CheckpointFileTest {
@@ -45,34 +36,7 @@ class CheckpointFileTest {
 
   CheckpointFileTest() throws IOException {
     schema.addLongProperty("value");
-    storage.writeFile(
-        "mem:/edges.txt",
-        IntStream.range(0, 200)
-            .mapToObj(id -> id + " " + (id + 1) + "\n")
-            .collect(Collectors.joining())
-            .getBytes(StandardCharsets.UTF_8));
-    JobSpec spec =
-        JobSpec.newBuilder()
-            .setOutputLocation("mem:/output")
-            .setRun(
-                RunSpec.newBuilder()
-                    .setInput(
-                        InputSpec.newBuilder().setLocation("mem:/edges.txt").setPartitionCount(3)))
-            .build();
-    TaskContext context =
-        new TaskContext(
-            storage,
-            spec,
-            schema.getRequirements(),
-            JobLocations.forJob("mem:/cluster", "job", "mem:/output"),
-            "attempt",
-            1,
-            1 << 20,
-            1 << 30,
-            () -> false);
-    StagePlan plan =
-        new SequentialStageDriver(new GraphPreparation(), Runnable::run).runStages(context);
-    graph = StoredGraph.open(storage, plan.getGraph().getGraphDescriptor());
+    graph = StoredGraph.open(storage, PathGraphs.importGraph(storage, 3));
   }
 
   @Property(tries = 300, seed = "1")

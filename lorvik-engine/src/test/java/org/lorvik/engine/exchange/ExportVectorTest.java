@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -67,7 +66,7 @@ class ExportVectorTest {
       for (int superstep = 0; superstep < 4; superstep++) {
         long[] expected = random.longs(slotCount).map(bits -> bits >> random.nextInt(64)).toArray();
         values.getSegment().copyFrom(MemorySegment.ofArray(expected));
-        List<NativeBuffer> payloads = Collections.synchronizedList(new ArrayList<>());
+        List<NativeBuffer> payloads = new ArrayList<>();
         for (int source = 0; source < SOURCE_COUNT; source++) {
           ShardAssignment shard =
               ShardAssignment.newBuilder()
@@ -77,8 +76,7 @@ class ExportVectorTest {
           Part.Type type =
               superstep == 0 || random.nextInt(3) == 0 ? Part.Type.VALUES : Part.Type.DIFFERENCES;
           LogSegment segment = logValues(graph.getFirstSlots(key), shard, type, values, previous);
-          replaySegment(context, shard, segment, inbox, payloads);
-          segment.releaseSegment();
+          payloads.addAll(SlotSpaces.replaySegment(context, shard, segment, inbox));
         }
         inbox.receiveParts(payloads.stream().map(Part::parsePayload).toList());
         payloads.forEach(NativeBuffer::close);
@@ -119,24 +117,5 @@ class ExportVectorTest {
       }
     }
     return segment;
-  }
-
-  private static void replaySegment(
-      ExchangeContext context,
-      ShardAssignment shard,
-      LogSegment segment,
-      DenseInbox inbox,
-      List<NativeBuffer> payloads) {
-    List<NativeBuffer> subscription =
-        inbox.planSubscription(shard).stream().map(Part.Builder::buildPayload).toList();
-    List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
-    try (ExportVector vector = new ExportVector(context, context.channels.getFirst(), shard)) {
-      vector.replaySegment(
-          segment,
-          List.of(new Subscriber(shard, parts, false)),
-          new TransferBatch(context, shard, (_, _, _, payload) -> payloads.add(payload)));
-    } finally {
-      subscription.forEach(NativeBuffer::close);
-    }
   }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -90,7 +89,7 @@ class LargeSlotTest {
 
   /** Logs each slot's global number as its value, and returns the payloads for {@code inbox}. */
   private List<NativeBuffer> replaySource(
-      ExchangeContext context, DenseInbox inbox, int partition, long firstSlot) throws IOException {
+      ExchangeContext context, DenseInbox inbox, int partition, long firstSlot) {
     BoundChannel channel = context.channels.getFirst();
     NativeBuffer chunk = pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(SOURCE_SLOT_COUNT));
     try (NativeBuffer values = NativeBuffer.allocateLongs(SOURCE_SLOT_COUNT, 0)) {
@@ -105,19 +104,6 @@ class LargeSlotTest {
 
     ShardAssignment shard =
         ShardAssignment.newBuilder().setFirstPartition(partition).setPartitionCount(1).build();
-    List<NativeBuffer> subscription =
-        inbox.planSubscription(shard).stream().map(Part.Builder::buildPayload).toList();
-    List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
-    try (ExportVector vector = new ExportVector(context, channel, shard)) {
-      List<NativeBuffer> payloads = Collections.synchronizedList(new ArrayList<>());
-      vector.replaySegment(
-          segment,
-          List.of(new Subscriber(shard, parts, false)),
-          new TransferBatch(context, shard, (_, _, _, payload) -> payloads.add(payload)));
-      return payloads;
-    } finally {
-      subscription.forEach(NativeBuffer::close);
-      segment.releaseSegment();
-    }
+    return SlotSpaces.replaySegment(context, shard, segment, inbox);
   }
 }

@@ -1,15 +1,20 @@
 package org.lorvik.engine.exchange;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
@@ -34,6 +39,28 @@ final class SlotSpaces {
                     storage, StoredGraph.getLayoutName(key), slotCounts, SectionKind.EXPORTS))
             .build();
     return StoredGraph.open(storage, descriptor.toByteString());
+  }
+
+  /**
+   * Returns the payloads that {@code source} replays for {@code inbox}, and releases {@code
+   * segment}.
+   */
+  static List<NativeBuffer> replaySegment(
+      ExchangeContext context, ShardAssignment source, LogSegment segment, DenseInbox inbox) {
+    List<NativeBuffer> subscription =
+        inbox.planSubscription(source).stream().map(Part.Builder::buildPayload).toList();
+    List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
+    try (ExportVector vector = new ExportVector(context, context.channels.getFirst(), source)) {
+      List<NativeBuffer> payloads = Collections.synchronizedList(new ArrayList<>());
+      vector.replaySegment(
+          segment,
+          List.of(new Subscriber(source, parts, false)),
+          new TransferBatch(context, source, (_, _, _, payload) -> payloads.add(payload)));
+      return payloads;
+    } finally {
+      subscription.forEach(NativeBuffer::close);
+      segment.releaseSegment();
+    }
   }
 
   private static ManifestReference writeManifest(

@@ -1,0 +1,133 @@
+package org.lorvik.engine.shard;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.SuperstepRecord;
+
+/**
+ * The deliveries, supersteps and snapshots of a {@link ShardSet}'s shards. They block, and run one
+ * at a time like its other operations.
+ *
+ * <p>A failed delivery or superstep leaves the shards unusable, so every later one repeats that
+ * failure, and so does every later configuration.
+ */
+public final class ShardSupersteps {
+  private final Map<Integer, Shard> shards;
+  private @Nullable RuntimeException permanentFailure;
+
+  /** {@code shards} is a view of the loaded shards by id. */
+  ShardSupersteps(Map<Integer, Shard> shards) {
+    this.shards = shards;
+  }
+
+  /** Sends a shard's outboxes of {@code superstep}, from memory or from its log. */
+  public void deliverOutboxes(int shardId, int superstep, Delivery delivery) {
+    runIrreversible(
+        () -> {
+          getShard(shardId).deliverOutboxes(superstep, delivery);
+          return true;
+        });
+  }
+
+  /**
+   * Starts a shard's next superstep on its whole input, given in source partition order.
+   *
+   * @param nextDelivery where the new outboxes go, if that is known; see {@link #hasSentEarly}
+   */
+  public void startSuperstep(
+      int shardId,
+      @Nullable SuperstepRecord previous,
+      List<NativeBuffer> payloads,
+      @Nullable Delivery nextDelivery) {
+    runIrreversible(
+        () -> {
+          getShard(shardId).startSuperstep(previous, payloads, nextDelivery);
+          return true;
+        });
+  }
+
+  /**
+   * Computes the started supersteps of {@code shardIds} in order, until {@code shouldSuspend} is
+   * true, and returns the reports of those that completed.
+   */
+  public List<ShardReport> continueSupersteps(
+      Collection<Integer> shardIds, BooleanSupplier shouldSuspend) {
+    return runIrreversible(
+        () ->
+            shardIds.stream()
+                .map(id -> getShard(id).continueSuperstep(shouldSuspend))
+                .takeWhile(Objects::nonNull)
+                .toList());
+  }
+
+  /** Returns, by shard id, each superstep that has started and not completed. */
+  public Map<Integer, Integer> getStartedSupersteps() {
+    Map<Integer, Integer> supersteps = new HashMap<>();
+    shards.forEach(
+        (id, shard) ->
+            shard.getStartedSuperstep().ifPresent(superstep -> supersteps.put(id, superstep)));
+    return supersteps;
+  }
+
+  /** Returns whether a shard's last superstep has made its {@code nextDelivery}. */
+  public boolean hasSentEarly(int shardId) {
+    return getShard(shardId).hasSentEarly();
+  }
+
+  /** Copies each shard's state. The caller closes the snapshots. */
+  public List<ShardSnapshot> takeSnapshots(int superstep) {
+    runIrreversible(
+        () -> {
+          shards.values().forEach(shard -> shard.prepareCheckpoint(superstep));
+          return true;
+        });
+    List<ShardSnapshot> snapshots = new ArrayList<>();
+    try {
+      shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot()));
+    } catch (RuntimeException exception) {
+      snapshots.forEach(ShardSnapshot::close);
+      throw exception;
+    }
+    return snapshots;
+  }
+
+  /** Throws the failure of an earlier delivery or superstep, if there was one. */
+  void checkUsable() {
+    if (permanentFailure != null) {
+      throw permanentFailure;
+    }
+  }
+
+  private Shard getShard(int id) {
+    return Objects.requireNonNull(shards.get(id));
+  }
+
+  private <T> T runIrreversible(Supplier<T> operation) {
+    checkUsable();
+    try {
+      return operation.get();
+    } catch (RuntimeException | Error throwable) {
+      Failure failure = Failures.classifyFailure(throwable);
+      boolean keepsKind =
+          failure.getKind() == Failure.Kind.JOB_FAILED
+              || failure.getKind() == Failure.Kind.MEMORY_LIMIT;
+      permanentFailure =
+          Failures.reclassifyFailure(
+              failure, keepsKind ? failure.getKind() : Failure.Kind.WORKER_FAULT);
+      throw permanentFailure;
+    }
+  }
+}
