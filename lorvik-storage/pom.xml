@@ -127,7 +127,6 @@
         <dependency>
           <groupId>org.slf4j</groupId>
           <artifactId>slf4j-simple</artifactId>
-          <version>2.0.17</version>
           <scope>test</scope>
         </dependency>
       </dependencies>
