@@ -2,15 +2,17 @@ package org.lorvik.cli;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.cli.cluster.WorkerResources;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.ClusterAddresses;
 import org.lorvik.engine.process.WorkerOptions;
 import org.lorvik.engine.process.WorkerProcess;
@@ -45,8 +47,8 @@ final class WorkerCommand implements Callable<Integer> {
       names = "--host",
       paramLabel = "HOST",
       description =
-          "The address at which other workers reach it. Default: the one that routes to the first"
-              + " coordinator.")
+          "The address at which other workers reach it. Default: the one that routes to the"
+              + " coordinators.")
   private @Nullable String advertisedHost;
 
   @Option(
@@ -70,8 +72,7 @@ final class WorkerCommand implements Callable<Integer> {
     Path directory = Files.createDirectories(dataDirectory).toRealPath();
     WorkerResources resources =
         requestedResources.getResources().withFallback(WorkerResources.computeShare(1, directory));
-    String host =
-        advertisedHost != null ? advertisedHost : findLocalAddress(file.coordinators().getFirst());
+    String host = advertisedHost != null ? advertisedHost : findLocalAddress(file.coordinators());
     var options =
         new WorkerOptions(
             id != null ? id : "%s-%08x".formatted(host, directory.toString().hashCode()),
@@ -90,13 +91,18 @@ final class WorkerCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Connecting a datagram socket selects a route and sends nothing. */
-  private static String findLocalAddress(ClusterFile.Coordinator coordinator) throws IOException {
-    try (DatagramSocket socket = new DatagramSocket()) {
-      socket.connect(
-          new InetSocketAddress(
-              InetAddress.getByName(coordinator.host()), coordinator.workerPort()));
-      return socket.getLocalAddress().getHostAddress();
+  /** Returns the address that routes to the first coordinator that has an address and a route. */
+  static String findLocalAddress(List<ClusterFile.Coordinator> coordinators) {
+    List<String> failures = new ArrayList<>();
+    for (ClusterFile.Coordinator coordinator : coordinators) {
+      // Connecting a datagram socket selects a route and sends nothing.
+      try (DatagramSocket socket = new DatagramSocket()) {
+        socket.connect(new InetSocketAddress(coordinator.host(), coordinator.workerPort()));
+        return socket.getLocalAddress().getHostAddress();
+      } catch (IOException exception) {
+        failures.add(coordinator.host() + ": " + exception.getMessage());
+      }
     }
+    throw new LorvikException("no route to a coordinator (" + String.join("; ", failures) + ")");
   }
 }
