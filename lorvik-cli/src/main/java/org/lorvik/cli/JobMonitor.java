@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.client.EventPage;
 import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobState;
@@ -30,11 +31,9 @@ final class JobMonitor {
   private JobMonitor() {}
 
   /** Follows the job, and prints its summary or throws its failure. */
-  static JobStatus awaitCompletion(LorvikClient client, String jobId, Consumer<JobEvent> listener)
+  static void awaitCompletion(LorvikClient client, String jobId, Consumer<JobEvent> listener)
       throws InterruptedException {
-    JobStatus status = followJob(client, jobId, listener);
-    reportOutcome(status);
-    return status;
+    reportOutcome(followJob(client, jobId, listener));
   }
 
   /** Returns the job's final status, without partitions. */
@@ -54,7 +53,7 @@ final class JobMonitor {
           listener.accept(event);
         }
         if (progress.getState() == JobState.LOADING) {
-          progress.setStage(client.getJobOverview(jobId).stage());
+          progress.setStage(findStage(client, jobId));
         }
         if (!page.ended()) {
           monitor.showProgress(progress);
@@ -84,6 +83,16 @@ final class JobMonitor {
 
   static void printNotice(String notice) {
     System.err.println(IS_TERMINAL ? ERASE_LINE + notice : notice);
+  }
+
+  /** Returns null in an outage, so that the longer timeout of the next event request applies. */
+  private static JobStatus.@Nullable Stage findStage(LorvikClient client, String jobId)
+      throws InterruptedException {
+    try {
+      return client.getJobOverview(jobId).stage();
+    } catch (LorvikException exception) {
+      return null;
+    }
   }
 
   private void showProgress(JobProgress progress) {
