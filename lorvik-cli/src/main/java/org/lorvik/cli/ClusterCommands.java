@@ -3,22 +3,16 @@ package org.lorvik.cli;
 import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.cli.cluster.ClusterDirectory;
-import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.cli.cluster.ClusterSettings;
 import org.lorvik.cli.cluster.LocalCluster;
 import org.lorvik.cli.cluster.TemporaryCluster;
-import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.Json;
-import org.lorvik.client.LorvikException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,13 +22,14 @@ import picocli.CommandLine.Parameters;
     name = "cluster",
     description = "Starts, inspects, resizes and stops clusters.",
     subcommands = {
+      ClusterInitCommand.class,
       AccessCommands.Dashboard.class,
       AccessCommands.Token.class,
       AccessCommands.Certificate.class
     },
     synopsisSubcommandLabel = "COMMAND")
 final class ClusterCommands {
-  private static final String TLS_HELP = "Encrypt every connection, including the HTTP API.";
+  static final String TLS_HELP = "Encrypt every connection, including the HTTP API.";
 
   @Command(
       name = "start",
@@ -143,62 +138,6 @@ final class ClusterCommands {
     int count = new LocalCluster(ClusterDirectory.findExisting(cluster.path)).stopCluster();
     System.err.println(
         count == 0 ? "The cluster is not running" : "Stopped " + count + " processes");
-  }
-
-  @Command(
-      name = "init",
-      description =
-          "Writes a cluster file with a new secret, for 'coordinator' and 'worker' on any"
-              + " machines.",
-      footer =
-          "%nExample:%n  lorvik cluster init --file cluster.json --hosts host1,host2,host3"
-              + " --storage /mnt/shared/lorvik")
-  void writeClusterFile(
-      @Option(
-              names = "--file",
-              required = true,
-              paramLabel = "FILE",
-              description = "The file to create, with mode 600.")
-          Path file,
-      @Option(
-              names = "--hosts",
-              required = true,
-              split = ",",
-              paramLabel = "HOST",
-              description = "The hosts of coordinators c0, c1, ...: 1, 3 or 5 of them.")
-          List<String> hosts,
-      @Option(
-              names = "--storage",
-              required = true,
-              paramLabel = "URI",
-              converter = Converters.Location.class,
-              description = "Durable storage that every machine reaches.")
-          String storage,
-      @Option(
-              names = "--base-port",
-              paramLabel = "PORT",
-              defaultValue = "7400",
-              converter = Converters.Port.class,
-              description =
-                  "The first of a coordinator's 3 ports: HTTP, workers, Raft. Default:"
-                      + " ${DEFAULT-VALUE}.")
-          int basePort,
-      @Option(names = "--tls", description = TLS_HELP) boolean usesTls)
-      throws IOException {
-    checkUsage(
-        Set.of(1, 3, 5).contains(hosts.size()) && !hosts.contains(""),
-        "--hosts must name 1, 3 or 5 hosts, but is " + hosts);
-    if (Files.exists(file)) {
-      throw new LorvikException(file + " exists; replacing it would discard its secret");
-    }
-    List<ClusterFile.Coordinator> coordinators = new ArrayList<>();
-    for (int index = 0; index < hosts.size(); index++) {
-      String host = hosts.get(index);
-      int port = basePort + 3 * Collections.frequency(hosts.subList(0, index), host);
-      coordinators.add(new ClusterFile.Coordinator("c" + index, host, port + 1, port + 2, port));
-    }
-    ClusterFiles.writeDocument(file, ClusterFiles.createCluster(storage, coordinators, usesTls));
-    System.err.println("Wrote " + file);
   }
 
   @Command(

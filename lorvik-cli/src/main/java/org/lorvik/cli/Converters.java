@@ -1,8 +1,10 @@
 package org.lorvik.cli;
 
+import java.net.InetAddress;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.lorvik.client.ClusterFile;
 import org.lorvik.storage.Locations;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -32,10 +34,24 @@ final class Converters {
     }
   }
 
+  static final class Host implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      try {
+        if (!text.matches("[\\w.-]+")) {
+          var _ = InetAddress.ofLiteral(text);
+        }
+        return text;
+      } catch (IllegalArgumentException exception) {
+        throw new TypeConversionException("'" + text + "' is not a host name or an IP address");
+      }
+    }
+  }
+
   static final class Port implements ITypeConverter<Integer> {
     @Override
     public Integer convert(String text) {
-      return (int) parseInteger(text, 1, 65535);
+      return (int) parseInteger(text, 1, ClusterFile.MAX_PORT);
     }
   }
 

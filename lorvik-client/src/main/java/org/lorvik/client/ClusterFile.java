@@ -19,6 +19,7 @@ import org.lorvik.client.tls.HttpTls;
 public record ClusterFile(
     int formatVersion, String secret, String storage, List<Coordinator> coordinators, boolean tls) {
   public static final int FORMAT_VERSION = 1;
+  public static final int MAX_PORT = 65_535;
 
   /** The file's name inside a cluster directory. */
   public static final String FILE_NAME = "cluster.json";
@@ -29,9 +30,10 @@ public record ClusterFile(
       Objects.requireNonNull(id, "a coordinator has no id");
       Objects.requireNonNull(host, "a coordinator has no host");
       for (int port : new int[] {workerPort, raftPort, httpPort}) {
-        if (port < 1 || port > 65535) {
+        if (port < 1 || port > MAX_PORT) {
           throw new IllegalArgumentException(
-              "the ports of coordinator " + id + " must be from 1 to 65535, but one is " + port);
+              "the ports of coordinator %s must be from 1 to %d, but one is %d"
+                  .formatted(id, MAX_PORT, port));
         }
       }
     }

@@ -79,10 +79,9 @@ public record ClusterDirectory(Path root) {
   private record ProcessRecord(String directory, ProcessIdentity process) {}
 
   void recordProcess(String id, ProcessIdentity process) throws IOException {
-    ClusterFiles.writeDocument(
+    ClusterFiles.replaceFile(
         getRunDirectory().resolve(id + RECORD_SUFFIX),
-        new ProcessRecord(root.toRealPath().toString(), process),
-        StandardOpenOption.WRITE);
+        new ProcessRecord(root.toRealPath().toString(), process));
   }
 
   /** Returns the ids of all processes that were ever started here, coordinators first. */

@@ -2,7 +2,9 @@ package org.lorvik.cli.cluster;
 
 import com.google.gson.JsonParseException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -15,7 +17,7 @@ import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikException;
 
-/** Creates and writes cluster files, and converts them for the engine. */
+/** Creates cluster files, and reads and writes the JSON files of a cluster's directory. */
 public final class ClusterFiles {
   private ClusterFiles() {}
 
@@ -34,16 +36,18 @@ public final class ClusterFiles {
 
   /** Replaces {@code file} atomically and durably with {@code document} as JSON, in mode 600. */
   public static void writeDocument(Path file, Object document) throws IOException {
-    writeDocument(file, document, StandardOpenOption.SYNC);
+    replaceFile(file, document, StandardOpenOption.SYNC);
+    try (FileChannel directory = FileChannel.open(getParent(file))) {
+      directory.force(true);
+    }
   }
 
-  static void writeDocument(Path file, Object document, StandardOpenOption option)
-      throws IOException {
-    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+  /** Replaces {@code file} atomically, but not durably. */
+  static void replaceFile(Path file, Object document, OpenOption... options) throws IOException {
     // A temporary file has mode 600 from its creation.
-    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+    Path temporaryFile = Files.createTempFile(getParent(file), ".", ".tmp");
     String json = Json.GSON.newBuilder().setPrettyPrinting().create().toJson(document);
-    Files.writeString(temporaryFile, json + "\n", option);
+    Files.writeString(temporaryFile, json + "\n", options);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -57,5 +61,9 @@ public final class ClusterFiles {
     } catch (JsonParseException exception) {
       throw new LorvikException("invalid file " + file + ": " + exception.getMessage(), exception);
     }
+  }
+
+  private static Path getParent(Path file) throws IOException {
+    return Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
   }
 }

@@ -27,7 +27,7 @@ public final class LocalCluster {
     this.directory = directory;
   }
 
-  /** Returns a few workers: more than one where there are cores for it, so a crash is survived. */
+  /** Returns up to 4 workers that divide the cores evenly, and more than 1 if that is possible. */
   public static int getDefaultWorkerCount() {
     int coreCount = Runtime.getRuntime().availableProcessors();
     return coreCount % 4 == 0 && coreCount >= 8
@@ -99,6 +99,13 @@ public final class LocalCluster {
     ClusterSettings settings = requested.withFallback(previous);
     if (Files.exists(directory.getClusterFile())) {
       ClusterFile cluster = ClusterFile.readFile(directory.root());
+      if (!cluster.coordinators().stream()
+          .map(Coordinator::host)
+          .allMatch(LoopbackPorts.HOST::equals)) {
+        throw new LorvikException(
+            directory.getClusterFile()
+                + " belongs to a cluster on other hosts; choose another --directory");
+      }
       checkUnchanged("--coordinators", cluster.coordinators().size(), settings.coordinatorCount());
       checkUnchanged("--storage", cluster.storage(), getStorage(settings));
       checkUnchanged("--tls", cluster.tls(), cluster.tls() || settings.usesTls());
@@ -113,8 +120,7 @@ public final class LocalCluster {
 
   private ClusterSettings resolveResources(ClusterSettings settings) throws IOException {
     WorkerResources share = WorkerResources.computeShare(settings.workerCount(), directory.root());
-    // A worker's pauses, such as garbage collections, lengthen with the workers that share its
-    // core.
+    // A worker's pauses, such as garbage collections, lengthen with the workers per core.
     long timeoutMillis =
         CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS
             * Math.max(1, settings.getOversubscription());

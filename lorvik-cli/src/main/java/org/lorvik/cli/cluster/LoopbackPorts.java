@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.LorvikException;
 
@@ -21,7 +22,6 @@ public final class LoopbackPorts {
 
   private static final String DEFAULT_RANGE = "12000-31999";
   private static final Pattern RANGE_PATTERN = Pattern.compile("([1-9]\\d{0,4})-(\\d{1,5})");
-  private static final int MAX_PORT = 65_535;
   private static final int MAX_ATTEMPT_COUNT = 1000;
 
   private final Set<Integer> assignedPorts = new HashSet<>();
@@ -37,7 +37,7 @@ public final class LoopbackPorts {
     boolean matches = matcher.matches();
     firstPort = matches ? Integer.parseInt(matcher.group(1)) : 0;
     lastPort = matches ? Integer.parseInt(matcher.group(2)) : 0;
-    if (!matches || firstPort > lastPort || lastPort > MAX_PORT) {
+    if (!matches || firstPort > lastPort || lastPort > ClusterFile.MAX_PORT) {
       throw new LorvikException(
           "LORVIK_PORT_RANGE must be a port range such as %s, but is '%s'"
               .formatted(DEFAULT_RANGE, range));
