@@ -5,6 +5,7 @@ import java.util.Base64;
 import java.util.concurrent.Callable;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.process.ClusterAddresses;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -22,10 +23,7 @@ final class AccessCommands {
       ClusterFile.Coordinator leader =
           cluster.createClient().getClusterStatus().coordinators().stream()
               .filter(member -> member.role().equals("leader"))
-              .flatMap(
-                  member ->
-                      file.coordinators().stream()
-                          .filter(address -> address.id().equals(member.id())))
+              .map(member -> ClusterAddresses.fromFile(file).getCoordinator(member.id()))
               .findAny()
               .orElse(file.coordinators().getFirst());
       // A browser never sends the fragment, so the token reaches no server's or proxy's log.

@@ -62,12 +62,9 @@ final class DemoCommand implements Callable<Integer> {
           status.partitions().stream()
               .filter(partition -> partition.computeCount() > status.superstep() + 1)
               .count();
-      System.out.println(
-          "   "
-              + recomputedCount
-              + " of "
-              + status.partitions().size()
-              + " partitions were recomputed; the others kept their state");
+      System.out.printf(
+          "   %d of %d partitions were recomputed; the others kept their state%n",
+          recomputedCount, status.partitions().size());
 
       System.out.println("5. Comparing the outputs");
       long byteCount =

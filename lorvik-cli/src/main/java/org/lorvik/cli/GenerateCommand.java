@@ -57,7 +57,7 @@ final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--shuffled-ids", description = "Permute the ids, which removes locality.")
   private boolean hasShuffledIds;
 
-  @Option(names = "--stored-graph", description = "Write an imported graph instead of text.")
+  @Option(names = "--stored-graph", description = "Write a stored graph instead of text.")
   private boolean isStoredGraph;
 
   @Option(

@@ -14,7 +14,8 @@ final class InputOptions {
       paramLabel = "URI",
       converter = Converters.Location.class,
       description =
-          "A file or directory with lines 'source target [weight]', or an imported graph.")
+          "A file, directory or glob of edges, such as lines 'source target [weight]', or a"
+              + " stored graph.")
   String location = "";
 
   @Option(
@@ -34,7 +35,12 @@ final class InputOptions {
       description = "The partition count. Default: derived from the graph's size.")
   private int partitionCount;
 
-  @Option(names = "--format", paramLabel = "NAME", description = "The input's format.")
+  @Option(
+      names = "--format",
+      paramLabel = "NAME",
+      description =
+          "edges, snap, csv, tsv, adjacency, konect, mtx, dimacs, parquet or bvgraph. Default:"
+              + " detected per file.")
   private @Nullable String format;
 
   @Option(

@@ -44,7 +44,8 @@ public final class Main {
           ClusterCommands.class,
           CoordinatorCommand.class,
           WorkerCommand.class,
-          CompletionCommand.class);
+          CompletionCommand.class,
+          AotCacheCommand.class);
 
   private static volatile boolean isShuttingDown;
 
@@ -95,8 +96,7 @@ public final class Main {
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(
             (exception, _) -> reportBadUsage(exception.getCommandLine(), exception))
-        .setExecutionExceptionHandler(
-            (exception, command, parseResult) -> reportFailure(command, exception));
+        .setExecutionExceptionHandler((exception, command, _) -> reportFailure(command, exception));
   }
 
   /** Turns SIGINT, SIGTERM and SIGHUP into an interrupt, and lets the command clean up. */

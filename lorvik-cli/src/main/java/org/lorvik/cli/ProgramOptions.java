@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,7 @@ final class ProgramOptions {
   private @Nullable Double damping;
 
   @Option(
-      names = {"--source", "--sources"},
+      names = "--source",
       paramLabel = "ID[,ID...]",
       description =
           "sssp and bfs: the source vertices, required. pagerank: personalise the ranks to these"
@@ -154,10 +153,7 @@ final class ProgramOptions {
     Set<String> names = PARAMETER_NAMES.get(name);
     if (names == null) {
       throw new UsageException(
-          "unknown algorithm '"
-              + name
-              + "'; choose one of "
-              + new TreeSet<>(PARAMETER_NAMES.keySet()));
+          "unknown algorithm '" + name + "'; choose one of " + Algorithms.getNames());
     }
     parameters
         .keySet()
@@ -179,7 +175,6 @@ final class ProgramOptions {
     if (jar == null || className == null) {
       throw new UsageException("give an ALGORITHM, or both --jar and --class");
     }
-
     try (ZipFile archive = new ZipFile(jar.toFile())) {
       if (archive.getEntry(className.replace('.', '/') + ".class") == null) {
         throw new LorvikException(jar + " has no class " + className);

@@ -98,8 +98,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JobRequest request = createRequest();
-    submitter.submitJob(request, program.jar, minWorkerCount);
+    submitter.submitJob(createRequest(), program.jar, minWorkerCount);
     return 0;
   }
 

@@ -9,7 +9,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobStatus;
@@ -62,7 +61,8 @@ final class StatusText {
     rows.add(List.of("superstep", formatSuperstep(job.superstep())));
     rows.add(List.of("checkpoint", Objects.toString(job.checkpointSuperstep(), "-")));
     rows.add(List.of("partitions", job.partitions().size()));
-    return formatTable(Stream.concat(rows.stream(), getSummaryRows(job).stream()).toList());
+    rows.addAll(getSummaryRows(job));
+    return formatTable(rows);
   }
 
   static String formatSummary(JobStatus job) {

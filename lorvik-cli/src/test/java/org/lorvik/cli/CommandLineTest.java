@@ -86,6 +86,41 @@ final class CommandLineTest {
   }
 
   @Test
+  void launcherCommandHasHelp() {
+    assertThat(executeCommand("create-aot-cache", "--help")).isZero();
+    assertThat(stdout.toString()).contains("ahead-of-time cache");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a:7400    | 7400  | 'a:7400' is not a host name
+          a, b, c   | 7400  | ' b' is not a host name
+          http://a  | 7400  | 'http://a' is not a host name
+          a,,c      | 7400  | '' is not a host name
+          ::1,a_b.c | 7400  | 1, 3 or 5 hosts
+          a,a,a     | 65530 | --base-port must be at most 65527
+          """)
+  void initRefusesBadAddresses(
+      String hosts, int basePort, String expectedMessage, @TempDir Path directory) {
+    Path file = directory.resolve("file.json");
+    String[] arguments = {
+      "cluster",
+      "init",
+      "--file=" + file,
+      "--hosts=" + hosts,
+      "--base-port=" + basePort,
+      "--storage=/s"
+    };
+    assertThat(executeCommand(arguments)).isEqualTo(2);
+    assertThat(stderr.toString()).contains(expectedMessage);
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
   void initWritesPrivateFileOnce(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("file.json");
     String[] arguments = {
@@ -99,6 +134,18 @@ final class CommandLineTest {
     assertThat(Files.getPosixFilePermissions(file))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(executeCommand(arguments)).isEqualTo(1);
+    assertThat(ClusterFile.readFile(file)).isEqualTo(cluster);
+  }
+
+  @Test
+  void startKeepsClusterFileOfOtherHosts(@TempDir Path directory) {
+    String storage = "--storage=" + directory.resolve("storage");
+    Path file = directory.resolve(ClusterFile.FILE_NAME);
+    executeCommand("cluster", "init", "--file=" + file, "--hosts=127.0.0.2", storage);
+    ClusterFile cluster = ClusterFile.readFile(file);
+    assertThat(executeCommand("cluster", "start", "--directory=" + directory, storage))
+        .isEqualTo(1);
+    assertThat(stderr.toString()).contains("a cluster on other hosts");
     assertThat(ClusterFile.readFile(file)).isEqualTo(cluster);
   }
 

@@ -22,14 +22,12 @@ public final class JobRequest {
     json.addProperty("output_location", outputLocation);
   }
 
-  /** Runs the vertex program {@code className} on an edge list or an imported graph. */
+  /** Runs the vertex program {@code className} on an edge list or a stored graph. */
   public static JobRequest createRun(
       String className, String inputLocation, String outputLocation) {
     return new JobRequest(outputLocation)
         .setField("run.program.class_name", className)
-        .setField("run.input.location", inputLocation)
-        .setField("run.checkpoint_interval", DEFAULT_CHECKPOINT_INTERVAL)
-        .setField("run.min_workers", 1);
+        .setField("run.input.location", inputLocation);
   }
 
   /** Converts an edge list to a stored graph. */

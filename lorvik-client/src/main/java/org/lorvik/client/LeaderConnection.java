@@ -53,13 +53,8 @@ final class LeaderConnection {
 
     String describeFailure() {
       String cause = status > 0 ? getErrorMessage() : body;
-      return coordinator.id()
-          + " at "
-          + coordinator.host()
-          + ":"
-          + coordinator.httpPort()
-          + ": "
-          + cause;
+      return "%s at %s:%d: %s"
+          .formatted(coordinator.id(), coordinator.host(), coordinator.httpPort(), cause);
     }
 
     String getErrorMessage() {
@@ -74,7 +69,6 @@ final class LeaderConnection {
     }
   }
 
-  private final List<Coordinator> coordinators;
   private final ClusterFile cluster;
   private final @Nullable SSLSocketFactory socketFactory;
   private final String authorization;
@@ -85,9 +79,8 @@ final class LeaderConnection {
     this.cluster = cluster;
     this.socketFactory =
         cluster.tls() ? cluster.deriveHttpTls().context().getSocketFactory() : null;
-    this.coordinators = cluster.coordinators();
     this.authorization = "Bearer " + ClusterFile.deriveToken(cluster.secret());
-    this.leader = coordinators.size() == 1 ? coordinators.getFirst() : null;
+    this.leader = cluster.coordinators().size() == 1 ? cluster.coordinators().getFirst() : null;
   }
 
   /** Returns the body of the leader's answer. Throws if there is none within {@code timeout}. */
@@ -155,12 +148,12 @@ final class LeaderConnection {
       throws InterruptedException {
     BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
     Request probe = Request.withoutBody("GET", "leader");
-    for (Coordinator coordinator : coordinators) {
+    for (Coordinator coordinator : cluster.coordinators()) {
       Thread.ofPlatform()
           .daemon()
           .start(() -> responses.add(exchangeRequest(coordinator, probe, timeout)));
     }
-    while (failures.size() < coordinators.size()) {
+    while (failures.size() < cluster.coordinators().size()) {
       Response response = responses.take();
       if (response.status() == HttpURLConnection.HTTP_OK) {
         return response.coordinator();

@@ -22,7 +22,7 @@ public final class LorvikClient {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration LONG_POLL_WAIT = Duration.ofSeconds(1);
 
-  /** A follower outlasts a longer outage than a single request, such as a cluster restart. */
+  /** Following a job tolerates a longer outage than other calls, such as a cluster restart. */
   private static final int FOLLOW_TIMEOUT_FACTOR = 6;
 
   private final LeaderConnection connection;

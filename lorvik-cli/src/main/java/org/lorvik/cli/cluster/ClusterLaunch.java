@@ -122,21 +122,16 @@ final class ClusterLaunch implements AutoCloseable {
       if (!entry.getValue().isAlive()) {
         throw createFailure(
             entry.getKey(),
-            entry.getKey()
-                + " exited with code "
-                + entry.getValue().exitValue()
-                + " during start-up");
+            "%s exited with code %d during start-up"
+                .formatted(entry.getKey(), entry.getValue().exitValue()));
       }
     }
   }
 
   private LorvikException createFailure(String id, String message) throws IOException {
     return new LorvikException(
-        message
-            + ". Its log "
-            + directory.getLogFile(id)
-            + " ends with:\n"
-            + directory.readLogTail(id));
+        "%s. Its log %s ends with:\n%s"
+            .formatted(message, directory.getLogFile(id), directory.readLogTail(id)));
   }
 
   private Process startWorker(String id) throws IOException {

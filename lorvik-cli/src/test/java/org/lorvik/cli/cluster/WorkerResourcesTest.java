@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class WorkerResourcesTest {
+final class WorkerResourcesTest {
   @ParameterizedTest
   @CsvSource({"128, 4, 26214", "128, 1000, 61", "4, 100, 16", "8, 1, 5120", "4, 1, 2048"})
   void leavesMemoryForTheJvmsAndTheMachine(long machineGib, int workerCount, long expectedMib) {

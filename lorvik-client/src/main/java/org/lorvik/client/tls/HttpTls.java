@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
-import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -17,8 +16,7 @@ import org.lorvik.client.Sha256;
 public record HttpTls(Certificate certificate, SSLContext context) {
   /** {@code hosts} are the coordinators' hosts in the cluster file. */
   public static HttpTls deriveTls(String secret, List<String> hosts) {
-    byte[] seed =
-        HexFormat.of().parseHex(Sha256.computeHex(("lorvik-http-key:" + secret).getBytes(UTF_8)));
+    byte[] seed = Sha256.createDigest().digest(("lorvik-http-key:" + secret).getBytes(UTF_8));
     try {
       DerivedIdentity identity = DerivedIdentity.deriveIdentity(seed, hosts);
       char[] password = {};
