@@ -245,8 +245,7 @@ final class ExportVector implements AutoCloseable {
                         values, count, previous, previousMask, column.getAddress())));
         LogSegment segment = request.segment();
         if (segment != null && type == loggedType) {
-          // The copy waits for the disk in a smaller buffer, and the next partition reuses this
-          // one.
+          // A smaller copy waits for the disk, and the next partition reuses this buffer.
           segment.addChunk(
               type.getChunkKey(index, channel.index()), context.pool.copyBuffer(column));
         }

@@ -46,6 +46,7 @@ final class ShardPartitions implements AutoCloseable {
         topologies[index] = entry.partition().getTopology();
         partitions[index] = entry.partition();
         inheritedComputeCounts[index] = entry.partition().getComputeCount();
+        // This worker missed the epoch of a move, and the checkpoint has changed since.
         if (entry.superstep() != superstep) {
           discardState(index);
         }

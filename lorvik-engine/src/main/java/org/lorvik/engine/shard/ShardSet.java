@@ -50,7 +50,7 @@ public final class ShardSet implements AutoCloseable {
         ownShards.stream().map(ShardAssignment::getId).collect(Collectors.toSet())::contains;
   }
 
-  /** Returns a load that has run no step, or null before the first configuration. Thread-safe. */
+  /** Returns a new load, or null before the first configuration or preload. Thread-safe. */
   public @Nullable ShardLoad createLoad(ShardAssignment assignment, BooleanSupplier isObsolete) {
     JobContext current = context;
     return current == null ? null : new ShardLoad(current, assignment, isObsolete);

@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
@@ -140,7 +141,8 @@ final class ShardPreloader {
   }
 
   private void failPreload(Preload preload, Throwable throwable) {
-    if (!preload.isCancelled) {
+    // A warm-up that yields to a new epoch is cancelled too, but keeps its preload.
+    if (!preload.isCancelled && !(throwable instanceof CancellationException)) {
       LOGGER.warn(
           "{} the preload of {} failed: {}",
           job.channel.logPrefix,

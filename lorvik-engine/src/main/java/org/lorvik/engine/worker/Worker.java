@@ -50,8 +50,7 @@ public final class Worker implements WorkerEvents {
 
   /** Starts the heartbeats. */
   public void start() {
-    scheduler.scheduleCallback(
-        heartbeatTimeoutMillis / HEARTBEATS_PER_TIMEOUT, this::sendHeartbeat);
+    scheduleHeartbeat();
   }
 
   @Override
@@ -193,6 +192,11 @@ public final class Worker implements WorkerEvents {
                 Failures.classifyFailure(throwable).getMessage()));
   }
 
+  private void scheduleHeartbeat() {
+    scheduler.scheduleCallback(
+        heartbeatTimeoutMillis / HEARTBEATS_PER_TIMEOUT, this::sendHeartbeat);
+  }
+
   private void sendHeartbeat() {
     if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEAT_COUNT) {
       unansweredHeartbeatCount = 0;
@@ -208,7 +212,7 @@ public final class Worker implements WorkerEvents {
                     .setRejectedFrameCount(gate.getRejectedFrameCount()))
             .build());
     releaseIdleMemory();
-    start();
+    scheduleHeartbeat();
   }
 
   private void releaseIdleMemory() {

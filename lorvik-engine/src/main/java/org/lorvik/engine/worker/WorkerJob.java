@@ -33,7 +33,7 @@ final class WorkerJob {
   final SubscriptionTable subscriptions = new SubscriptionTable();
   final RetainedParts retainedParts = new RetainedParts();
   final ShardLoader loader = new ShardLoader(this);
-  // Used only on the compute lane.
+  // Used on the compute lane, except for its thread-safe methods.
   final ShardSet shards;
   double lastBusyMillis;
   private final ShardPreloader preloader = new ShardPreloader(this);
