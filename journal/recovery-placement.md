@@ -53,7 +53,7 @@ that holds it. The first placement and moves still cut in proportion, because th
 | The same with the fifth way to share (below), on an idle machine | 40, 45, 46, 47, 59 ms | |
 
 The first two rows are CPU times, and the others wall times, all on a machine with other load. The first call is the one that a job's first crash pays. On 200 random cases of 2 to 4 workers and 7
-partitions, the plan's total is within 12% of an exhaustive search's (`PlannerTest`). Moves and swaps of single partitions were not tried.
+partitions, the plan's total is within 12% of an exhaustive search's (`RecoveryPlannerTest`). Moves and swaps of single partitions were not tried.
 
 On a tiny graph the model wants one adopter, since transfers dominate. It gets at least eight anyway: before the first measurement, a compute-heavy
 program looks like a tiny graph, and that error costs a factor of the worker count.

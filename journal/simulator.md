@@ -88,6 +88,19 @@ second rule fails 5 seeds. The reserve bounds disk and memory use, which the sim
 **An older epoch's manifest cannot commit, by construction.** Only the current barrier proposes a manifest, `proposeEpoch` drops the barrier before it proposes,
 and one leadership's commands apply in order and never after a successor's. The check in `ReplicatedJob` is a second line of defence.
 
+### Directed tests for the rules that random seeds miss
+
+| Mutation | Test that fails |
+|---|---|
+| `log-space-is-reserved` | Both tests of `LogBudgetTest`: no early checkpoint, and no pause at half the budget |
+| `old-manifest-is-rejected` | `ClusterStateTest`, which applies the commands in the order that no leader produces |
+| `suspended-shard-holds-the-barrier` | `ShardProgressTest`, and 1 of the 9 programs of `SuspendedSuperstepTest.keepsEveryInvariant` |
+| `suspended-shard-replays-its-log` | 5 of the 10 seeds of `SuspendedSuperstepTest.suspendedShardReplaysItsLog`, and 4 of those 9 programs |
+
+The last scenario took three attempts. A slow survivor with a kill at a random time failed 1 seed of 10, and so did a kill right after the first worker's
+computation. A suspended shard continues whenever its worker is idle, which includes the load of an adopted shard. So the test needs both that kill time and
+a compute lane that is far slower than the load.
+
 ## Known limits that the checks allow
 
 - The engine cannot tell five external kills without progress from a partition that kills its workers, so it fails such a job visibly.

@@ -88,7 +88,12 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"org.lorvik.engine.coordinator..", "org.lorvik.engine.worker.."})
+  @ValueSource(
+      strings = {
+        "org.lorvik.engine.coordinator..",
+        "org.lorvik.engine.placement..",
+        "org.lorvik.engine.worker.."
+      })
   void stateMachineUsesOnlyInjectedResources(String stateMachinePackage) {
     noClasses()
         .that()

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
-import org.lorvik.engine.placement.Placement;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -67,12 +67,10 @@ final class ActiveJob {
   }
 
   long getMemoryBytes(List<ShardAssignment> shards) {
-    return getPartitionSizes()
-        .getMemoryBytes(
-            shards.stream()
-                .map(
-                    shard -> new Placement(shard.getFirstPartition(), shard.getPartitionCount(), 0))
-                .toList());
+    return shards.stream()
+        .map(PartitionRange::of)
+        .mapToLong(range -> getPartitionSizes().getMemoryBytes(range.first(), range.end()))
+        .sum();
   }
 
   /** Returns the estimated size of the partitions that {@code worker} may own. */
@@ -112,8 +110,8 @@ final class ActiveJob {
     context.proposeCommand(command.setJobId(data.getId()), onApplied);
   }
 
-  /** Shows {@code state} to clients, unless they already see it. */
-  void showState(JobState state, String reason) {
+  /** Proposes the state that clients see, unless it equals the last proposed one. */
+  void proposeState(JobState state, String reason) {
     if (state != proposedState.getState() || !reason.equals(proposedState.getReason())) {
       proposedState = StateChanged.newBuilder().setState(state).setReason(reason).build();
       proposeCommand(Command.newBuilder().setSetState(proposedState), () -> {});

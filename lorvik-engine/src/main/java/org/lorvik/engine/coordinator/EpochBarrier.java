@@ -35,7 +35,7 @@ final class EpochBarrier {
   private final CheckpointScheduler checkpoints;
   private final long startNanos;
   private final Set<Long> awaitedOwners;
-  private final Map<Integer, SuperstepRecord> handedRecords = new HashMap<>();
+  private final Map<Integer, SuperstepRecord> uncommittedRecords = new HashMap<>();
   private final Map<Long, String> storageErrors = new LinkedHashMap<>();
   // The owners whose superstep waits for storage.
   private final Set<Long> blockedOwners = new HashSet<>();
@@ -68,7 +68,7 @@ final class EpochBarrier {
     owners.broadcastConfiguration(moves.startEpoch(owners.getIncarnations()));
   }
 
-  boolean hasSameOwners() {
+  boolean areOwnersConnected() {
     return owners.areAllConnected();
   }
 
@@ -87,12 +87,13 @@ final class EpochBarrier {
 
   /** Returns why no superstep can run, or "". */
   String getPauseReason() {
-    if (storageErrors.isEmpty()
-        || (isSynced
-            && outputRoundCount == 0
-            && !isHeld
-            && blockedOwners.isEmpty()
-            && loadingOwners.isEmpty())) {
+    boolean needsStorage =
+        !isSynced
+            || outputRoundCount > 0
+            || isHeld
+            || !blockedOwners.isEmpty()
+            || !loadingOwners.isEmpty();
+    if (storageErrors.isEmpty() || !needsStorage) {
       return isHeld && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
           : "";
@@ -128,11 +129,14 @@ final class EpochBarrier {
     } else if (awaitedOwners.remove(incarnation)) {
       blockedOwners.remove(incarnation);
       storageErrors.remove(incarnation);
-      addProgress(message.getSynced());
-      if (message.getSynced().getIsLoading()) {
-        loadingOwners.add(incarnation);
+      if (message.hasOutputWritten()) {
+        TopValues.mergeOutput(output, message.getOutputWritten(), job.getRun().getTopCount());
+      } else {
+        addProgress(message.getSynced());
+        if (message.getSynced().getIsLoading()) {
+          loadingOwners.add(incarnation);
+        }
       }
-      TopValues.mergeOutput(output, message.getOutputWritten(), job.getRun().getTopCount());
     }
   }
 
@@ -155,7 +159,7 @@ final class EpochBarrier {
     if (isRecovering && loadingOwners.isEmpty() && progress.getMinSuperstep() >= recoveryTarget) {
       completeRecovery();
     }
-    records.checkLimit();
+    records.checkSuperstepLimit();
     startSupersteps();
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
       startOutputRound();
@@ -182,14 +186,14 @@ final class EpochBarrier {
     report.getReportsList().forEach(job.computeCounts::addReport);
     report
         .getUncommittedRecordsList()
-        .forEach(record -> handedRecords.put(record.getSuperstep(), record));
+        .forEach(record -> uncommittedRecords.put(record.getSuperstep(), record));
     checkpoints.addLogPressure(report.getLogPressure());
   }
 
   private void finishSync() {
     isSynced = true;
     loadedNanos = job.context.scheduler.getMonotonicNanos();
-    records.adoptRecords(handedRecords);
+    records.adoptRecords(uncommittedRecords);
     records.markLoaded();
     if (records.getCount() == 0) {
       job.speeds.setLoadMillis((loadedNanos - startNanos) / 1e6);
@@ -198,16 +202,15 @@ final class EpochBarrier {
   }
 
   private void completeSupersteps() {
-    for (ShardProgress.Tally tally = progress.takeCompletedTally();
-        tally != null;
-        tally = progress.takeCompletedTally()) {
-      if (progress.getMinSuperstep() < records.getCount()) {
-        records.verifyDigest(progress.getMinSuperstep(), tally.digest);
+    while (progress.isNextSuperstepReported()) {
+      long digest = progress.completeNextSuperstep();
+      int superstep = progress.getMinSuperstep();
+      if (superstep < records.getCount()) {
+        records.verifyDigest(superstep, digest);
       } else {
-        records.createRecord(progress.getLastReports(), tally.digest);
-        if (isNormalSuperstep(progress.getMinSuperstep())) {
-          job.speeds.addSuperstepTime(
-              records.getRecord(progress.getMinSuperstep()).getMetrics().getDurationMs());
+        records.createRecord(progress.getLastReports(), digest);
+        if (isNormalSuperstep(superstep)) {
+          job.speeds.addSuperstepTime(records.getRecord(superstep).getMetrics().getDurationMs());
         }
       }
     }

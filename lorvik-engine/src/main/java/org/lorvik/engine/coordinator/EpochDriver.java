@@ -20,7 +20,7 @@ import org.lorvik.engine.proto.WorkerMessage;
 /** Starts a new epoch whenever the current one cannot go on, with the placement that it needs. */
 final class EpochDriver {
   // After a restart of the whole cluster, the first worker to return should not get everything.
-  private static final long JOIN_SETTLE_MILLIS = 1000;
+  private static final long JOIN_DELAY_MILLIS = 1000;
 
   private final ActiveJob job;
   private final RecordSequence records;
@@ -38,7 +38,7 @@ final class EpochDriver {
   }
 
   void advanceEpochs() {
-    if (barrier != null && !barrier.hasSameOwners()) {
+    if (barrier != null && !barrier.areOwnersConnected()) {
       barrier = null;
     }
     if (barrier != null) {
@@ -91,13 +91,13 @@ final class EpochDriver {
       moves.countMove();
       proposeEpoch(StartEpoch.newBuilder().addAllShards(movedShards));
     } else if (!current.getPauseReason().isEmpty()) {
-      job.showState(JobState.PAUSED, current.getPauseReason());
+      job.proposeState(JobState.PAUSED, current.getPauseReason());
     } else if (current.isRecovering()) {
-      job.showState(JobState.RECOVERING, recoveryReason);
+      job.proposeState(JobState.RECOVERING, recoveryReason);
     } else {
       recoveryReason = "";
       boolean isLoading = records.getCount() == 0 && !current.isSynced();
-      job.showState(
+      job.proposeState(
           isLoading
               ? JobState.LOADING
               : records.hasHalted() ? JobState.WRITING_OUTPUT : JobState.RUNNING,
@@ -110,16 +110,7 @@ final class EpochDriver {
     List<ShardAssignment> shards = job.data.getShardsList();
     List<ShardAssignment> liveShards =
         shards.stream().filter(shard -> membership.isLive(shard.getIncarnation())).toList();
-    // An owner without a connection either returns with its state or is evicted soon.
-    if (liveShards.stream()
-            .anyMatch(
-                shard ->
-                    membership.getConnectionId(shard.getIncarnation()) == Membership.NO_CONNECTION)
-        || (liveShards.isEmpty() && !membership.areAllConnected())
-        || (liveShards.isEmpty()
-            && !shards.isEmpty()
-            && membership.getMillisSinceLastJoin() < JOIN_SETTLE_MILLIS)
-        || !checkRepeatedExits()) {
+    if (!isMembershipStable(liveShards) || !checkRepeatedExits()) {
       return;
     }
     boolean hasLostShard = liveShards.size() < shards.size();
@@ -130,14 +121,13 @@ final class EpochDriver {
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = new ShardPlanner(job).planRecovery(restoresAll);
     if (plan.shards().isEmpty()) {
-      // A graph that never fitted fails. One that fitted before a worker was lost waits for
-      // another.
+      // A graph that fitted before a worker was lost waits for another worker.
       boolean neverFitted =
           shards.isEmpty() && !membership.getUsableWorkers().isEmpty() && !hasLostWorker();
       if (neverFitted) {
-        job.failJob(plan.obstacle());
+        job.failJob(plan.failureReason());
       } else {
-        job.showState(JobState.PAUSED, plan.obstacle());
+        job.proposeState(JobState.PAUSED, plan.failureReason());
       }
       return;
     }
@@ -146,7 +136,7 @@ final class EpochDriver {
       recoveryReason = "recomputing every partition from the input: " + damagedCheckpoint;
     }
     if (isRecovery) {
-      job.showState(JobState.RECOVERING, recoveryReason);
+      job.proposeState(JobState.RECOVERING, recoveryReason);
     }
     proposeEpoch(
         StartEpoch.newBuilder()
@@ -155,6 +145,17 @@ final class EpochDriver {
             .setPredictedMs(plan.predictedMillis())
             .setDiscardsCheckpoint(!damagedCheckpoint.isEmpty()));
     damagedCheckpoint = "";
+  }
+
+  /** Returns false while workers are expected to connect, or to be evicted. */
+  private boolean isMembershipStable(List<ShardAssignment> liveShards) {
+    if (!liveShards.isEmpty()) {
+      return liveShards.stream()
+          .allMatch(shard -> job.membership.isConnected(shard.getIncarnation()));
+    }
+    return job.membership.areAllConnected()
+        && (job.data.getShardsCount() == 0
+            || job.membership.getMillisSinceLastJoin() >= JOIN_DELAY_MILLIS);
   }
 
   private boolean hasLostWorker() {

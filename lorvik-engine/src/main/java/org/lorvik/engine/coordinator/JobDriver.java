@@ -1,9 +1,7 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.program.ProgramClass;
-import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.ProgramSpec;
@@ -17,13 +15,12 @@ final class JobDriver {
   private final JobFinisher finisher;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
-  private @Nullable ProgramSchema schema;
 
   JobDriver(ActiveJob job) {
     this.job = job;
     this.finisher = new JobFinisher(job);
     if (job.data.getState().getState() == JobState.QUEUED) {
-      job.showState(JobState.LOADING, "");
+      job.proposeState(JobState.LOADING, "");
     }
     if (job.data.getSpec().hasRun()) {
       loadProgram();
@@ -48,11 +45,10 @@ final class JobDriver {
       int liveCount = job.membership.getLiveCount();
       int minWorkers = Math.max(1, job.getRun().getMinWorkers());
       if (liveCount < minWorkers) {
-        job.showState(
+        job.proposeState(
             JobState.PAUSED,
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
       } else if (epochs != null && job.data.hasGraph()) {
-        Objects.requireNonNull(schema).resolveVertices(job.data.getGraph().getGraphDescriptor());
         epochs.advanceEpochs();
       } else {
         stages.advanceStages();
@@ -79,14 +75,13 @@ final class JobDriver {
         () -> ProgramClass.load(spec, storage).createInstance(),
         instance -> {
           stages = new StageDriver(job, instance.schema().getRequirements());
-          schema = instance.schema();
           epochs = new EpochDriver(job, instance);
         },
         (failure, isRetried) -> {
           if (!isRetried) {
             job.failJob(failure.getMessage());
           } else if (!job.isOutcomeProposed()) {
-            job.showState(JobState.PAUSED, "cannot read the program: " + failure.getMessage());
+            job.proposeState(JobState.PAUSED, "cannot read the program: " + failure.getMessage());
           }
           return !job.isOutcomeProposed();
         });

@@ -88,7 +88,7 @@ final class JobFinisher {
             deleteFiles(
                 StateChanged.newBuilder().setState(JobState.FAILED).setReason(reason).build());
           } else if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
-            job.showState(JobState.PAUSED, reason);
+            job.proposeState(JobState.PAUSED, reason);
           }
           return true;
         });

@@ -25,7 +25,7 @@ final class Membership {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long TICK_MILLIS = 100;
-  private static final long EXIT_SETTLE_MILLIS = 3000;
+  private static final long EXIT_BACKOFF_MILLIS = 3000;
   private static final long QUARANTINE_MILLIS = 30_000;
   // When every worker is silent, the coordinator's own network is the likelier cause.
   private static final int TOTAL_SILENCE_FACTOR = 3;
@@ -103,7 +103,11 @@ final class Membership {
    */
   boolean shouldDelayAttempt(int exitCount) {
     return exitCount >= MAX_EXIT_COUNT - 2
-        && context.getNowMillis() - EXIT_SETTLE_MILLIS < lastExitMillis;
+        && context.getNowMillis() - EXIT_BACKOFF_MILLIS < lastExitMillis;
+  }
+
+  boolean isConnected(long incarnation) {
+    return getConnectionId(incarnation) != NO_CONNECTION;
   }
 
   boolean areAllConnected() {
@@ -134,11 +138,11 @@ final class Membership {
             .map(member -> member.info)
             .filter(worker -> !context.state.isDraining(worker.getIncarnation()))
             .toList();
-    List<WorkerInfo> trusted =
+    List<WorkerInfo> healthyWorkers =
         workers.stream()
             .filter(worker -> !quarantineEndMillis.containsKey(worker.getId()))
             .toList();
-    return trusted.isEmpty() ? workers : trusted;
+    return healthyWorkers.isEmpty() ? workers : healthyWorkers;
   }
 
   void sendMessage(long incarnation, CoordinatorMessage message) {
@@ -197,7 +201,7 @@ final class Membership {
     Member member = members.get(incarnation);
     if (member != null) {
       quarantineEndMillis.put(member.info.getId(), context.getNowMillis() + QUARANTINE_MILLIS);
-      evictWorker(incarnation, cause, false);
+      evictWorker(incarnation, cause, /* hasExited= */ false);
     }
   }
 
@@ -238,7 +242,8 @@ final class Membership {
         context.guardCallback(
             () -> {
               if (member.connectionId == NO_CONNECTION) {
-                evictWorker(member.info.getIncarnation(), "the process has exited", true);
+                evictWorker(
+                    member.info.getIncarnation(), "the process has exited", /* hasExited= */ true);
               }
             }));
   }
@@ -264,7 +269,10 @@ final class Membership {
     long limit = areAllSilent ? TOTAL_SILENCE_FACTOR * timeout : timeout;
     for (Member member : List.copyOf(members.values())) {
       if (now - member.lastHeardMillis > limit) {
-        evictWorker(member.info.getIncarnation(), "no heartbeat for " + limit + " ms", false);
+        evictWorker(
+            member.info.getIncarnation(),
+            "no heartbeat for " + limit + " ms",
+            /* hasExited= */ false);
       }
     }
     if (quarantineEndMillis.values().removeIf(endMillis -> endMillis <= now)) {

@@ -16,7 +16,7 @@ final class MoveCosts {
     checkpointMillis = millis;
   }
 
-  /** Records a move. An optional one neither emptied a worker nor employed an underused one. */
+  /** Records a move. An optional one neither emptied a worker nor utilized an underused one. */
   void countMove(boolean isOptional) {
     optionalMoveCount += isOptional ? 1 : 0;
     isMoveUnmeasured = true;

@@ -38,7 +38,7 @@ final class MoveScheduler {
   // The shards after a move of only the preloaded reserved ones, if one of those is overdue.
   private List<ShardAssignment> partialMove = List.of();
   private int recoverySuperstep = -1 - MAX_PAYBACK_SUPERSTEP_COUNT;
-  private boolean isUrgent;
+  private boolean isDraining;
   private int checkpointsUntilWait;
   private long waitEndMillis;
 
@@ -91,11 +91,11 @@ final class MoveScheduler {
 
   /** Records that the prepared move starts. */
   void countMove() {
-    boolean employsWorker =
+    boolean utilizesMoreWorkers =
         !reservedShards.isEmpty()
             || getAssignments(futureShards).stream()
                 .anyMatch(shard -> job.replicated.getShardsOf(shard.getIncarnation()).isEmpty());
-    job.moveCosts.countMove(!isUrgent && !employsWorker);
+    job.moveCosts.countMove(!isDraining && !utilizesMoreWorkers);
   }
 
   /** Returns whether the barrier of the last checkpoint should wait for a running preload. */
@@ -113,7 +113,7 @@ final class MoveScheduler {
 
   /** Returns whether a prepared move should not wait for the next regular checkpoint. */
   boolean needsCheckpoint() {
-    return isUrgent && !getPreparedMove().isEmpty();
+    return isDraining && !getPreparedMove().isEmpty();
   }
 
   private void planMove() {
@@ -130,7 +130,7 @@ final class MoveScheduler {
             .planMoves(getAssignments(reservedShards), paybackSuperstepCount)
             .orElse(List.of());
     Set<ShardAssignment> currentShards = Set.copyOf(job.data.getShardsList());
-    isUrgent =
+    isDraining =
         currentShards.stream()
             .anyMatch(shard -> job.context.state.isDraining(shard.getIncarnation()));
     futureShards =

@@ -56,6 +56,7 @@ final class RecordSequence {
   /** Makes the next record from every shard's report, given in partition order. */
   void createRecord(List<ShardReport> reports, long digest) {
     long now = job.context.scheduler.getMonotonicNanos();
+    program.schema().resolveVertices(job.data.getGraph().getGraphDescriptor());
     SuperstepRecord.Builder record =
         RecordBuilder.buildRecord(
             program, job.data.getGraph(), records.isEmpty() ? null : records.getLast(), reports);
@@ -83,7 +84,7 @@ final class RecordSequence {
   }
 
   /** Fails the job if it would need a superstep after its limit. */
-  void checkLimit() {
+  void checkSuperstepLimit() {
     int limit = job.getRun().getSuperstepLimit();
     if (limit > 0 && records.size() > limit && !hasHalted()) {
       throw new JobFailedException(

@@ -113,7 +113,7 @@ final class Registrar {
           ReplicatedJob job = context.state.getActiveJob();
           if (job != null) {
             new ActiveJob(context, membership, job)
-                .showState(JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
+                .proposeState(JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
           }
           context.scheduleCallback(1000, () -> initializeCluster(name));
           return false;

@@ -1,7 +1,6 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +25,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 /** Translates between the job's shards and workers and the planner's runs and indexes. */
 final class ShardPlanner {
   /** The shards of a new epoch, or the reason why there are none. */
-  record Plan(List<ShardAssignment> shards, double predictedMillis, String obstacle) {}
+  record Plan(List<ShardAssignment> shards, double predictedMillis, String failureReason) {}
 
   // A longer first load was mostly the start of the job, which a move does not repeat.
   private static final double MAX_MOVE_LOAD_FACTOR = 20;
@@ -74,10 +73,11 @@ final class ShardPlanner {
     List<Placement> unplaced = new ArrayList<>();
     for (ShardAssignment shard : job.data.getShardsList()) {
       Placement run = convertShard(shard);
-      (run.worker() < 0 ? unplaced : kept).add(run);
+      (run.worker() == Placement.NO_WORKER ? unplaced : kept).add(run);
     }
     if (job.data.getShardsCount() == 0) {
-      unplaced.add(new Placement(0, job.data.getGraph().getPartitionCostsCount(), -1));
+      unplaced.add(
+          new Placement(0, job.data.getGraph().getPartitionCostsCount(), Placement.NO_WORKER));
     }
     RecoveryModel model = createModel(kept);
     RecoveryPlanner planner =
@@ -95,7 +95,7 @@ final class ShardPlanner {
           default -> planner.minimizeLostTime(model);
         };
     if (placed.isEmpty()) {
-      return new Plan(List.of(), 0, describeObstacle(unplaced, kept));
+      return new Plan(List.of(), 0, describeFailure(unplaced, kept));
     }
     double predictedMillis =
         planner.predictStallMillis(model, placed.get()) + predictFixedMillis(model);
@@ -210,7 +210,7 @@ final class ShardPlanner {
     return new RecoveryModel(redoCount, laterCount, loadFactor, TRANSFER_MILLIS);
   }
 
-  private String describeObstacle(List<Placement> unplaced, List<Placement> kept) {
+  private String describeFailure(List<Placement> unplaced, List<Placement> kept) {
     if (capacities.stream().noneMatch(WorkerCapacity::acceptsWork)) {
       return "every live worker is draining";
     }
@@ -241,7 +241,7 @@ final class ShardPlanner {
     return new Placement(
         shard.getFirstPartition(),
         shard.getPartitionCount(),
-        workerIndexes.getOrDefault(shard.getIncarnation(), -1));
+        workerIndexes.getOrDefault(shard.getIncarnation(), Placement.NO_WORKER));
   }
 
   /** Returns the runs as shards in partition order. A new id makes the owner load the shard. */
@@ -252,8 +252,7 @@ final class ShardPlanner {
     }
     List<ShardAssignment> shards = new ArrayList<>();
     int nextId = job.data.getNextShardId();
-    for (Placement run :
-        runs.stream().sorted(Comparator.comparingInt(Placement::firstPartition)).toList()) {
+    for (Placement run : Placement.sortRuns(runs)) {
       WorkerInfo worker = workers.get(run.worker());
       ShardAssignment shard = existing.get(run);
       shards.add(

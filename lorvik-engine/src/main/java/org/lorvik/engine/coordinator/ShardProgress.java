@@ -7,14 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 
 /** The supersteps that the shards of one epoch have completed since the checkpoint. */
 final class ShardProgress {
   /** The reports of one superstep so far. */
-  static final class Tally {
+  private static final class ReportSums {
     int shardCount;
     long digest;
   }
@@ -22,7 +21,7 @@ final class ShardProgress {
   private final List<ShardAssignment> shards;
   private final int checkpointSuperstep;
   private final Map<Integer, ShardReport> lastReports = new HashMap<>();
-  private final Map<Integer, Tally> tallies = new HashMap<>();
+  private final Map<Integer, ReportSums> sumsBySuperstep = new HashMap<>();
   private final Map<Integer, Integer> suspendedSupersteps = new HashMap<>();
   private int maxSuspendedSuperstep = -1;
   private int minSuperstep;
@@ -39,9 +38,10 @@ final class ShardProgress {
   void addReport(ShardReport report) {
     if (report.getSuperstep() > getCompletedSuperstep(report.getShard())) {
       lastReports.put(report.getShard(), report);
-      Tally tally = tallies.computeIfAbsent(report.getSuperstep(), _ -> new Tally());
-      tally.shardCount++;
-      tally.digest += report.getDigest();
+      ReportSums sums =
+          sumsBySuperstep.computeIfAbsent(report.getSuperstep(), _ -> new ReportSums());
+      sums.shardCount++;
+      sums.digest += report.getDigest();
       maxSuperstep = Math.max(maxSuperstep, report.getSuperstep());
     }
   }
@@ -57,7 +57,7 @@ final class ShardProgress {
     return Math.max(maxSuperstep, maxSuspendedSuperstep) == minSuperstep;
   }
 
-  /** Returns the last superstep that {@link #takeCompletedTally} has passed. */
+  /** Returns the last superstep that {@link #completeNextSuperstep} has completed. */
   int getMinSuperstep() {
     return minSuperstep;
   }
@@ -66,13 +66,15 @@ final class ShardProgress {
     return maxSuperstep;
   }
 
-  /** Advances the minimum by one and returns that superstep's tally, if every shard reported it. */
-  @Nullable Tally takeCompletedTally() {
-    Tally tally = tallies.get(minSuperstep + 1);
-    if (tally == null || tally.shardCount < shards.size()) {
-      return null;
-    }
-    return tallies.remove(++minSuperstep);
+  /** Returns whether every shard has reported the superstep after the minimum. */
+  boolean isNextSuperstepReported() {
+    ReportSums sums = sumsBySuperstep.get(minSuperstep + 1);
+    return sums != null && sums.shardCount >= shards.size();
+  }
+
+  /** Advances the minimum by one, and returns the sum of that superstep's digests. */
+  long completeNextSuperstep() {
+    return Objects.requireNonNull(sumsBySuperstep.remove(++minSuperstep)).digest;
   }
 
   /** Returns each shard's last report in partition order. Every shard must have one. */

@@ -42,7 +42,7 @@ final class StageDriver {
   private final Map<String, Attempt> attempts = new LinkedHashMap<>();
   private final Map<Integer, ByteString> results = new TreeMap<>();
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
-  private final Map<Integer, Integer> lostCounts = new HashMap<>();
+  private final Map<Integer, Integer> exitCounts = new HashMap<>();
   private final List<Attempt> lostAttempts = new ArrayList<>();
   // Not replicated: a power loss also ends the leadership, and so never counts toward the limit.
   private int restartCount;
@@ -70,14 +70,14 @@ final class StageDriver {
     }
     if (hasNewWork
         && job.membership.areAllConnected()
-        && lostCounts.values().stream().noneMatch(job.membership::shouldDelayAttempt)) {
+        && exitCounts.values().stream().noneMatch(job.membership::shouldDelayAttempt)) {
       hasNewWork = false;
       startAttempts();
     }
     if (attempts.isEmpty() && !hasNewWork && !waitingTasks.isEmpty()) {
-      job.showState(JobState.PAUSED, "every live worker is draining");
+      job.proposeState(JobState.PAUSED, "every live worker is draining");
     } else {
-      job.showState(pauseReason.isEmpty() ? JobState.LOADING : JobState.PAUSED, pauseReason);
+      job.proposeState(pauseReason.isEmpty() ? JobState.LOADING : JobState.PAUSED, pauseReason);
     }
   }
 
@@ -101,7 +101,7 @@ final class StageDriver {
   }
 
   private void beginStage() {
-    stageStartMillis = job.context.scheduler.getMonotonicMillis();
+    stageStartMillis = job.context.getNowMillis();
     IntStream.range(0, getStage().getTaskCount()).forEach(waitingTasks::add);
     enqueuePlanningIfDone();
     hasNewWork = true;
@@ -113,7 +113,7 @@ final class StageDriver {
 
   private void enqueuePlanningIfDone() {
     if (results.size() == getStage().getTaskCount()) {
-      planningStartMillis = job.context.scheduler.getMonotonicMillis();
+      planningStartMillis = job.context.getNowMillis();
       waitingTasks.add(PLANNING_TASK);
     }
   }
@@ -125,7 +125,7 @@ final class StageDriver {
         getStage().getName(),
         getStage().getTaskCount(),
         planningStartMillis - stageStartMillis,
-        job.context.scheduler.getMonotonicMillis() - planningStartMillis);
+        job.context.getNowMillis() - planningStartMillis);
     if (plan.hasStage()) {
       proposeStage(StageProgress.newBuilder().setStage(plan.getStage()));
     } else if (plan.hasGraph()) {
@@ -151,7 +151,7 @@ final class StageDriver {
     attempts.clear();
     results.clear();
     failureCounts.clear();
-    lostCounts.clear();
+    exitCounts.clear();
     job.proposeCommand(Command.newBuilder().setStartStage(progress), this::beginStage);
   }
 
@@ -189,16 +189,16 @@ final class StageDriver {
         lostAttempts.add(attempt);
       }
     }
-    lostAttempts.removeIf(this::countCrash);
+    lostAttempts.removeIf(this::countExit);
   }
 
-  /** Counts an attempt whose worker has exited, and returns whether its fate is known. */
-  private boolean countCrash(Attempt attempt) {
+  /** Counts an attempt whose worker has exited. Returns false while that is still unknown. */
+  private boolean countExit(Attempt attempt) {
     if (job.membership.isLive(attempt.incarnation())) {
-      return job.membership.getConnectionId(attempt.incarnation()) != Membership.NO_CONNECTION;
+      return job.membership.isConnected(attempt.incarnation());
     }
     if (job.membership.hasExited(attempt.incarnation())
-        && lostCounts.merge(attempt.taskIndex(), 1, Integer::sum) == Membership.MAX_EXIT_COUNT) {
+        && exitCounts.merge(attempt.taskIndex(), 1, Integer::sum) == Membership.MAX_EXIT_COUNT) {
       job.failJob(
           "%d worker processes in a row exited while they ran task %d of stage '%s'"
               .formatted(Membership.MAX_EXIT_COUNT, attempt.taskIndex(), getStage().getName()));
@@ -216,7 +216,7 @@ final class StageDriver {
     attempts
         .values()
         .forEach(attempt -> runningCounts.merge(attempt.incarnation(), 1, Integer::sum));
-    RunTask template = describeTask(workers);
+    RunTask template = createTaskTemplate(workers);
     int maxThreadCount = workers.stream().mapToInt(WorkerInfo::getThreadCount).max().orElseThrow();
     for (int round = 0; round < maxThreadCount; round++) {
       for (WorkerInfo worker : workers) {
@@ -240,7 +240,7 @@ final class StageDriver {
     job.membership.sendMessage(incarnation, job.createMessage().setRunTask(task).build());
   }
 
-  private RunTask describeTask(List<WorkerInfo> workers) {
+  private RunTask createTaskTemplate(List<WorkerInfo> workers) {
     long bytesPerThread =
         workers.stream()
             .mapToLong(worker -> worker.getMemoryBytes() / worker.getThreadCount())

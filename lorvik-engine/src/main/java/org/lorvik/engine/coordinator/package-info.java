@@ -1,4 +1,4 @@
-/** The coordinator's protocol logic: a single-threaded state machine without I/O of its own. */
+/** The coordinator's protocol logic: a single-threaded state machine with injected I/O. */
 @NullMarked
 package org.lorvik.engine.coordinator;
 

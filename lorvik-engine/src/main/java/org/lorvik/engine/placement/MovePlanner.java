@@ -48,7 +48,7 @@ public final class MovePlanner {
   }
 
   /**
-   * Returns the best complete placement that empties the workers that accept no work, employs an
+   * Returns the best complete placement that empties the workers that accept no work, utilizes an
    * underused worker, or repays its cost.
    *
    * @param reserved the runs that joining workers are loading, which count as theirs already
@@ -61,10 +61,10 @@ public final class MovePlanner {
     List<List<Placement>> plans =
         Stream.of(
                 Optional.of(reclaimed),
-                balancer.balanceRuns(false, false),
-                balancer.balanceRuns(true, false),
-                balancer.balanceRuns(false, true),
-                balancer.balanceRuns(true, true))
+                balancer.balanceRuns(/* regroupsRuns= */ false, /* splitsRuns= */ false),
+                balancer.balanceRuns(/* regroupsRuns= */ true, /* splitsRuns= */ false),
+                balancer.balanceRuns(/* regroupsRuns= */ false, /* splitsRuns= */ true),
+                balancer.balanceRuns(/* regroupsRuns= */ true, /* splitsRuns= */ true))
             .flatMap(Optional::stream)
             .filter(this::isWorthwhile)
             .toList();
@@ -84,7 +84,7 @@ public final class MovePlanner {
     double oldMillis = predictSuperstepMillis(current);
     double newMillis = predictSuperstepMillis(plan);
     boolean isFaster = newMillis * MIN_GAIN_FACTOR < oldMillis;
-    if (employsWorker(plan)) {
+    if (utilizesMoreWorkers(plan)) {
       return isFaster || (plan.size() <= current.size() && newMillis < oldMillis * MIN_GAIN_FACTOR);
     }
     // A straggler hides the noise of the other workers, which remains after the move.
@@ -96,7 +96,7 @@ public final class MovePlanner {
     return runs.stream().anyMatch(run -> !workers.get(run.worker()).acceptsWork());
   }
 
-  private boolean employsWorker(List<Placement> plan) {
+  private boolean utilizesMoreWorkers(List<Placement> plan) {
     WorkerLoads loads = new WorkerLoads(sizes, plan, workers.size());
     return countIdleWorkers(loads) < countIdleWorkers(currentLoads)
         || findUnderusedWorkers(loads).size() < findUnderusedWorkers(currentLoads).size();

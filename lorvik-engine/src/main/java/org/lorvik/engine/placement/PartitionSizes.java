@@ -29,7 +29,7 @@ public final class PartitionSizes {
     return runs.stream().mapToLong(this::getCost).sum();
   }
 
-  long getMemoryBytes(int firstPartition, int endPartition) {
+  public long getMemoryBytes(int firstPartition, int endPartition) {
     return memorySums[endPartition] - memorySums[firstPartition];
   }
 

@@ -6,6 +6,9 @@ import java.util.List;
 
 /** A contiguous run of partitions on the worker with index {@code worker}. */
 public record Placement(int firstPartition, int partitionCount, int worker) {
+  /** The worker index of a run that has no owner. */
+  public static final int NO_WORKER = -1;
+
   /**
    * Returns {@code replacements}, which are disjoint, and the parts of {@code runs} outside them.
    */
@@ -47,7 +50,8 @@ public record Placement(int firstPartition, int partitionCount, int worker) {
     return firstPartition + partitionCount;
   }
 
-  private static List<Placement> sortRuns(List<Placement> runs) {
+  /** Returns {@code runs} in partition order. */
+  public static List<Placement> sortRuns(List<Placement> runs) {
     return runs.stream().sorted(Comparator.comparingInt(Placement::firstPartition)).toList();
   }
 }

@@ -91,7 +91,7 @@ public final class RecoveryPlanner {
   public Optional<List<Placement>> followPreferences(
       RecoveryModel model, List<Placement> preferred) {
     int[] preferredWorkers = new int[sizes.getPartitionCount()];
-    Arrays.fill(preferredWorkers, -1);
+    Arrays.fill(preferredWorkers, Placement.NO_WORKER);
     for (Placement run : preferred) {
       if (workers.get(run.worker()).acceptsWork()) {
         Arrays.fill(preferredWorkers, run.firstPartition(), run.getEndPartition(), run.worker());
@@ -103,11 +103,12 @@ public final class RecoveryPlanner {
     for (int partition : distributor.getPartitions()) {
       int worker = preferredWorkers[partition];
       long bytes = sizes.getMemoryBytes(partition, partition + 1);
-      if (worker >= 0 && usedBytes[worker] + bytes <= workers.get(worker).memoryBytes()) {
+      if (worker != Placement.NO_WORKER
+          && usedBytes[worker] + bytes <= workers.get(worker).memoryBytes()) {
         usedBytes[worker] += bytes;
         Placement.appendRun(placed, new Placement(partition, 1, worker));
       } else {
-        Placement.appendRun(others, new Placement(partition, 1, -1));
+        Placement.appendRun(others, new Placement(partition, 1, Placement.NO_WORKER));
       }
     }
     List<Placement> owned = new ArrayList<>(kept);

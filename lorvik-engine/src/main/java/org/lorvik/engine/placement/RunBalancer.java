@@ -45,18 +45,21 @@ final class RunBalancer {
   }
 
   /**
-   * Gives each of {@code joiners} without a main run the largest range outside the main runs,
-   * usually a lost worker's. The other workers then drop whole runs, and load nothing.
+   * Gives each of {@code joiningWorkers} without a main run the largest range outside the main
+   * runs, usually a lost worker's. The other workers then drop whole runs, and load nothing.
    */
-  List<Placement> reclaimRanges(List<Integer> joiners) {
+  List<Placement> reclaimRanges(List<Integer> joiningWorkers) {
     Queue<Placement> ranges =
         queueLargestFirst(
             runs.stream()
                 .filter(run -> !isMainRun(run))
-                .map(run -> new Placement(run.firstPartition(), run.partitionCount(), -1))
+                .map(
+                    run ->
+                        new Placement(
+                            run.firstPartition(), run.partitionCount(), Placement.NO_WORKER))
                 .toList());
     List<Placement> reclaimed = new ArrayList<>();
-    for (int worker : joiners) {
+    for (int worker : joiningWorkers) {
       double balancedCost = getBalancedCost(worker);
       if (!mainRuns.containsKey(worker)
           && !ranges.isEmpty()
@@ -102,14 +105,17 @@ final class RunBalancer {
         kept.add(new Placement(first, split - first, worker));
       }
       if (split < end) {
-        released.add(new Placement(split, end - split, -1));
+        released.add(new Placement(split, end - split, Placement.NO_WORKER));
       }
       loads.costs[worker] -= sizes.getCost(split, end);
     }
     return placeRuns(kept, released);
   }
 
-  /** Repeatedly gives the start of the largest released run to the worker with the most room. */
+  /**
+   * Repeatedly gives the start of the largest released run to the worker with the most free
+   * capacity.
+   */
   private Optional<List<Placement>> placeRuns(List<Placement> kept, List<Placement> released) {
     WorkerLoads loads = new WorkerLoads(sizes, kept, workers.size());
     double levelMillis = computeLevelMillis(loads.costs, sizes.getCost(released));
@@ -155,7 +161,7 @@ final class RunBalancer {
             : Math.max(freeCost, toleratedCost);
     int cut = Math.max(first + 1, findCut(first, end, quota, freeBytes));
     if (cut < end) {
-      ranges.add(new Placement(cut, end - cut, -1));
+      ranges.add(new Placement(cut, end - cut, Placement.NO_WORKER));
     }
     return new Placement(first, cut - first, worker);
   }

@@ -71,9 +71,9 @@ final class RunDistributor {
     for (double share : shares) {
       remainingShare += share;
     }
-    int lastSharer = shares.length - 1;
-    while (lastSharer > 0 && shares[lastSharer] == 0) {
-      lastSharer--;
+    int lastWorker = shares.length - 1;
+    while (lastWorker > 0 && shares[lastWorker] == 0) {
+      lastWorker--;
     }
     List<Placement> runs = new ArrayList<>();
     int next = 0;
@@ -84,7 +84,7 @@ final class RunDistributor {
           continue;
         }
         double quota =
-            followsShares && worker != lastSharer
+            followsShares && worker != lastWorker
                 ? remainingCost * shares[worker] / remainingShare
                 : Double.POSITIVE_INFINITY;
         remainingShare -= shares[worker];

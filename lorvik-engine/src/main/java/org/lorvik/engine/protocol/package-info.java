@@ -1,5 +1,5 @@
 /**
- * The interfaces through which the coordinator and worker state machines reach time and threads.
+ * What the state machines share with their runtime: the scheduler, and the frames between workers.
  */
 @NullMarked
 package org.lorvik.engine.protocol;

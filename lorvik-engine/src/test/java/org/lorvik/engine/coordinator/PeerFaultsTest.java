@@ -1,6 +1,6 @@
 package org.lorvik.engine.coordinator;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +19,12 @@ final class PeerFaultsTest {
       long reporter = PEER + epoch;
       faults.addReport(reporter, PEER, epoch, 0);
       delays.add(faults.getRedeliveryDelayMillis());
-      assertEquals(Optional.empty(), faults.startRedelivery(_ -> true));
+      assertThat(faults.startRedelivery(_ -> true)).isEmpty();
     }
-    assertEquals(List.of(200L, 800L, 3200L, 10_000L, 10_000L), delays);
+    assertThat(delays).containsExactly(200L, 800L, 3200L, 10_000L, 10_000L);
 
     faults.addReport(1, PEER, 6, 1);
-    assertEquals(200, faults.getRedeliveryDelayMillis());
+    assertThat(faults.getRedeliveryDelayMillis()).isEqualTo(200);
   }
 
   @Test
@@ -32,9 +32,9 @@ final class PeerFaultsTest {
     for (long epoch = 1; epoch <= 2; epoch++) {
       faults.addReport(1, PEER, epoch, 0);
       faults.addReport(2, PEER, epoch, 0);
-      assertEquals(
-          epoch == 1 ? Optional.empty() : Optional.of(PEER), faults.startRedelivery(_ -> true));
+      assertThat(faults.startRedelivery(_ -> true))
+          .isEqualTo(epoch == 1 ? Optional.empty() : Optional.of(PEER));
     }
-    assertEquals(200, faults.getRedeliveryDelayMillis());
+    assertThat(faults.getRedeliveryDelayMillis()).isEqualTo(200);
   }
 }

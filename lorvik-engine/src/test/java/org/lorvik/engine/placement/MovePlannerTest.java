@@ -84,7 +84,7 @@ class MovePlannerTest {
   }
 
   @Test
-  void employsWorkerThatAdoptedFewPartitions() {
+  void utilizesWorkerThatAdoptedFewPartitions() {
     PartitionSizes sizes = createSizes(new Random(8), WORKER_COUNT * RUN_LENGTH);
     List<Placement> current =
         Placement.overlayRuns(crashWorkers(sizes, List.of(0)), List.of(new Placement(7, 10, 0)));

@@ -135,7 +135,7 @@ final class FaultInjector {
                 .orElseThrow();
         restartBlockEndTime = queue.getTime() + HOLD_DURATION;
         cluster.workers.stream().skip(minWorkers - 1L).forEach(each -> restartWorker(each, 0));
-        holdObstacle("workers are alive");
+        schedulePauseCheck("workers are alive");
       }
       case FAIL_ALLOCATION -> {
         worker.process.limitNextComputation(queue.drawDuration(1, 20_000));
@@ -144,12 +144,12 @@ final class FaultInjector {
       }
       case HOLD_STORAGE_OUTAGE -> {
         cluster.storage.startOutage(HOLD_DURATION, 1);
-        holdObstacle("");
+        schedulePauseCheck("");
       }
     }
   }
 
-  private void holdObstacle(String expectedReason) {
+  private void schedulePauseCheck(String expectedReason) {
     isHolding = true;
     stopFaults();
     endTime = queue.getTime() + HOLD_DURATION;

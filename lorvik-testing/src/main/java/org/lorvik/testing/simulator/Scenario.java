@@ -29,6 +29,7 @@ record Scenario(
     List<JobPlan> jobs) {
 
   static final long AMPLE_MEMORY_BYTES = 64 << 20;
+  static final long AMPLE_LOG_BYTES = 1 << 30;
 
   /** How the program departs from its workload. */
   enum Defect {
@@ -45,21 +46,31 @@ record Scenario(
       int minWorkers,
       int minSuperstepMillis,
       RecoveryStrategy strategy,
-      Routing routing) {}
+      Routing routing) {
+    static JobPlan createDefault(Workload workload, int checkpointInterval) {
+      return new JobPlan(
+          workload,
+          Defect.NONE,
+          checkpointInterval,
+          1,
+          0,
+          RecoveryStrategy.PLANNED,
+          Routing.DIRECT);
+    }
+  }
 
   /** Returns a run on one worker without faults. */
   static Scenario createReference(Workload workload) {
-    JobPlan job =
-        new JobPlan(workload, Defect.NONE, 0, 1, 0, RecoveryStrategy.PLANNED, Routing.DIRECT);
-    return createWithoutFaults(1, 100, job);
+    return createWithoutFaults(1, 100, AMPLE_LOG_BYTES, JobPlan.createDefault(workload, 0));
   }
 
-  static Scenario createWithoutFaults(int workerCount, long maxWorkDuration, JobPlan job) {
+  static Scenario createWithoutFaults(
+      int workerCount, long maxWorkDuration, long logBudgetBytes, JobPlan... jobs) {
     return new Scenario(
         1,
         workerCount,
         AMPLE_MEMORY_BYTES,
-        1 << 30,
+        logBudgetBytes,
         100,
         maxWorkDuration,
         1000,
@@ -67,7 +78,7 @@ record Scenario(
         0,
         0,
         0,
-        List.of(job));
+        List.of(jobs));
   }
 
   static Scenario drawScenario(EventQueue queue) {
@@ -83,7 +94,7 @@ record Scenario(
         queue.drawElement(List.of(1, 3, 3, 5)),
         workerCount,
         AMPLE_MEMORY_BYTES,
-        queue.drawElement(List.of(200L, 5000L, 30_000L, 1L << 30, 1L << 30)),
+        queue.drawElement(List.of(200L, 5000L, 30_000L, AMPLE_LOG_BYTES, AMPLE_LOG_BYTES)),
         queue.drawDuration(100, 30 * EventQueue.MILLISECOND),
         queue.drawDuration(100, 50 * EventQueue.MILLISECOND),
         queue.drawDuration(1000, 200 * EventQueue.MILLISECOND),

@@ -22,10 +22,11 @@ class MassFailureTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void preparationSurvivesExitOfAllWorkers(long seed) {
-    Scenario reference = Scenario.createReference(new Workload(Workload.Program.PAGERANK, 3));
+    Scenario.JobPlan job =
+        Scenario.JobPlan.createDefault(new Workload(Workload.Program.PAGERANK, 3), 0);
     Scenario scenario =
         Scenario.createWithoutFaults(
-            WORKER_COUNT, /* maxWorkDuration= */ 500 * MILLISECOND, reference.jobs().getFirst());
+            WORKER_COUNT, /* maxWorkDuration= */ 500 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job);
 
     Cluster cluster =
         Simulation.runScenario(
@@ -39,10 +40,11 @@ class MassFailureTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void importSurvivesRepeatedPowerLoss(long seed) {
-    Scenario reference = Scenario.createReference(new Workload(Workload.Program.WCC, 13));
+    Scenario.JobPlan job =
+        Scenario.JobPlan.createDefault(new Workload(Workload.Program.WCC, Workload.LARGE_GRAPH), 0);
     Scenario scenario =
         Scenario.createWithoutFaults(
-            1, /* maxWorkDuration= */ 500 * MILLISECOND, reference.jobs().getFirst());
+            1, /* maxWorkDuration= */ 500 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job);
 
     Cluster cluster =
         Simulation.runScenario(

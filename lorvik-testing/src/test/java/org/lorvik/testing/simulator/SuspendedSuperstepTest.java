@@ -2,12 +2,13 @@ package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.proto.JobState;
-import org.lorvik.engine.proto.RecoveryStrategy;
-import org.lorvik.engine.proto.Routing;
+import org.lorvik.engine.protocol.Scheduler;
 
 /** Work takes far longer than a change of epoch, so most epochs start during a computation. */
 class SuspendedSuperstepTest {
@@ -20,17 +21,12 @@ class SuspendedSuperstepTest {
   @EnumSource
   void keepsEveryInvariant(Workload.Program program) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      Workload workload = new Workload(program, seed);
       Scenario.JobPlan job =
-          new Scenario.JobPlan(
-              workload,
-              Scenario.Defect.NONE,
-              /* checkpointInterval= */ 1 + seed % 3,
-              1,
-              0,
-              RecoveryStrategy.PLANNED,
-              Routing.DIRECT);
-      Scenario scenario = Scenario.createWithoutFaults(WORKER_COUNT, MAX_WORK_DURATION, job);
+          Scenario.JobPlan.createDefault(
+              new Workload(program, seed), /* checkpointInterval= */ 1 + seed % 3);
+      Scenario scenario =
+          Scenario.createWithoutFaults(
+              WORKER_COUNT, MAX_WORK_DURATION, Scenario.AMPLE_LOG_BYTES, job);
 
       Cluster cluster =
           Simulation.runScenario(
@@ -39,6 +35,41 @@ class SuspendedSuperstepTest {
               each -> interruptEpochs(each, INTERRUPTION_COUNT));
 
       assertThat(cluster.eventCounts).containsKey("COMPLETED");
+    }
+  }
+
+  /** The survivor has overwritten some of the outboxes that the redo needs, so it reads its log. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void suspendedShardReplaysItsLog(long seed) {
+    Scenario.JobPlan job =
+        Scenario.JobPlan.createDefault(
+            new Workload(Workload.Program.API, 1), /* checkpointInterval= */ 1);
+    Scenario scenario = Scenario.createWithoutFaults(2, MILLISECOND, Scenario.AMPLE_LOG_BYTES, job);
+    // Either worker may be the one that has yet to compute.
+    for (int workerIndex : new int[] {0, 1}) {
+      Cluster cluster =
+          Simulation.runScenario(
+              new EventQueue(seed, false),
+              scenario,
+              each -> killWorkerInSuperstep(each, workerIndex, 2));
+
+      assertThat(cluster.eventCounts).containsKeys("recovery", "COMPLETED");
+    }
+  }
+
+  /** Kills a worker as soon as any worker has computed {@code superstep}. */
+  private static void killWorkerInSuperstep(Cluster cluster, int workerIndex, int superstep) {
+    if (cluster.jobs.stream()
+        .flatMap(job -> job.history.getValues().keySet().stream())
+        .anyMatch(call -> call.superstep() == superstep)) {
+      cluster.workers.get(workerIndex).killProcess();
+    } else {
+      // Otherwise the survivor would finish its superstep while it loads the adopted shard.
+      cluster.workers.forEach(
+          worker -> worker.process.slowLane(Scheduler.Lane.COMPUTE, 30 * SECOND));
+      cluster.queue.scheduleEvent(
+          10 * MILLISECOND, () -> killWorkerInSuperstep(cluster, workerIndex, superstep));
     }
   }
 

@@ -1,6 +1,7 @@
 package org.lorvik.engine.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.engine.placement.Placement.NO_WORKER;
 import static org.lorvik.engine.placement.PlannerFixtures.checkPlacement;
 import static org.lorvik.engine.placement.PlannerFixtures.createSizes;
 import static org.lorvik.engine.placement.PlannerFixtures.createWorkers;
@@ -15,7 +16,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class PlannerTest {
+class RecoveryPlannerTest {
   private static final RecoveryModel MODEL = new RecoveryModel(12, 100, 3, 0.02);
 
   @Property(tries = 300, seed = "1")
@@ -33,7 +34,7 @@ class PlannerTest {
     List<Placement> kept = placeEvenly(workerCount, 10);
     RecoveryPlanner planner =
         new RecoveryPlanner(
-            sizes, workers, kept, List.of(new Placement(workerCount * 10, lostCount, -1)));
+            sizes, workers, kept, List.of(new Placement(workerCount * 10, lostCount, NO_WORKER)));
     long freeBytes =
         workers.stream()
             .filter(WorkerCapacity::acceptsWork)
@@ -75,16 +76,12 @@ class PlannerTest {
             sizes,
             workers,
             placeEvenly(workerCount, lostCount),
-            List.of(new Placement(firstLost, lostCount, -1)));
+            List.of(new Placement(firstLost, lostCount, NO_WORKER)));
     double optimum = Double.POSITIVE_INFINITY;
     for (int code = 0; code < Math.powExact(workerCount, lostCount); code++) {
       List<Placement> plan = new ArrayList<>();
       for (int index = 0, rest = code; index < lostCount; index++, rest /= workerCount) {
-        int length =
-            !plan.isEmpty() && plan.getLast().worker() == rest % workerCount
-                ? plan.removeLast().partitionCount()
-                : 0;
-        plan.add(new Placement(firstLost + index - length, length + 1, rest % workerCount));
+        Placement.appendRun(plan, new Placement(firstLost + index, 1, rest % workerCount));
       }
       optimum = Math.min(optimum, planner.predictTotalMillis(MODEL, plan));
     }
@@ -105,7 +102,7 @@ class PlannerTest {
     RecoveryModel model = new RecoveryModel(12, 0, 0, 0);
     RecoveryPlanner planner =
         new RecoveryPlanner(
-            sizes, workers, placeEvenly(30, 20), List.of(new Placement(600, 20, -1)));
+            sizes, workers, placeEvenly(30, 20), List.of(new Placement(600, 20, NO_WORKER)));
 
     List<Placement> plan = planner.minimizeLostTime(model).orElseThrow();
 
@@ -119,7 +116,10 @@ class PlannerTest {
     List<Placement> preferred = List.of(new Placement(28, 6, 2), new Placement(34, 3, 0));
     RecoveryPlanner planner =
         new RecoveryPlanner(
-            sizes, createWorkers(3, 10), placeEvenly(3, 10), List.of(new Placement(30, 10, -1)));
+            sizes,
+            createWorkers(3, 10),
+            placeEvenly(3, 10),
+            List.of(new Placement(30, 10, NO_WORKER)));
 
     List<Placement> plan = planner.followPreferences(MODEL, preferred).orElseThrow();
 
@@ -131,7 +131,7 @@ class PlannerTest {
   void usesFewerAdoptersWhereTransfersDominate() {
     PartitionSizes sizes = createSizes(new Random(3), 301 * 100);
     List<Placement> kept = placeEvenly(300, 100);
-    List<Placement> lost = List.of(new Placement(30_000, 100, -1));
+    List<Placement> lost = List.of(new Placement(30_000, 100, NO_WORKER));
 
     assertThat(
             new RecoveryPlanner(sizes, createWorkers(300, 10), kept, lost)
