@@ -2,8 +2,11 @@ package org.lorvik.engine.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.JobState;
@@ -19,8 +22,9 @@ final class Registrar {
 
   private final LeaderContext context;
   private final Membership membership;
-  // Registrations that wait for the cluster's name or for their own commit.
+  // Registrations that wait for the cluster's name, or for the commit of a worker with their id.
   private final Map<Long, Register> pendingByConnection = new LinkedHashMap<>();
+  private final Set<String> proposedIds = new HashSet<>();
 
   Registrar(LeaderContext context, Membership membership) {
     this.context = context;
@@ -36,7 +40,7 @@ final class Registrar {
     String clusterName = context.state.getClusterName();
     CoordinatorMessage.Builder reply =
         CoordinatorMessage.newBuilder().setTerm(context.term).setClusterName(clusterName);
-    if (clusterName.isEmpty()) {
+    if (clusterName.isEmpty() || proposedIds.contains(worker.getId())) {
       pendingByConnection.put(connectionId, register);
       return;
     } else if (membership.isLive(incarnation)) {
@@ -71,26 +75,38 @@ final class Registrar {
       if (other.getId().equals(worker.getId())) {
         boolean hasSameAddress =
             other.getHost().equals(worker.getHost()) && other.getPort() == worker.getPort();
-        if (!hasSameAddress
-            && membership.getConnectionId(other.getIncarnation()) != Membership.NO_CONNECTION) {
+        if (!hasSameAddress && membership.isConnected(other.getIncarnation())) {
           return false;
         }
-        membership.evictWorker(other.getIncarnation(), "the worker has restarted", true);
+        membership.evictWorker(
+            other.getIncarnation(), "the worker has restarted", /* hasExited= */ true);
       }
     }
     return true;
   }
 
   private void addWorker(long connectionId, Register register) {
+    String id = register.getInfo().getId();
+    proposedIds.add(id);
     pendingByConnection.put(connectionId, register);
     context.proposeCommand(
         Command.newBuilder().setAddWorker(register.getInfo()),
         () -> {
           membership.addMember(register.getInfo());
-          if (pendingByConnection.remove(connectionId) != null) {
-            registerWorker(connectionId, register);
-          }
+          proposedIds.remove(id);
+          retryRegistrations(id::equals);
         });
+  }
+
+  private void retryRegistrations(Predicate<String> isSelectedId) {
+    new LinkedHashMap<>(pendingByConnection)
+        .forEach(
+            (connectionId, register) -> {
+              if (isSelectedId.test(register.getInfo().getId())) {
+                pendingByConnection.remove(connectionId);
+                registerWorker(connectionId, register);
+              }
+            });
   }
 
   private void initializeCluster(String name) {
@@ -103,11 +119,7 @@ final class Registrar {
         _ ->
             context.proposeCommand(
                 Command.newBuilder().setInitializeCluster(name),
-                () -> {
-                  Map<Long, Register> waiting = new LinkedHashMap<>(pendingByConnection);
-                  pendingByConnection.clear();
-                  waiting.forEach(this::registerWorker);
-                }),
+                () -> retryRegistrations(_ -> true)),
         (failure, _) -> {
           LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
           ReplicatedJob job = context.state.getActiveJob();
