@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,10 @@ final class JobPlanner {
       conflict = "is directed, but --undirected is set";
     } else if (!input.getVertexFileLocation().isEmpty()) {
       conflict = "has fixed vertices, but --vertex-file is set";
+    } else if (input.getOptionsCount() > 0) {
+      conflict =
+          "is already parsed, but the input option %s is set"
+              .formatted(Collections.min(input.getOptionsMap().keySet()));
     } else {
       return;
     }

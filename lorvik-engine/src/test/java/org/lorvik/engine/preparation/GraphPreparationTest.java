@@ -321,6 +321,10 @@ class GraphPreparationTest {
     assertRefused(input.toBuilder().setUndirected(true).build(), REQUIREMENTS, "--undirected");
     assertRefused(
         input.toBuilder().setVertexFileLocation("mem:/v").build(), REQUIREMENTS, "--vertex-file");
+    assertRefused(
+        input.toBuilder().putOptions("weight_column", "none").build(),
+        REQUIREMENTS,
+        "the input option weight_column is set");
     assertThat(
             cluster
                 .prepareGraph(input.toBuilder().setPartitionCount(1).build(), REQUIREMENTS)
