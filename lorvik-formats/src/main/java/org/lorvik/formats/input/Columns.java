@@ -36,6 +36,11 @@ record Columns(int source, int target, int weight, String weightProblem) {
             && !findMatches(fields, TARGET_NAME).isEmpty();
   }
 
+  static boolean startsWithSourceAndTarget(List<String> names) {
+    return findMatches(names, SOURCE_NAME).contains(0)
+        && findMatches(names, TARGET_NAME).contains(1);
+  }
+
   /** Returns whether two names are customary above integers, although strings could be ids too. */
   static boolean areIdColumnNames(List<String> names) {
     return ID_NAME_PAIR.matcher(String.join(",", names)).matches();

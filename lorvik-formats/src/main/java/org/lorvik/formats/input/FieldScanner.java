@@ -27,7 +27,7 @@ final class FieldScanner {
   FieldScanner(LineBuffer lines, char delimiter, InputOptions options, boolean hasStringIds) {
     this.lines = lines;
     this.delimiter = delimiter;
-    this.allowsComments = !options.getValue("comments").equals("false");
+    this.allowsComments = options.allowsComments();
     this.rejectsAmbiguousComments = hasStringIds && !options.hasValue("comments");
   }
 

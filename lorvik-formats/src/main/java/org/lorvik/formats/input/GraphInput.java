@@ -142,9 +142,6 @@ public final class GraphInput {
       TextReader.readRange(file, split.offset(), endOffset, output);
     }
     return new SplitSummary(
-        output.hasWeights,
-        output.invalidWeightMessage,
-        output.declaredEdgeCount,
-        output.edgeLineCount);
+        output.invalidWeightMessage, output.declaredEdgeCount, output.edgeLineCount);
   }
 }

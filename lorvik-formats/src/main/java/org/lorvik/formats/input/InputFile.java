@@ -61,6 +61,12 @@ final class InputFile {
         : location.endsWith(BvGraphReader.EXTENSION);
   }
 
+  boolean isAdjacency() {
+    return options.hasValue("format")
+        ? options.getValue("format").equals("adjacency")
+        : location.matches("(?i).*\\.adj(list)?(\\.(gz|zst|bz2))?");
+  }
+
   boolean isSplittable() {
     return compression.isEmpty()
         && getCharset().equals(UTF_8)

@@ -117,7 +117,15 @@ record InputOptions(Map<String, String> values) {
     return hasStringIds() ? IdType.STRING : IdType.INTEGER;
   }
 
+  boolean allowsComments() {
+    return !getValue("comments").equals("false");
+  }
+
+  boolean hasIdColumnOption() {
+    return hasValue("source_column") || hasValue("target_column");
+  }
+
   boolean hasColumnOption() {
-    return hasValue("source_column") || hasValue("target_column") || hasValue("weight_column");
+    return hasIdColumnOption() || hasValue("weight_column");
   }
 }

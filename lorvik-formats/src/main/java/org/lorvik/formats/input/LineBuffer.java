@@ -41,7 +41,7 @@ final class LineBuffer implements Closeable {
     this.file = file;
     this.startOffset = startOffset;
     this.endOffset = endOffset;
-    this.maxLineBytes = TextLayout.isAdjacency(file) ? MAX_ADJACENCY_LINE_BYTES : MAX_LINE_BYTES;
+    this.maxLineBytes = file.isAdjacency() ? MAX_ADJACENCY_LINE_BYTES : MAX_LINE_BYTES;
     this.bufferOffset = Math.max(0, startOffset - 1);
     this.input = file.openText(bufferOffset);
   }

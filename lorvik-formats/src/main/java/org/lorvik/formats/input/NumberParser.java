@@ -123,7 +123,8 @@ final class NumberParser {
                   .formatted(
                       text,
                       text.contains(",")
-                          ? "if the comma marks decimals, set the option decimal_separator=,"
+                          ? "remove any thousands separators, and if the comma marks decimals, set"
+                              + " the option decimal_separator=,"
                           : "to ignore the column, set the option weight_column=none"));
     };
   }

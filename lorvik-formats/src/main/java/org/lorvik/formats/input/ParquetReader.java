@@ -117,7 +117,7 @@ final class ParquetReader implements Closeable {
         double weight = 1;
         if (values.length == 3 && !values[2].isNull(row)) {
           weight = values[2].getWeight(row);
-          if (output.recordWeight(weight)) {
+          if (output.isFirstInvalidWeight(weight)) {
             output.invalidWeightMessage =
                 rowFormat.formatted(file.location, firstRow + row, "the weight is " + weight);
           }

@@ -52,36 +52,37 @@ final class Preamble {
           "the file is not UTF-8 text; extract it if it is an archive, export it as CSV if it is a"
               + " workbook, or set the option encoding");
     }
-    String format = file.options.getValue("format");
     if (isFormat("mtx", line.startsWith("%%matrixmarket") || line.startsWith("%matrixmarket"))) {
       parseMatrixMarket(line);
     } else if (isFormat("konect", KONECT_BANNER.matcher(line).matches())) {
       parseKonect(line);
     } else if (!isFormat("dimacs", true) || !parseDimacs(line)) {
-      if (format.equals("dimacs")) {
+      if (file.options.getValue("format").equals("dimacs")) {
         throw lines.createError("expected 'p sp VERTICES EDGES' or 'p edge VERTICES EDGES'");
       }
       new TableDetector(file, layout).detectTable();
       return layout;
     }
+    applyOptions();
+    return layout;
+  }
+
+  /** Applies the options to a format that has a preamble. */
+  private void applyOptions() {
     if (file.options.hasStringIds()) {
       throw file.createError("this format has integer ids, but the input's id type is string");
     }
-    if (file.options.hasColumnOption()) {
-      Columns defaults = layout.columns;
+    if (file.options.hasIdColumnOption()) {
+      throw file.createError(
+          "this format has fixed columns; remove source_column and target_column");
+    }
+    if (file.options.hasValue("weight_column")) {
       int weight = Columns.resolve(file, List.of(), _ -> true).weight();
-      boolean hasIdOption =
-          file.options.hasValue("source_column") || file.options.hasValue("target_column");
-      if (hasIdOption) {
-        throw file.createError(
-            "this format has fixed columns; remove source_column and target_column");
-      }
-      layout.columns = new Columns(defaults.source(), defaults.target(), weight, "");
+      layout.columns = new Columns(layout.columns.source(), layout.columns.target(), weight, "");
     }
     if (file.options.isTrue("undirected") && layout.reverseWeightFactor == 1) {
       layout.reverseWeightFactor = 0;
     }
-    return layout;
   }
 
   private boolean isFormat(String name, boolean isDetected) {

@@ -8,7 +8,6 @@ import org.lorvik.formats.EdgeSink;
 final class SplitOutput {
   private final @Nullable EdgeSink sink;
   private final @Nullable StringEdgeSink stringSink;
-  boolean hasWeights;
   String invalidWeightMessage = "";
   long declaredEdgeCount = -1;
   long edgeLineCount;
@@ -26,9 +25,8 @@ final class SplitOutput {
     return Objects.requireNonNull(stringSink);
   }
 
-  /** Records an explicit weight. Returns whether it is the first negative, NaN or infinite one. */
-  boolean recordWeight(double weight) {
-    hasWeights = true;
+  /** Returns whether {@code weight} is negative, NaN or infinite, and no problem is recorded. */
+  boolean isFirstInvalidWeight(double weight) {
     return !(weight >= 0 && weight < Double.POSITIVE_INFINITY) && invalidWeightMessage.isEmpty();
   }
 }

@@ -3,13 +3,12 @@ package org.lorvik.formats.input;
 /**
  * Describes the weights and the declared size of one split.
  *
- * @param hasWeights whether any edge had an explicit weight
  * @param invalidWeightMessage empty, or the first negative, NaN or infinite weight and its position
  * @param declaredEdgeCount the edge lines that the whole file declares, or -1
  * @param edgeLineCount this split's edge lines, if the file declares a count
  */
 public record SplitSummary(
-    boolean hasWeights, String invalidWeightMessage, long declaredEdgeCount, long edgeLineCount) {
+    String invalidWeightMessage, long declaredEdgeCount, long edgeLineCount) {
   /** Throws unless the sum over a file's splits, {@code actualCount}, is as declared. */
   public static void checkEdgeCount(String location, long declaredCount, long actualCount) {
     if (actualCount != declaredCount) {

@@ -15,7 +15,7 @@ final class TextEdgeSink {
   }
 
   double recordWeight(double weight) throws IOException {
-    if (output.recordWeight(weight)) {
+    if (output.isFirstInvalidWeight(weight)) {
       output.invalidWeightMessage = lines.describeLineCheaply() + ": the weight is " + weight;
     }
     return weight;

@@ -39,10 +39,4 @@ final class TextLayout {
 
   /** Empty if the file has no rows. */
   Optional<IdType> sampledIdType = Optional.of(IdType.INTEGER);
-
-  static boolean isAdjacency(InputFile file) {
-    return file.options.hasValue("format")
-        ? file.options.getValue("format").equals("adjacency")
-        : file.location.matches("(?i).*\\.adj(list)?(\\.(gz|zst|bz2))?");
-  }
 }

@@ -45,7 +45,7 @@ final class TextReader {
     while (lines.startLine() && lines.getOffset() < layout.dataOffset) {
       lines.skipLine();
     }
-    boolean isAdjacency = TextLayout.isAdjacency(file);
+    boolean isAdjacency = file.isAdjacency();
     Columns columns = layout.columns;
     int firstColumn = layout.edgeTag == 0 ? 0 : 1;
     boolean mayHavePlainLines =

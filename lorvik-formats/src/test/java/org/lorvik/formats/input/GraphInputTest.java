@@ -163,6 +163,27 @@ class GraphInputTest {
   }
 
   @Test
+  void checksBvGraphAgainstItsProperties() throws IOException {
+    // The codes of out-degree 1, the target 0 + 1, and out-degree 0.
+    storage.writeFile("file:/g.graph", new byte[] {0b010_1011_1});
+    String properties =
+        """
+        graphclass=it.unimi.dsi.webgraph.BVGraph
+        version=0
+        windowsize=0
+        maxrefcount=0
+        minintervallength=0
+        zetak=3
+        nodes=2
+        """;
+
+    writeText("g.properties", properties + "arcs=1");
+    assertThat(readPath("g").edges).containsExactly("0>1");
+    writeText("g.properties", properties + "arcs=2");
+    assertThatThrownBy(() -> readPath("g")).hasMessageContaining("declares 2 edges, but has 1");
+  }
+
+  @Test
   void bvGraphEqualsItsEdgeList() throws IOException {
     byte[] content = copyPublicFile("cnr-2000/cnr-2000.graph");
     assertThatThrownBy(() -> readPath("cnr-2000")).hasMessageContaining("cnr-2000.properties");

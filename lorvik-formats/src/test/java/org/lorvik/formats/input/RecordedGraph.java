@@ -17,8 +17,6 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
 
   public final List<String> edges = new ArrayList<>();
   final Set<String> ids = new HashSet<>();
-  IdType idType = IdType.INTEGER;
-  boolean hasWeights;
   String invalidWeightMessage = "";
 
   public static RecordedGraph readBytes(byte[] content, String options, long splitBytes)
@@ -43,12 +41,10 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
     for (InputSplit split :
         GraphInput.planSplits(
             storage, location, options.startsWith("vertices"), values, splitBytes)) {
-      graph.idType = GraphInput.getIdType(split);
       SplitSummary summary =
-          graph.idType == IdType.STRING
+          GraphInput.getIdType(split) == IdType.STRING
               ? GraphInput.readSplit(storage, split, (StringEdgeSink) graph)
               : GraphInput.readSplit(storage, split, (EdgeSink) graph);
-      graph.hasWeights |= summary.hasWeights();
       if (graph.invalidWeightMessage.isEmpty()) {
         graph.invalidWeightMessage = summary.invalidWeightMessage();
       }

@@ -74,6 +74,15 @@ class TextFormatsTest {
           % bip unweighted/1 1 ! bipartite=negate ! 1>-1
           c x/p sp 3 2/c y/a 1 2 7/a  2 3 8 ! '' ! 1>2:7.0 2>3:8.0
           p edge 3 1/e 1 2 ! '' ! 1>2 2>1
+          '# FromNodeId~ToNodeId/1~2' ! '' ! 1>2
+          '#src,dst/1,2' ! '' ! 1>2
+          '# to,from/src,dst/1,2' ! header=true ! 1>2
+          '#,source,target/1,5,6' ! source_column=2 target_column=3 ! 5>6
+          '#,source,target/1,5,6' ! comments=false ! 5>6
+          src dst "edge weight"/1 2 7 ! '' ! 1>2:7.0
+          src dst weight/1 2 ! '' ! 1>2
+          [::1] [::2] ! '' ! [::1]>[::2]
+          a: b ! id_type=string ! a:>b
           """)
   void readsSameEdgesForEveryLineEndingAndSplitSize(String text, String options, String expected)
       throws IOException {
@@ -132,6 +141,17 @@ class TextFormatsTest {
           id,a,b/1,2,3 ! '' ! source_column and target_column
           a,b/1,2 ! source_column=c ! there is no column 'c'
           1,2 ! weight_column=5 ! no column 5
+          '#,source,target/1,5,6' ! '' ! the comment '#,source,target' may be a header
+          '#~source~target/1~5~6' ! '' ! may be a header
+          '# a/# target source/2 1' ! '' ! the comment '# target source' may be a header
+          '#weight,src,dst/3,1,2' ! '' ! may be a header
+          '# FromNodeId~ToNodeId/1~2/3~4' ! header=true ! remove the option header
+          '# id/1/2' ! vertices vertex_header=true ! remove the option vertex_header
+          source id target id weight/1 2 7 ! '' ! has more fields than the rows
+          src dst edge weight/1 2 7 ! '' ! has more fields than the rows
+          1: 2 3/2: 3/3: ! format=adjacency ! the colon or bracket in '1:'
+          (1, 2)/(2, 3) ! '' ! the colon or bracket in '(1'
+          1,2,"1,250.25" ! '' ! remove any thousands separators
           1/2 3 ! vertices ! line 2: expected at most 1 fields
           MM real general/2 2 1/1 3 1 ! '' ! line 3: id 3 is outside the declared range
           MM real general/2 2 2/1 2 1 ! '' ! declares 2 edges, but has 1
@@ -239,7 +259,6 @@ class TextFormatsTest {
   void reportsUnnamedNumericColumnOnlyAsWeightProblem() throws IOException {
     RecordedGraph graph = readText("src,dst,km\n1,2,3", "", WHOLE_FILE);
     assertThat(graph.edges).containsExactly("1>2");
-    assertThat(graph.hasWeights).isFalse();
     assertThat(graph.invalidWeightMessage).contains("'km'", "weight_column");
   }
 }
