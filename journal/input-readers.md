@@ -93,3 +93,17 @@ That still dropped a first edge such as `from to` or `node1 node2` whose vertice
 | **Also accept names that are jargon and not ordinary words, in CSV and TSV** | Chosen. `origin,destination` above airport codes now needs `header=true`. |
 
 So a CSV file whose first edge really is `source,target`, with both vertices nowhere else, needs `header=false`; the manual says so. 210 variants of six samples showed no silent misread.
+
+## Headers that are not the first row's fields
+
+Variants of clean samples change one thing each, and missed these forms. They were found by reading the detector, and each gave a different graph without an error.
+
+| Input | Was read as | Now |
+|---|---|---|
+| `#,source,target` or `# target source` above the rows | Columns by position, since the line is a comment | An error that names `source_column` and `target_column` |
+| wiki-Vote, whose header is a comment, with `header=true` | 103,688 of its 103,689 edges | An error that says to remove the option |
+| `source id target id weight` above `1 2 7` | The edge from 1 to 7 | An error that says to quote the names |
+| `1: 2 3` or `(1, 2)` | String ids such as `2:` and `2)`, apart from `2` | An error that names `id_type=string` |
+
+Taking the comment as the header was rejected: `# edges from to` above three columns would shift them, again without a message.
+A header such as `gene.a,gene.b` above string ids is still read as an edge, because it has the form of two host names.

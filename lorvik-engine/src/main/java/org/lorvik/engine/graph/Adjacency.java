@@ -61,7 +61,7 @@ public final class Adjacency implements AutoCloseable {
     return NativeMemory.getInt(offsetsAddress, vertex);
   }
 
-  public int getDegree(int vertex) {
+  int getDegree(int vertex) {
     return getFirstEdge(vertex + 1) - getFirstEdge(vertex);
   }
 
@@ -112,7 +112,7 @@ public final class Adjacency implements AutoCloseable {
    * Returns the first of the edges {@code [start, end)} whose target has its bit set, or {@code
    * end}.
    */
-  public int findMarkedEdge(int start, int end, long bitmap) {
+  int findMarkedEdge(int start, int end, long bitmap) {
     long targets = targetsAddress;
     long mask = targetMask;
     int step = targetBitCount;

@@ -5,13 +5,13 @@ import org.lorvik.engine.memory.NativeMemory;
 
 /** Stores ascending int64 values as LEB128 differences, the first of them from 0. */
 public final class DeltaCoding {
-  public static final int MAX_DELTA_BYTES = 10;
+  public static final int MAX_NUMBER_BYTES = 10;
 
   private DeltaCoding() {}
 
-  /** Appends the difference between a value and its predecessor. */
-  public static void appendDelta(SectionBuilder section, long delta) {
-    section.appendReservedBytes(writeNumber(section.reserveBytes(MAX_DELTA_BYTES), delta));
+  /** Appends {@code number} as unsigned LEB128. */
+  public static void appendNumber(SectionBuilder section, long number) {
+    section.appendReservedBytes(writeNumber(section.reserveBytes(MAX_NUMBER_BYTES), number));
   }
 
   /** Writes {@code number} as unsigned LEB128 at {@code target}, and returns the end address. */

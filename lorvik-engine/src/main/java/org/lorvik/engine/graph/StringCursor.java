@@ -82,7 +82,7 @@ public final class StringCursor {
   }
 
   /** Returns the count of the strings before the current one. */
-  public long getPosition() {
+  long getPosition() {
     return position;
   }
 

@@ -59,9 +59,9 @@ public final class StringFileWriter implements AutoCloseable {
       prefixLength = prefixLength < 0 ? length : prefixLength;
     }
     int suffixLength = length - prefixLength;
-    DeltaCoding.appendDelta(block, prefixLength);
-    DeltaCoding.appendDelta(block, suffixLength);
-    DeltaCoding.appendDelta(block, number);
+    DeltaCoding.appendNumber(block, prefixLength);
+    DeltaCoding.appendNumber(block, suffixLength);
+    DeltaCoding.appendNumber(block, number);
     appendBytes(bytes, prefixLength, suffixLength);
     if (length > previous.length) {
       previous = Arrays.copyOf(previous, 2 * length);

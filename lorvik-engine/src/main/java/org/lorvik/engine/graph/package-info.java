@@ -1,4 +1,7 @@
-/** The stored formats of a graph and its layouts, and their readers. */
+/**
+ * The stored formats of a graph and its layouts, their readers, and the groups of partitions that
+ * form shards, standby copies and output files.
+ */
 @NullMarked
 package org.lorvik.engine.graph;
 

@@ -43,7 +43,7 @@ final class AdjacencyStage implements PreparationStage {
             smallIds.convertIdsToIndexes(batch.values, batch.count);
             edges.addBatch(batch);
           };
-      task.forEachPartition(
+      task.forEachItem(
           partition -> {
             reader.readBatches(partition, sink);
             SectionWriter.checkElementCount(edges.getRecordCount());

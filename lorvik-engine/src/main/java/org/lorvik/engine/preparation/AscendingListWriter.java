@@ -19,7 +19,7 @@ final class AscendingListWriter {
   }
 
   void addValues(long[] values, int valueCount) {
-    long address = section.reserveBytes((long) valueCount * DeltaCoding.MAX_DELTA_BYTES);
+    long address = section.reserveBytes((long) valueCount * DeltaCoding.MAX_NUMBER_BYTES);
     for (int index = 0; index < valueCount; index++) {
       if (count == 0 || values[index] != previousValue) {
         address = DeltaCoding.writeNumber(address, values[index] - previousValue);
@@ -32,7 +32,7 @@ final class AscendingListWriter {
 
   void addValue(long value) {
     if (count == 0 || value != previousValue) {
-      DeltaCoding.appendDelta(section, value - previousValue);
+      DeltaCoding.appendNumber(section, value - previousValue);
       previousValue = value;
       count++;
     }

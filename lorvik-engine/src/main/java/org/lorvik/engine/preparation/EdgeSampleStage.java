@@ -25,7 +25,7 @@ final class EdgeSampleStage implements PreparationStage {
         PartitionSampler sampler = new PartitionSampler(task, partitionCount)) {
       RecordBatch unsampled = new RecordBatch();
       BatchSink sample = sampler::addEdges;
-      task.forEachPartition(
+      task.forEachItem(
           chunk -> {
             long firstSource = generator.getFirstSource(chunk);
             long endSource = generator.getFirstSource(chunk + 1);

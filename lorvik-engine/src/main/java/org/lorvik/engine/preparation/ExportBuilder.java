@@ -44,6 +44,10 @@ final class ExportBuilder implements AutoCloseable {
     partials = new RecordBuffer(false, Long.MAX_VALUE);
   }
 
+  static boolean hasPartials(LayoutKey key) {
+    return key.getCombined() || key.getCounted();
+  }
+
   /**
    * Appends the EXPORTS payload to {@code section} and returns the slot count.
    *
@@ -53,7 +57,7 @@ final class ExportBuilder implements AutoCloseable {
   long buildExports(
       RecordSource edges, SectionBuilder section, long firstSlot, RecordSorter references)
       throws IOException {
-    if (key.getCombined() || key.getCounted()) {
+    if (hasPartials(key)) {
       edges.scanBatches(this::countEdges);
       finishGroup();
     }

@@ -47,12 +47,12 @@ final class ExportStage implements PreparationStage {
         RecordSorter references = RecordSorter.createForShuffle(task, 8);
         SectionBuilder section = new SectionBuilder();
         SectionWriter writer = new SectionWriter(task, "exports")) {
-      task.forEachPartition(
+      task.forEachItem(
           partition -> {
             try (PartitionEdges edges = prefetcher.takeEdges();
                 ExportBuilder builder = new ExportBuilder(key, hubs, edges.getVertexCount())) {
-              RecordSource remoteEdges = sink -> edges.scanEdges(sink, false, true);
-              if (key.getCombined() || key.getCounted()) {
+              RecordSource remoteEdges = sink -> edges.scanEdges(PartitionEdges.Scope.REMOTE, sink);
+              if (ExportBuilder.hasPartials(key)) {
                 remoteEdges.scanBatches(sortedEdges);
                 remoteEdges = sortedEdges;
               }

@@ -77,7 +77,7 @@ final class GeneratedAdjacencyStage implements PreparationStage {
   private static void writeIds(PreparationTask task, long[] firstIds, SectionWriter writer)
       throws IOException {
     try (SectionBuilder section = new SectionBuilder()) {
-      task.forEachPartition(
+      task.forEachItem(
           partition -> {
             SectionWriter.checkElementCount(firstIds[partition + 1] - firstIds[partition]);
             AscendingListWriter ids = new AscendingListWriter(section);

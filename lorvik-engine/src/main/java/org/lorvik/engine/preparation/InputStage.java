@@ -1,38 +1,23 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.sort.RecordSorter;
-import org.lorvik.engine.proto.DeclaredSplit;
-import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
-import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.formats.input.GraphInput;
-import org.lorvik.formats.input.InputSplit;
-import org.lorvik.formats.input.SplitSummary;
 
 /**
  * Parses, generates or numbers the edges. If the ids are small, it shuffles (source id, target id)
  * and a bitmap of the ids. Otherwise it shuffles (target id, source id) and the other ids.
  */
 final class InputStage implements PreparationStage {
-  /** Passes one split to a sink of the input's id type. */
-  interface SplitReader {
-    SplitSummary readSplit(InputSplit split) throws IOException;
-  }
-
   /** Returns the input options of any job that builds a graph. */
   static InputSpec getInput(JobSpec spec) {
     if (spec.hasGenerate()) {
@@ -60,7 +45,8 @@ final class InputStage implements PreparationStage {
       } else if (hasStringIds) {
         NumberedEdges.readChunks(task, sink);
       } else {
-        readSplits(task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
+        InputSplits.readSplits(
+            task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
       }
       sink.finishInput();
       sampler.finishSamples(result);
@@ -76,23 +62,8 @@ final class InputStage implements PreparationStage {
     if (results.getHasLargeId()) {
       return new NextStep.RunStage(planner.getState().toBuilder().clearSmallIdLimit());
     }
-    checkDeclaredCounts(results);
+    InputSplits.checkDeclaredCounts(results);
     return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
-  }
-
-  /** Detects a truncated file that several tasks read. */
-  private static void checkDeclaredCounts(PreparationResult results) {
-    Map<String, Long> lineCounts =
-        results.getDeclaredSplitsList().stream()
-            .collect(
-                Collectors.toMap(
-                    DeclaredSplit::getLocation, DeclaredSplit::getEdgeLineCount, Long::sum));
-    for (DeclaredSplit split : results.getDeclaredSplitsList()) {
-      SplitSummary.checkEdgeCount(
-          split.getLocation(),
-          split.getDeclaredEdgeCount(),
-          lineCounts.getOrDefault(split.getLocation(), 0L));
-    }
   }
 
   /** Chooses the partition bounds from the samples in {@code results}, and plans {@code phase}. */
@@ -117,7 +88,7 @@ final class InputStage implements PreparationStage {
             .createNextState(phase, results.getEdgeRunsList())
             .addAllIdRuns(results.getIdRunsList())
             .setEdgeCount(edgeCount);
-    startManifest(context, state, properties);
+    Manifests.startManifest(context, state, properties);
     return TaskBounds.assignTasks(context, state, properties.getFirstVertexIdsCount(), _ -> 1);
   }
 
@@ -137,54 +108,5 @@ final class InputStage implements PreparationStage {
         .ifPresent(properties::setInvalidWeightMessage);
     LayoutPlanner.checkWeights(planner.getContext(), properties);
     return properties;
-  }
-
-  /** Makes the graph's own manifest the one under construction. */
-  static void startManifest(
-      TaskContext context, PreparationState.Builder state, GraphProperties.Builder properties) {
-    String directory =
-        context.spec().hasRun()
-            ? Manifests.getJobGraphDirectory(context)
-            : context.locations().stagingDirectory();
-    state
-        .setManifest(
-            GraphManifest.newBuilder().setName(StoredGraph.GRAPH_NAME).setProperties(properties))
-        .setDestination(Manifests.createPrivateReference(StoredGraph.GRAPH_NAME, directory));
-  }
-
-  static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
-      throws IOException {
-    for (InputSplit split : joinAdjacentSplits(task)) {
-      SplitSummary summary = reader.readSplit(split);
-      if (summary.declaredEdgeCount() >= 0) {
-        result
-            .addDeclaredSplitsBuilder()
-            .setLocation(split.location())
-            .setDeclaredEdgeCount(summary.declaredEdgeCount())
-            .setEdgeLineCount(summary.edgeLineCount());
-      }
-      String message = summary.invalidWeightMessage();
-      if (!message.isEmpty() && result.getInvalidWeightMessagesCount() == 0) {
-        result.addInvalidWeightMessages(message);
-      }
-    }
-  }
-
-  /**
-   * Returns the task's input as few splits, since each one opens its file and detects its format.
-   */
-  private static List<InputSplit> joinAdjacentSplits(PreparationTask task) {
-    List<InputSplit> splits = new ArrayList<>();
-    for (PreparationSplit split :
-        task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
-      // A split that does not start its file follows the file's previous split.
-      long offset =
-          split.getOffset() > 0 && !splits.isEmpty()
-              ? splits.removeLast().offset()
-              : split.getOffset();
-      long length = split.getOffset() + split.getLength() - offset;
-      splits.add(new InputSplit(split.getLocation(), offset, length, split.getFormat()));
-    }
-    return splits;
   }
 }

@@ -21,8 +21,6 @@ import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.StagePlan;
-import org.lorvik.storage.Durability;
-import org.lorvik.storage.StorageOutput;
 
 /** Checks a graph against a program's requirements, and plans the next missing layout. */
 final class LayoutPlanner {
@@ -163,9 +161,9 @@ final class LayoutPlanner {
   }
 
   private boolean isSharedDirectoryWritable() {
-    String location = getStagingDirectory() + "/_probe-" + context.attemptName();
-    try (StorageOutput output = context.storage().createFile(location, Durability.TEMPORARY)) {
-      output.commit();
+    String location = OutputValidator.getProbeLocation(context, getStagingDirectory());
+    try {
+      OutputValidator.writeProbe(context, location);
       context.storage().deleteRecursively(location);
       return true;
     } catch (IOException _) {

@@ -13,6 +13,7 @@ import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.PreparationState;
@@ -59,6 +60,19 @@ final class Manifests {
   /** Returns the directory for graph files that only this job uses. */
   static String getJobGraphDirectory(TaskContext context) {
     return context.locations().jobDirectory() + "/graph";
+  }
+
+  /** Makes the graph's own manifest the one under construction. */
+  static void startManifest(
+      TaskContext context, PreparationState.Builder state, GraphProperties.Builder properties) {
+    String directory =
+        context.spec().hasRun()
+            ? getJobGraphDirectory(context)
+            : context.locations().stagingDirectory();
+    state
+        .setManifest(
+            GraphManifest.newBuilder().setName(StoredGraph.GRAPH_NAME).setProperties(properties))
+        .setDestination(createPrivateReference(StoredGraph.GRAPH_NAME, directory));
   }
 
   /** Adds columns to {@code manifest} from the tasks' fragments, which have one file each. */
@@ -111,6 +125,19 @@ final class Manifests {
     if (context.spec().hasRun()) {
       return LayoutPlanner.planLayouts(context, graph);
     }
+    OutputManifest output =
+        describeOutput(context, graph, StoredGraph.listFileNames(manifest), attemptDirectory);
+    return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
+  }
+
+  /** Returns the summary and the staged files of a job whose output is {@code graph}. */
+  private static OutputManifest describeOutput(
+      TaskContext context,
+      GraphDescriptor graph,
+      List<String> dataFileNames,
+      String manifestDirectory)
+      throws IOException {
+    ManifestReference reference = graph.getManifests(0);
     StoredGraph storedGraph = StoredGraph.open(context.storage(), graph.toByteString());
     OutputManifest.Builder output =
         OutputManifest.newBuilder()
@@ -121,13 +148,13 @@ final class Manifests {
     output
         .addDirectoriesBuilder()
         .setLocation(reference.getDataDirectory())
-        .addAllFileNames(StoredGraph.listFileNames(manifest));
+        .addAllFileNames(dataFileNames);
     // The manifest moves last, so a directory that has it is complete.
     output
         .addDirectoriesBuilder()
-        .setLocation(attemptDirectory)
-        .addFileNames(getFileName(manifest.getName()));
-    return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
+        .setLocation(manifestDirectory)
+        .addFileNames(getFileName(reference.getName()));
+    return output.build();
   }
 
   private static long computeIdentity(GraphManifest.Builder manifest) {

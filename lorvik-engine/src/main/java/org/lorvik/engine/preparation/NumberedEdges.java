@@ -28,7 +28,7 @@ final class NumberedEdges {
             state.getManifest().getProperties().getDictionaryFilesList());
     long[] firstKeys = getFirstKeys(state.getStringChunksCount());
     try (ShuffleReader positions = task.openRuns(state.getIdRunsList(), firstKeys)) {
-      task.forEachPartition(
+      task.forEachItem(
           chunkIndex -> {
             StringChunk chunk = state.getStringChunks(chunkIndex);
             try (NativeBuffer ids =

@@ -35,7 +35,7 @@ final class OutputValidator {
     if (output.startsWith(FILE_ROOT)) {
       retryOperation(context, () -> checkWritableDirectory(context));
     } else {
-      String location = getProbeLocation(context, context.locations().stagingDirectory());
+      String location = getProbeLocation(context, stagingDirectory);
       retryOperation(context, () -> writeProbe(context, location));
       retryOperation(context, () -> context.storage().deleteRecursively(location));
     }
@@ -73,11 +73,11 @@ final class OutputValidator {
     context.storage().createFile(directory + "/_probe", Durability.TEMPORARY).close();
   }
 
-  private static String getProbeLocation(TaskContext context, String directory) {
+  static String getProbeLocation(TaskContext context, String directory) {
     return directory + "/_probe-" + context.attemptName();
   }
 
-  private static void writeProbe(TaskContext context, String location) throws IOException {
+  static void writeProbe(TaskContext context, String location) throws IOException {
     try (StorageOutput output = context.storage().createFile(location, Durability.TEMPORARY)) {
       output.commit();
     }

@@ -13,6 +13,13 @@ import org.lorvik.engine.proto.SectionKind;
 
 /** The edges along which one partition's vertices send, as (target index, local source, weight). */
 final class PartitionEdges implements AutoCloseable {
+  /** Selects the edges whose targets are in this partition, in other partitions, or in any. */
+  enum Scope {
+    LOCAL,
+    REMOTE,
+    ALL
+  }
+
   private final List<Adjacency> adjacencies = new ArrayList<>();
   private final RecordBatch batch = new RecordBatch();
   private final long firstIndex;
@@ -48,14 +55,11 @@ final class PartitionEdges implements AutoCloseable {
     return vertexCount;
   }
 
-  /**
-   * Scans the edges whose targets are in this partition, in other partitions, or both. They are
-   * ordered by source, then target, then weight bits.
-   */
-  void scanEdges(BatchSink sink, boolean withLocal, boolean withRemote) throws IOException {
+  /** Scans the edges in {@code scope}, ordered by source, then target, then weight bits. */
+  void scanEdges(Scope scope, BatchSink sink) throws IOException {
     BatchSink filter =
         edges -> {
-          selectEdges(withLocal ? 1 : 0, withRemote ? 1 : 0);
+          selectEdges(scope == Scope.REMOTE ? 0 : 1, scope == Scope.LOCAL ? 0 : 1);
           edges.flushRecords(sink);
         };
     if (adjacencies.size() > 1) {

@@ -48,7 +48,7 @@ final class PartitionSampler implements AutoCloseable {
     vertexSample = new RecordBuffer(false, Long.MAX_VALUE);
   }
 
-  /** A bijective hash: the finalizer of MurmurHash3. */
+  /** A bijective hash: the finalizer of MurmurHash3. Bounds and graph identities depend on it. */
   static long mixBits(long value) {
     value = (value ^ (value >>> 33)) * 0xff51afd7ed558ccdL;
     value = (value ^ (value >>> 33)) * 0xc4ceb9fe1a85ec53L;

@@ -15,9 +15,9 @@ import org.lorvik.storage.Storage;
 
 /** One attempt of a task or of a planning step, with the state of its stage. */
 final class PreparationTask implements SortContext {
-  /** Processes one partition. */
-  interface PartitionAction {
-    void processPartition(int partition) throws IOException;
+  /** Processes one partition, chunk or range of string ids. */
+  interface ItemAction {
+    void processItem(int item) throws IOException;
   }
 
   /** The task index of a planning step. */
@@ -82,10 +82,10 @@ final class PreparationTask implements SortContext {
     }
   }
 
-  void forEachPartition(PartitionAction action) throws IOException {
-    for (int partition = getFirstItem(); partition < getEndItem(); partition++) {
+  void forEachItem(ItemAction action) throws IOException {
+    for (int item = getFirstItem(); item < getEndItem(); item++) {
       checkCancellation();
-      action.processPartition(partition);
+      action.processItem(item);
     }
   }
 
@@ -129,6 +129,7 @@ final class PreparationTask implements SortContext {
         .addAllEdgeRuns(runs)
         .clearStringChunks()
         .clearFirstStrings()
+        .clearMergedStrings()
         .clearRunDirectories()
         .addRunDirectories(state.getTemporaryDirectory());
   }

@@ -43,7 +43,6 @@ final class PreparedGraphs {
                                     .build()))
             .distinct()
             .toList();
-    SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
     long bytesPerVertex = (long) Long.BYTES + requirements.getStateBytesPerVertex();
     PreparedGraph.Builder result =
         PreparedGraph.newBuilder()
@@ -51,32 +50,43 @@ final class PreparedGraphs {
             .setVertexCount(graph.getVertexCount())
             .setEdgeCount(graph.getEdgeCount());
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
-      long bytes =
-          bytesPerVertex * vertices.getElementCount(SectionKind.VERTEX_IDS, partition)
-              + vertices.getSectionBytes(SectionKind.DEGREES, partition);
-      for (LayoutKey key : edgeLists) {
-        SectionTable table = graph.getAdjacencyTable(key.getDirection());
-        bytes +=
-            table.getSectionBytes(SectionKind.DEGREES, partition)
-                + table.getSectionBytes(SectionKind.TARGETS, partition)
-                + (key.getWeighted() ? table.getSectionBytes(SectionKind.WEIGHTS, partition) : 0);
-      }
-      for (LayoutKey key : layoutKeys) {
-        SectionTable table = graph.getLayoutTable(key);
-        // A mode channel also keeps each import's previous difference.
-        long bytesPerImport = BYTES_PER_IMPORT + (key.getCounted() ? Long.BYTES : 0);
-        bytes +=
-            table.getSectionBytes(SectionKind.EXPORTS, partition)
-                + table.getSectionBytes(SectionKind.IMPORTS, partition)
-                + table.getSectionBytes(SectionKind.ROWS, partition)
-                + BYTES_PER_EXPORT_SLOT * table.getElementCount(SectionKind.EXPORTS, partition)
-                + bytesPerImport * table.getElementCount(SectionKind.IMPORTS, partition);
-      }
       result
           .addPartitionCosts(estimateSuperstepCost(graph, layoutKeys, partition))
-          .addPartitionMemoryBytes(bytes);
+          .addPartitionMemoryBytes(
+              estimateMemoryBytes(graph, layoutKeys, edgeLists, bytesPerVertex, partition));
     }
     return result.build();
+  }
+
+  private static long estimateMemoryBytes(
+      StoredGraph graph,
+      List<LayoutKey> layoutKeys,
+      List<LayoutKey> edgeLists,
+      long bytesPerVertex,
+      int partition) {
+    SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
+    long bytes =
+        bytesPerVertex * vertices.getElementCount(SectionKind.VERTEX_IDS, partition)
+            + vertices.getSectionBytes(SectionKind.DEGREES, partition);
+    for (LayoutKey key : edgeLists) {
+      SectionTable table = graph.getAdjacencyTable(key.getDirection());
+      bytes +=
+          table.getSectionBytes(SectionKind.DEGREES, partition)
+              + table.getSectionBytes(SectionKind.TARGETS, partition)
+              + (key.getWeighted() ? table.getSectionBytes(SectionKind.WEIGHTS, partition) : 0);
+    }
+    for (LayoutKey key : layoutKeys) {
+      SectionTable table = graph.getLayoutTable(key);
+      // A mode channel also keeps each import's previous difference.
+      long bytesPerImport = BYTES_PER_IMPORT + (key.getCounted() ? Long.BYTES : 0);
+      bytes +=
+          table.getSectionBytes(SectionKind.EXPORTS, partition)
+              + table.getSectionBytes(SectionKind.IMPORTS, partition)
+              + table.getSectionBytes(SectionKind.ROWS, partition)
+              + BYTES_PER_EXPORT_SLOT * table.getElementCount(SectionKind.EXPORTS, partition)
+              + bytesPerImport * table.getElementCount(SectionKind.IMPORTS, partition);
+    }
+    return bytes;
   }
 
   /** Returns a partition's work in a superstep in which every vertex sends on every layout. */
@@ -95,7 +105,7 @@ final class PreparedGraphs {
       valueCount += table.getElementCount(SectionKind.EXPORTS, partition);
       valueCount += table.getElementCount(SectionKind.IMPORTS, partition);
       entryCount += table.getElementCount(SectionKind.ROWS, partition);
-      if (key.getCombined() || key.getCounted()) {
+      if (ExportBuilder.hasPartials(key)) {
         // The manifest does not count the entries of the partials, which fill most of this section.
         int entryBytes = Short.BYTES + (key.getWeighted() ? Double.BYTES : 0);
         entryCount += table.getSectionBytes(SectionKind.EXPORTS, partition) / entryBytes;

@@ -18,7 +18,7 @@ final class RowStage implements PreparationStage {
             task.openRuns(task.getState().getEdgeRunsList(), graph.getFirstVertexIndexes());
         SectionWriter writer = new SectionWriter(task, "rows");
         RowBuilder builder = new RowBuilder(task, graph, writer)) {
-      task.forEachPartition(partition -> builder.writePartition(partition, reader));
+      task.forEachItem(partition -> builder.writePartition(partition, reader));
       return writer.commitFile().build();
     }
   }
@@ -30,7 +30,6 @@ final class RowStage implements PreparationStage {
   }
 
   private static final class RowBuilder implements AutoCloseable {
-    private final StoredGraph graph;
     private final LayoutKey key;
     private final SectionWriter writer;
     private final long[] provisionalFirstSlots;
@@ -46,7 +45,6 @@ final class RowStage implements PreparationStage {
     private int importEntry;
 
     RowBuilder(PreparationTask task, StoredGraph graph, SectionWriter writer) {
-      this.graph = graph;
       this.writer = writer;
       key = task.getState().getLayoutKey();
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
@@ -60,57 +58,18 @@ final class RowStage implements PreparationStage {
     }
 
     void writePartition(int partition, ShuffleReader reader) throws IOException {
-      long firstIndex = graph.getFirstVertexIndexes()[partition];
-      int vertexCount = (int) (graph.getFirstVertexIndexes()[partition + 1] - firstIndex);
-      exportingPartition = 0;
-      maxEntry = 0;
       reader.readBatches(
           partition,
           batch -> {
             batch.swapKeysAndValues();
             rowsBySlot.addBatch(batch);
           });
-      entryCount = rowsBySlot.getRecordCount();
-      // Entries ascend in both scans, so one counts each row's entries and the other places them.
-      try (IntArray lengths = new IntArray(vertexCount);
-          PartitionEdges edges = prefetcher.takeEdges()) {
-        SectionWriter.checkElementCount(entryCount + vertexCount);
-        edges.scanEdges(
-            batch -> {
-              lengths.countKeys(batch, firstIndex);
-              maxEntry = batch.values[batch.count - 1] + 1;
-              entryCount += batch.count;
-            },
-            true,
-            false);
-        SectionWriter.checkElementCount(entryCount);
-        AscendingListWriter imports = new AscendingListWriter(section);
-        rowsBySlot.scanBatches(
-            batch -> {
-              convertToGlobalSlots(batch.keys, batch.count);
-              imports.addValues(batch.keys, batch.count);
-              batch.swapKeysAndValues();
-              lengths.countKeys(batch, firstIndex);
-              maxEntry = vertexCount + imports.getCount();
-            });
-        writer.writeSection(section, SectionKind.IMPORTS, partition, imports.getCount());
-        try (RowWriter rows = new RowWriter(section, key, lengths, maxEntry)) {
-          edges.scanEdges(
-              batch -> {
-                batch.addToColumn(batch.values, 1);
-                rows.addEntries(batch, firstIndex);
-              },
-              true,
-              false);
-          previousSlot = -1;
-          importEntry = vertexCount;
-          rowsBySlot.scanBatches(
-              batch -> {
-                convertSlotsToEntries(batch.keys, batch.count);
-                batch.swapKeysAndValues();
-                rows.addEntries(batch, firstIndex);
-              });
-        }
+      // Entries ascend in both scans, so one counts each row's entries and the other stores them.
+      try (PartitionEdges edges = prefetcher.takeEdges();
+          IntArray lengths = new IntArray(edges.getVertexCount())) {
+        long importCount = countEntriesAndAppendImports(edges, lengths);
+        writer.writeSection(section, SectionKind.IMPORTS, partition, importCount);
+        appendRows(edges, lengths);
         rowsBySlot.clearRecords();
         writer.writeSection(section, SectionKind.ROWS, partition, entryCount);
       }
@@ -121,6 +80,55 @@ final class RowStage implements PreparationStage {
       prefetcher.close();
       rowsBySlot.close();
       section.close();
+    }
+
+    /** Adds each row's entry count to {@code lengths}, and returns the import count. */
+    private long countEntriesAndAppendImports(PartitionEdges edges, IntArray lengths)
+        throws IOException {
+      long firstIndex = edges.getFirstIndex();
+      int vertexCount = edges.getVertexCount();
+      exportingPartition = 0;
+      maxEntry = 0;
+      entryCount = rowsBySlot.getRecordCount();
+      SectionWriter.checkElementCount(entryCount + vertexCount);
+      edges.scanEdges(
+          PartitionEdges.Scope.LOCAL,
+          batch -> {
+            lengths.countKeys(batch, firstIndex);
+            maxEntry = batch.values[batch.count - 1] + 1;
+            entryCount += batch.count;
+          });
+      SectionWriter.checkElementCount(entryCount);
+      AscendingListWriter imports = new AscendingListWriter(section);
+      rowsBySlot.scanBatches(
+          batch -> {
+            convertToGlobalSlots(batch.keys, batch.count);
+            imports.addValues(batch.keys, batch.count);
+            batch.swapKeysAndValues();
+            lengths.countKeys(batch, firstIndex);
+            maxEntry = vertexCount + imports.getCount();
+          });
+      return imports.getCount();
+    }
+
+    private void appendRows(PartitionEdges edges, IntArray lengths) throws IOException {
+      long firstIndex = edges.getFirstIndex();
+      try (RowWriter rows = new RowWriter(section, key, lengths, maxEntry)) {
+        edges.scanEdges(
+            PartitionEdges.Scope.LOCAL,
+            batch -> {
+              batch.addToColumn(batch.values, 1);
+              rows.addEntries(batch, firstIndex);
+            });
+        previousSlot = -1;
+        importEntry = edges.getVertexCount();
+        rowsBySlot.scanBatches(
+            batch -> {
+              convertSlotsToEntries(batch.keys, batch.count);
+              batch.swapKeysAndValues();
+              rows.addEntries(batch, firstIndex);
+            });
+      }
     }
 
     /** Converts ascending provisional slots. */

@@ -33,7 +33,7 @@ final class StringInputStage implements PreparationStage {
     try (StringTable ids = new StringTable();
         RecordSorter edges = new RecordSorter(task, 4)) {
       ChunkSink sink = new ChunkSink(task, ids, edges, result);
-      InputStage.readSplits(
+      InputSplits.readSplits(
           task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
       sink.finishChunk();
     }
@@ -54,7 +54,7 @@ final class StringInputStage implements PreparationStage {
             .addAllStringChunks(chunks)
             .addAllFirstStrings(
                 chooseBounds(planner, chunks, TaskBounds.chooseTaskCount(context, recordCount)));
-    InputStage.startManifest(context, state, properties);
+    Manifests.startManifest(context, state, properties);
     return StringMergeStage.planSort(context, state);
   }
 

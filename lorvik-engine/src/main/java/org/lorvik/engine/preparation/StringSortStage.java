@@ -28,7 +28,7 @@ final class StringSortStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     PreparationResult.Builder result = PreparationResult.newBuilder();
     try (RecordSorter positions = new RecordSorter(task, 10)) {
-      task.forEachPartition(range -> result.addDictionaryFiles(mergeRange(task, range, positions)));
+      task.forEachItem(range -> result.addDictionaryFiles(mergeRange(task, range, positions)));
       return result.addAllIdRuns(positions.finishRuns()).build();
     }
   }

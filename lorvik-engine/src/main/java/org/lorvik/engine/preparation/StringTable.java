@@ -13,6 +13,7 @@ import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.sort.RadixSort;
+import org.lorvik.formats.generator.SplitMix;
 import org.lorvik.formats.input.StringId;
 
 /**
@@ -154,14 +155,14 @@ final class StringTable implements AutoCloseable {
     for (int index = 0; index < wholeWordCount; index++, offset += Long.BYTES) {
       long word = (long) WORDS.get(bytes, offset);
       NativeMemory.setLong(entry, 1L + index, word);
-      hash = PartitionSampler.mixBits(hash ^ word);
+      hash = SplitMix.mixBits(hash ^ word);
     }
     long lastWord = 0;
     for (int index = id.getLength() % Long.BYTES - 1; index >= 0; index--) {
       lastWord = lastWord << 8 | (bytes[offset + index] & 255L);
     }
     NativeMemory.setLong(entry, 1L + wholeWordCount, lastWord);
-    return (int) PartitionSampler.mixBits(hash ^ lastWord);
+    return (int) SplitMix.mixBits(hash ^ lastWord);
   }
 
   private static boolean areEqual(long entry, long candidate, int wordCount) {

@@ -17,7 +17,7 @@ final class TargetIndexStage implements PreparationStage {
     try (ShuffleReader reader =
             task.openRuns(task.getState().getEdgeRunsList(), task.getFirstVertexIds());
         RecordSorter edges = RecordSorter.createForShuffle(task, 12)) {
-      task.forEachPartition(
+      task.forEachItem(
           partition -> {
             long firstIndex = firstIndexes[partition];
             try (VertexFinder finder = new VertexFinder(table, partition)) {

@@ -14,16 +14,15 @@ final class TransposeStage implements PreparationStage {
     StoredGraph graph = task.openGraph();
     try (EdgePrefetcher prefetcher = new EdgePrefetcher(task, graph, EdgeDirection.OUT, true);
         RecordSorter sorter = RecordSorter.createForShuffle(task, 12)) {
-      task.forEachPartition(
+      task.forEachItem(
           _ -> {
             try (PartitionEdges edges = prefetcher.takeEdges()) {
               edges.scanEdges(
+                  PartitionEdges.Scope.ALL,
                   batch -> {
                     batch.addToColumn(batch.values, edges.getFirstIndex());
                     sorter.addBatch(batch);
-                  },
-                  true,
-                  true);
+                  });
             }
           });
       return PreparationResult.newBuilder().addAllEdgeRuns(sorter.finishRuns()).build();

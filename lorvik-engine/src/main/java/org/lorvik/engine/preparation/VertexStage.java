@@ -31,16 +31,19 @@ final class VertexStage implements PreparationStage {
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results) {
+    PreparationState previous = planner.getState();
     PreparationState.Builder state =
-        planner
-            .createNextState(PreparationPhase.INDEX_TARGETS, planner.getState().getEdgeRunsList())
-            .addAllRunDirectories(planner.getState().getRunDirectoriesList());
+        planner.createNextState(PreparationPhase.INDEX_TARGETS, previous.getEdgeRunsList());
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
     if (state.getSmallIdLimit() > 0) {
-      state.setPhase(PreparationPhase.WRITE_ADJACENCY).addAllIdRuns(results.getIdRunsList());
-      return new NextStep.RunStage(state);
+      return new NextStep.RunStage(
+          state
+              .setPhase(PreparationPhase.WRITE_ADJACENCY)
+              .addAllIdRuns(results.getIdRunsList())
+              .addAllRunDirectories(previous.getRunDirectoriesList()));
     }
-    state.clearRunDirectories().addAllRunDirectories(planner.getState().getRunDirectoriesList());
+    // This stage wrote no runs for the next one.
+    state.clearRunDirectories().addAllRunDirectories(previous.getRunDirectoriesList());
     return TaskBounds.assignTasks(
         planner.getContext(), state, results.getEdgeCountsCount(), results::getEdgeCounts);
   }
@@ -53,7 +56,7 @@ final class VertexStage implements PreparationStage {
     try (IdBitmap ids = new IdBitmap();
         RecordSorter words = RecordSorter.createForShuffle(task, 2)) {
       ids.readWords(task, firstIds[task.getFirstItem()], firstIds[task.getEndItem()]);
-      task.forEachPartition(
+      task.forEachItem(
           partition -> {
             AscendingListWriter list = new AscendingListWriter(section);
             ids.forEachId(firstIds[partition], firstIds[partition + 1], list::addValue);
@@ -72,7 +75,7 @@ final class VertexStage implements PreparationStage {
     try (ShuffleReader edges = task.openRuns(task.getState().getEdgeRunsList(), firstIds);
         ShuffleReader otherIds = task.openRuns(task.getState().getIdRunsList(), firstIds);
         RecordSorter ids = new RecordSorter(task, 10)) {
-      task.forEachPartition(
+      task.forEachItem(
           partition -> {
             DistinctKeySink sink = new DistinctKeySink(ids);
             edges.readBatches(partition, sink);

@@ -263,37 +263,37 @@ class GraphPreparationTest {
   }
 
   @Test
-  void badInputIsRefused() throws IOException {
-    assertRefused(TestCluster.createInput("mem:/missing").build(), REQUIREMENTS, "mem:/missing");
-    assertRefused(cluster.writeInput(""), REQUIREMENTS, "mem:/edges.txt");
-    assertRefused(cluster.writeInput("# comment\n"), REQUIREMENTS, "has no edges or vertices");
-    assertRefused(cluster.writeInput("1 2\n3 4\n5\n"), REQUIREMENTS, "mem:/edges.txt");
-    assertRefused(
+  void badInputIsRejected() throws IOException {
+    assertRejected(TestCluster.createInput("mem:/missing").build(), REQUIREMENTS, "mem:/missing");
+    assertRejected(cluster.writeInput(""), REQUIREMENTS, "mem:/edges.txt");
+    assertRejected(cluster.writeInput("# comment\n"), REQUIREMENTS, "has no edges or vertices");
+    assertRejected(cluster.writeInput("1 2\n3 4\n5\n"), REQUIREMENTS, "mem:/edges.txt");
+    assertRejected(
         cluster.writeInput("1 2\n").toBuilder().setPartitionCount((1 << 20) + 1).build(),
         REQUIREMENTS,
         "--partitions must be between 1 and 1048576");
   }
 
   @Test
-  void usedOutputIsRefused() throws IOException {
+  void usedOutputIsRejected() throws IOException {
     InputSpec input = cluster.writeInput("1 2\n");
     cluster.files.writeFile("mem:/output/_staging-job0/part", new byte[1]);
     assertThat(cluster.prepareGraph(input, REQUIREMENTS).getVertexCount()).isEqualTo(2);
-    assertRefused(input, REQUIREMENTS, "output mem:/output is not empty");
+    assertRejected(input, REQUIREMENTS, "output mem:/output is not empty");
     cluster.files.deleteRecursively("mem:/output");
     cluster.files.writeFile("mem:/output", new byte[1]);
-    assertRefused(input, REQUIREMENTS, "output mem:/output is a file");
+    assertRejected(input, REQUIREMENTS, "output mem:/output is a file");
   }
 
   @Test
-  void unmetRequirementsAreRefusedForTextAndStoredGraphs() throws IOException {
+  void unmetRequirementsAreRejectedForTextAndStoredGraphs() throws IOException {
     InputSpec text = cluster.writeInput("1 2 0.5\n2 4 -1\n");
     for (InputSpec input : List.of(text, cluster.importGraph(text))) {
-      assertRefused(
+      assertRejected(
           input,
           GraphRequirements.newBuilder().setNonNegativeWeights(true).build(),
           "non-negative weights: mem:/edges.txt");
-      assertRefused(
+      assertRejected(
           input,
           GraphRequirements.newBuilder().putVertices("3", "source").build(),
           "the source vertex '3' is not in the graph");
@@ -307,21 +307,21 @@ class GraphPreparationTest {
   }
 
   @Test
-  void storedGraphWithoutItsManifestIsRefused() throws IOException {
+  void storedGraphWithoutItsManifestIsRejected() throws IOException {
     InputSpec input = cluster.importGraph(cluster.writeInput("1 2\n"));
     cluster.files.deleteRecursively("mem:/graph/graph.manifest");
-    assertRefused(input, REQUIREMENTS, "mem:/graph/graph.manifest is missing");
+    assertRejected(input, REQUIREMENTS, "mem:/graph/graph.manifest is missing");
   }
 
   @Test
-  void optionsThatConflictWithAStoredGraphAreRefused() throws IOException {
+  void optionsThatConflictWithAStoredGraphAreRejected() throws IOException {
     InputSpec input = cluster.importGraph(cluster.writeInput("1 2\n"));
-    assertRefused(
+    assertRejected(
         input.toBuilder().setPartitionCount(2).build(), REQUIREMENTS, "--partitions is 2");
-    assertRefused(input.toBuilder().setUndirected(true).build(), REQUIREMENTS, "--undirected");
-    assertRefused(
+    assertRejected(input.toBuilder().setUndirected(true).build(), REQUIREMENTS, "--undirected");
+    assertRejected(
         input.toBuilder().setVertexFileLocation("mem:/v").build(), REQUIREMENTS, "--vertex-file");
-    assertRefused(
+    assertRejected(
         input.toBuilder().putOptions("weight_column", "none").build(),
         REQUIREMENTS,
         "the input option weight_column is set");
@@ -339,7 +339,7 @@ class GraphPreparationTest {
         .isInstanceOf(CancellationException.class);
   }
 
-  private void assertRefused(InputSpec input, GraphRequirements requirements, String message) {
+  private void assertRejected(InputSpec input, GraphRequirements requirements, String message) {
     assertThatThrownBy(() -> cluster.prepareGraph(input, requirements))
         .isInstanceOf(JobFailedException.class)
         .hasMessageContaining(message);

@@ -57,7 +57,7 @@ class LargeGraphTest {
     for (long index = 0; index <= largePartitionCount; index++) {
       properties.addFirstVertexIds(SMALL_COUNT + index * LARGE_COUNT);
     }
-    InputStage.startManifest(run, state, properties);
+    Manifests.startManifest(run, state, properties);
 
     PreparationState.Builder exports =
         runStage(new GeneratedAdjacencyStage(), generation, run, state);

@@ -35,7 +35,7 @@ class GraphGeneratorTest {
       return new Edges(sources.build().toArray(), targets.build().toArray());
     }
 
-    static Edges generateAll(GraphGenerator generator) {
+    static Edges generateAllChunks(GraphGenerator generator) {
       return generateChunks(generator, IntStream.range(0, generator.getChunkCount()));
     }
 
@@ -70,10 +70,10 @@ class GraphGeneratorTest {
       @ForAll long seed) {
     String model = isWeb ? "web" : "rmat";
     Edges edges =
-        Edges.generateAll(
+        Edges.generateAllChunks(
             GraphGenerator.create(model, vertexCount, edgeCount, seed, false, shuffledIds));
     Edges weighted =
-        Edges.generateAll(
+        Edges.generateAllChunks(
             GraphGenerator.create(model, vertexCount, edgeCount, seed, true, shuffledIds));
 
     assertThat(edges.sources).hasSize(edgeCount).isEqualTo(weighted.sources);
@@ -90,7 +90,7 @@ class GraphGeneratorTest {
   @Test
   void hubHasAThirdOfAllVerticesAsInNeighbors() {
     Edges edges =
-        Edges.generateAll(GraphGenerator.create("hub", 100_000, 2_500_000, 1, false, false));
+        Edges.generateAllChunks(GraphGenerator.create("hub", 100_000, 2_500_000, 1, false, false));
     assertThat(edges.targets).hasSize(2_500_000);
     assertThat(edges.streamInNeighbors(50_000).distinct().count()).isBetween(33_334L, 34_000L);
   }
@@ -98,7 +98,7 @@ class GraphGeneratorTest {
   @Test
   void gridWrapsAround() {
     Edges edges =
-        Edges.generateAll(GraphGenerator.create("grid", 360_000, 1_440_000, 1, false, false));
+        Edges.generateAllChunks(GraphGenerator.create("grid", 360_000, 1_440_000, 1, false, false));
     assertThat(edges.targets).hasSize(1_440_000);
     assertThat(edges.streamInNeighbors(0)).containsExactly(1L, 600L, 359_400L, 359_999L);
   }
@@ -107,7 +107,8 @@ class GraphGeneratorTest {
   void webGraphResemblesCrawl() {
     int vertexCount = 200_000;
     Edges edges =
-        Edges.generateAll(GraphGenerator.create("web", vertexCount, 4_000_001, 1, false, false));
+        Edges.generateAllChunks(
+            GraphGenerator.create("web", vertexCount, 4_000_001, 1, false, false));
     int[] inDegrees = new int[vertexCount];
     Arrays.stream(edges.targets).forEach(target -> inDegrees[(int) target]++);
     long danglingCount = vertexCount - Arrays.stream(edges.sources).distinct().count();
@@ -122,7 +123,7 @@ class GraphGeneratorTest {
   @Test
   void rmatHasGraph500Skew() {
     Edges edges =
-        Edges.generateAll(GraphGenerator.create("rmat", 1 << 20, 2_000_000, 1, false, false));
+        Edges.generateAllChunks(GraphGenerator.create("rmat", 1 << 20, 2_000_000, 1, false, false));
     for (int bit = 0; bit < 20; bit++) {
       int[] counts = new int[4];
       for (int index = 0; index < edges.sources.length; index++) {

@@ -1,0 +1,133 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.DeclaredSplit;
+import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationSplit;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.formats.input.GraphInput;
+import org.lorvik.formats.input.IdType;
+import org.lorvik.formats.input.InputSplit;
+import org.lorvik.formats.input.SplitSummary;
+import org.lorvik.storage.Storage;
+
+/** Divides a job's input files among tasks, and reads one task's splits. */
+final class InputSplits {
+  private static final long MAX_SPLIT_BYTES = 256 << 20;
+  private static final int SPLITS_PER_TASK = 8;
+  private static final int ESTIMATED_BYTES_PER_EDGE = 12;
+
+  /** Passes one split to a sink of the input's id type. */
+  interface SplitReader {
+    SplitSummary readSplit(InputSplit split) throws IOException;
+  }
+
+  private InputSplits() {}
+
+  static NextStep planImport(TaskContext context, InputSpec input) throws IOException {
+    List<InputSplit> splits = planSplits(context.storage(), input, MAX_SPLIT_BYTES);
+    long totalBytes = splits.stream().mapToLong(InputSplit::length).sum();
+    long edgeCount = totalBytes / ESTIMATED_BYTES_PER_EDGE;
+    int taskCount = TaskBounds.chooseTaskCount(context, edgeCount);
+    long splitBytes = totalBytes / ((long) taskCount * SPLITS_PER_TASK) + 1;
+    if (taskCount > 1 && splitBytes < MAX_SPLIT_BYTES) {
+      splits = planSplits(context.storage(), input, splitBytes);
+    }
+    boolean hasStringIds =
+        !splits.isEmpty() && GraphInput.getIdType(splits.getFirst()) == IdType.STRING;
+    PreparationState.Builder state =
+        PreparationState.newBuilder()
+            .setPhase(
+                hasStringIds ? PreparationPhase.READ_STRING_INPUT : PreparationPhase.READ_INPUT)
+            .setEdgeCount(edgeCount)
+            .setSmallIdLimit(IdBitmap.chooseIdLimit(context, edgeCount));
+    for (InputSplit split : splits) {
+      state.addSplits(
+          PreparationSplit.newBuilder()
+              .setLocation(split.location())
+              .setOffset(split.offset())
+              .setLength(split.length())
+              .setFormat(split.format()));
+    }
+    return TaskBounds.assignTasks(
+        context, state, splits.size(), index -> state.getSplits(index).getLength());
+  }
+
+  private static List<InputSplit> planSplits(Storage storage, InputSpec input, long splitBytes)
+      throws IOException {
+    Map<String, String> options = new HashMap<>(input.getOptionsMap());
+    if (input.getUndirected()) {
+      options.put("undirected", "true");
+    }
+    List<InputSplit> splits =
+        new ArrayList<>(
+            GraphInput.planSplits(storage, input.getLocation(), false, options, splitBytes));
+    if (!input.getVertexFileLocation().isEmpty()) {
+      if (!splits.isEmpty()) {
+        options.put("id_type", GraphInput.getIdType(splits.getFirst()).getName());
+      }
+      splits.addAll(
+          GraphInput.planSplits(storage, input.getVertexFileLocation(), true, options, splitBytes));
+    }
+    return splits;
+  }
+
+  static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
+      throws IOException {
+    for (InputSplit split : joinAdjacentSplits(task)) {
+      SplitSummary summary = reader.readSplit(split);
+      if (summary.declaredEdgeCount() >= 0) {
+        result
+            .addDeclaredSplitsBuilder()
+            .setLocation(split.location())
+            .setDeclaredEdgeCount(summary.declaredEdgeCount())
+            .setEdgeLineCount(summary.edgeLineCount());
+      }
+      String message = summary.invalidWeightMessage();
+      if (!message.isEmpty() && result.getInvalidWeightMessagesCount() == 0) {
+        result.addInvalidWeightMessages(message);
+      }
+    }
+  }
+
+  /**
+   * Returns the task's input as few splits, since each one opens its file and detects its format.
+   */
+  private static List<InputSplit> joinAdjacentSplits(PreparationTask task) {
+    List<InputSplit> splits = new ArrayList<>();
+    for (PreparationSplit split :
+        task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
+      // A split that does not start its file follows the file's previous split.
+      long offset =
+          split.getOffset() > 0 && !splits.isEmpty()
+              ? splits.removeLast().offset()
+              : split.getOffset();
+      long length = split.getOffset() + split.getLength() - offset;
+      splits.add(new InputSplit(split.getLocation(), offset, length, split.getFormat()));
+    }
+    return splits;
+  }
+
+  /** Detects a truncated file that several tasks read. */
+  static void checkDeclaredCounts(PreparationResult results) {
+    Map<String, Long> lineCounts =
+        results.getDeclaredSplitsList().stream()
+            .collect(
+                Collectors.toMap(
+                    DeclaredSplit::getLocation, DeclaredSplit::getEdgeLineCount, Long::sum));
+    for (DeclaredSplit split : results.getDeclaredSplitsList()) {
+      SplitSummary.checkEdgeCount(
+          split.getLocation(),
+          split.getDeclaredEdgeCount(),
+          lineCounts.getOrDefault(split.getLocation(), 0L));
+    }
+  }
+}
