@@ -7,12 +7,15 @@ import static org.lorvik.testkit.ScriptedProgram.runWith;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.lorvik.algorithms.PageRank;
 import org.lorvik.algorithms.ShortestPaths;
 import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Master;
@@ -58,6 +61,46 @@ final class LocalJobTest {
       job.addEdge(random.nextInt(300), random.nextInt(1 + random.nextInt(300)));
     }
     assertThat(job.setPartitionCount(7).assertDeterministic().getSuperstepCount()).isEqualTo(9);
+  }
+
+  @Test
+  void acceptsNanWithAnyBits() {
+    // Stands for the processor and the JIT compiler, which choose the bits of a computed NaN.
+    Random random = new Random(1);
+    DoubleSupplier nans =
+        () -> Double.longBitsToDouble(random.nextLong() | Double.doubleToLongBits(Double.NaN));
+    LocalResult result =
+        runWith(
+            ring::assertDeterministic,
+            schema -> {
+              var value = schema.addDoubleProperty("value");
+              var channel =
+                  schema.addDoubleChannel(
+                      "values",
+                      ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.SUM));
+              var sum = schema.addDoubleAggregator("sum", Combiner.SUM);
+              var global = schema.addDoubleGlobal("global");
+              return new VertexProgram() {
+                @Override
+                public void computeVertex(Vertex vertex) {
+                  vertex.setValue(value, vertex.getCombinedMessage(channel));
+                  vertex.addToAggregate(sum, nans.getAsDouble());
+                  if (vertex.getSuperstep() == 0) {
+                    vertex.sendToNeighbors(channel, nans.getAsDouble());
+                    vertex.sendAlongEdge(channel, 0, nans.getAsDouble());
+                    vertex.sendMessage(channel, 0, nans.getAsDouble());
+                  }
+                  vertex.voteToHalt();
+                }
+
+                @Override
+                public void computeMaster(Master master) {
+                  master.setGlobal(global, nans.getAsDouble());
+                }
+              };
+            });
+
+    assertThat(result.getTextValues().values()).containsOnly("NaN");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.lorvik.engine.compute;
 
+import static java.lang.Double.doubleToLongBits;
 import static java.lang.Double.doubleToRawLongBits;
 
 import java.nio.ByteBuffer;
@@ -30,7 +31,10 @@ import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.formats.generator.SplitMix;
 
-/** The flyweight that a program sees: one object per partition and superstep. */
+/**
+ * The flyweight that a program sees: one object per partition and superstep. It sends every NaN
+ * with the same bits; see {@link Reducer#canonicalizeNan}.
+ */
 final class VertexCursor extends SuperstepValues implements Vertex {
   private final PartitionTopology topology;
   private final long ids;
@@ -97,8 +101,9 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     for (ChannelWriter writer : writers) {
       digest = Digests.addToHash(digest, writer.finishOutbox());
     }
-    for (long bits : contributions) {
-      digest = Digests.addToHash(digest, bits);
+    for (int index = 0; index < contributions.length; index++) {
+      contributions[index] = reducers[index].canonicalizeNan(contributions[index]);
+      digest = Digests.addToHash(digest, contributions[index]);
     }
     return new PartitionResult(contributions, SplitMix.mixBits(digest), computedVertexCount);
   }
@@ -186,7 +191,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public void sendToNeighbors(DoubleChannel channel, double value) {
-    writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), doubleToRawLongBits(value));
+    writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), doubleToLongBits(value));
   }
 
   @Override
@@ -204,7 +209,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   @Override
   public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
     writers[channel.index()].sendMessage(
-        KeySpace.INDEX, getEdgeTarget(edgeIndex), doubleToRawLongBits(value));
+        KeySpace.INDEX, getEdgeTarget(edgeIndex), doubleToLongBits(value));
   }
 
   @Override
@@ -221,7 +226,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public void sendMessage(DoubleChannel channel, long targetId, double value) {
-    writers[channel.index()].sendMessage(KeySpace.ID, targetId, doubleToRawLongBits(value));
+    writers[channel.index()].sendMessage(KeySpace.ID, targetId, doubleToLongBits(value));
   }
 
   @Override

@@ -60,7 +60,7 @@ public final class RecordBuilder extends SuperstepValues implements Master {
 
   @Override
   public void setGlobal(DoubleGlobal global, double value) {
-    globals[global.index()] = Double.doubleToRawLongBits(value);
+    globals[global.index()] = Double.doubleToLongBits(value);
   }
 
   @Override
@@ -95,8 +95,8 @@ public final class RecordBuilder extends SuperstepValues implements Master {
           bits = reducer.combineBits(bits, report.getAggregates(index));
         }
       }
-      aggregates[aggregator] = bits;
-      record.addAggregates(bits);
+      aggregates[aggregator] = reducer.canonicalizeNan(bits);
+      record.addAggregates(aggregates[aggregator]);
     }
   }
 

@@ -42,6 +42,18 @@ public enum Reducer {
     return this == DOUBLE_SUM ? message + 0.0 : message;
   }
 
+  /**
+   * Maps every NaN to the same bits. Those that an operation yields depend on the processor and on
+   * whether its code is compiled, so no digest or record may hold them.
+   */
+  public long canonicalizeNan(long bits) {
+    return switch (this) {
+      case DOUBLE_SUM, DOUBLE_MIN, DOUBLE_MAX ->
+          Double.doubleToLongBits(Double.longBitsToDouble(bits));
+      case LONG_SUM, LONG_MIN, LONG_MAX -> bits;
+    };
+  }
+
   /** Reduces two values. It compares references because the JIT compiler cannot fold a switch. */
   public long combineBits(long left, long right) {
     if (this == LONG_SUM) {
