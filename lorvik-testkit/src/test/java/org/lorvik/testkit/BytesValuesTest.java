@@ -1,7 +1,7 @@
 package org.lorvik.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lorvik.testkit.ScriptedProgram.assertFails;
 import static org.lorvik.testkit.ScriptedProgram.runWith;
 
 import com.sun.management.ThreadMXBean;
@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -26,7 +25,6 @@ import org.lorvik.api.Combiner;
 import org.lorvik.api.Direction;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Schema;
-import org.lorvik.api.VertexProgram;
 import org.lorvik.engine.memory.NativeAllocator;
 
 /** Bytes channels and properties on the engine, across placements, checkpoints and log replay. */
@@ -164,6 +162,7 @@ final class BytesValuesTest {
   void refusesValuesPastTheLimit() {
     ByteBuffer value = ByteBuffer.allocate(Schema.MAX_BYTES_LENGTH + 1);
     assertFails(
+        pair,
         "a value of property 'state' has 16777217 bytes, but the limit is 16777216",
         schema -> {
           schema.addLongProperty("output");
@@ -171,6 +170,7 @@ final class BytesValuesTest {
           return vertex -> vertex.setValue(state, value);
         });
     assertFails(
+        pair,
         "a value of channel 'values' has 16777217 bytes, but the limit is 16777216",
         schema -> {
           schema.addLongProperty("output");
@@ -182,30 +182,27 @@ final class BytesValuesTest {
   @Test
   void refusesUnsupportedDeclarations() {
     assertFails(
+        pair,
         "bytes property 'state' cannot be the first property",
         schema -> {
           schema.addBytesProperty("state");
           return _ -> {};
         });
     assertFails(
+        pair,
         "channel 'values' carries bytes, so it cannot have a combiner",
         schema -> {
           schema.addBytesChannel("values", ChannelOptions.toVertices().withCombiner(Combiner.SUM));
           return _ -> {};
         });
     assertFails(
+        pair,
         "channel 'values' has no direction",
         schema -> {
           schema.addLongProperty("output");
           BytesChannel channel = schema.addBytesChannel("values", ChannelOptions.toVertices());
           return vertex -> vertex.sendToNeighbors(channel, ByteBuffer.allocate(1));
         });
-  }
-
-  private void assertFails(String expectedText, Function<Schema, VertexProgram> factory) {
-    assertThatThrownBy(() -> runWith(pair::runJob, factory))
-        .isInstanceOf(LocalJobException.class)
-        .hasMessageContaining(expectedText);
   }
 
   /** Returns bytes of a mostly small length, at any position and in either byte order. */

@@ -2,6 +2,7 @@ package org.lorvik.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lorvik.testkit.ScriptedProgram.assertFails;
 import static org.lorvik.testkit.ScriptedProgram.runWith;
 
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.algorithms.PageRank;
 import org.lorvik.algorithms.ShortestPaths;
 import org.lorvik.api.ChannelOptions;
@@ -198,16 +201,53 @@ final class LocalJobTest {
 
   @Test
   void failsProgramThatNeverHalts() {
-    assertThatThrownBy(
-            () ->
-                runWith(
-                    ring.setSuperstepLimit(5)::runJob,
-                    schema -> {
-                      schema.addLongProperty("value");
-                      return _ -> {};
-                    }))
-        .isInstanceOf(LocalJobException.class)
-        .hasMessageContaining("had not halted after superstep 5");
+    assertFails(
+        ring.setSuperstepLimit(5),
+        "had not halted after superstep 5",
+        schema -> {
+          schema.addLongProperty("value");
+          return _ -> {};
+        });
+  }
+
+  @Test
+  void rejectsDeclarationAfterTheConstructor() {
+    assertFails(
+        ring,
+        "'late' must be declared in the program's constructor",
+        schema -> {
+          schema.addLongProperty("value");
+          return _ -> schema.addLongProperty("late");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dense", "sparse", "monotone"})
+  void namesTheChannelWhoseEdgeFunctionThrows(String name) {
+    ChannelOptions options =
+        ChannelOptions.toNeighbors(Direction.OUT)
+            .withCombiner(Combiner.MIN)
+            .withEdgeFunction(
+                (_, _) -> {
+                  throw new ArithmeticException();
+                });
+    assertFails(
+        ring.addEdge(0, 2, 0.5),
+        "the edge function of channel '" + name + "' threw java.lang.ArithmeticException",
+        schema -> {
+          var value = schema.addDoubleProperty("value");
+          var channel =
+              switch (name) {
+                case "dense" -> schema.addDoubleChannel(name, options.withAlwaysDense());
+                case "sparse" -> schema.addDoubleChannel(name, options);
+                default -> schema.addMonotoneChannel(name, options, value);
+              };
+          return vertex -> {
+            if (vertex.getId() == 0) {
+              vertex.sendToNeighbors(channel, 1);
+            }
+          };
+        });
   }
 
   private void assertRejected(String expectedText, Function<Schema, VertexProgram> factory) {

@@ -1,7 +1,7 @@
 package org.lorvik.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lorvik.testkit.ScriptedProgram.assertFails;
 
 import java.util.Collections;
 import java.util.Map;
@@ -126,21 +126,18 @@ class MonotoneChannelTest {
             + " not be larger than its previous value, 9"
       })
   void rejectsAPropertyThatIsWorseThanItsMessageOrItsPreviousValue(long value, String error) {
-    assertThatThrownBy(
-            () ->
-                ScriptedProgram.runWith(
-                    ScriptedProgram.createJob().addEdge(1, 2)::runJob,
-                    schema -> {
-                      var min = schema.addLongProperty("min");
-                      var channel =
-                          schema.addMonotoneChannel("values", createOptions(Combiner.MIN), min);
-                      return vertex -> {
-                        vertex.setValue(min, vertex.getSuperstep() == 0 ? 9 : value);
-                        vertex.sendToNeighbors(channel, 5);
-                        vertex.voteToHalt();
-                      };
-                    }))
-        .hasMessageContaining("in superstep 1, " + error);
+    assertFails(
+        ScriptedProgram.createJob().addEdge(1, 2),
+        "in superstep 1, " + error,
+        schema -> {
+          var min = schema.addLongProperty("min");
+          var channel = schema.addMonotoneChannel("values", createOptions(Combiner.MIN), min);
+          return vertex -> {
+            vertex.setValue(min, vertex.getSuperstep() == 0 ? 9 : value);
+            vertex.sendToNeighbors(channel, 5);
+            vertex.voteToHalt();
+          };
+        });
   }
 
   @Test
@@ -169,31 +166,27 @@ class MonotoneChannelTest {
 
   @Test
   void rejectsOppositeCombinersOnOneProperty() {
-    assertThatThrownBy(
-            () ->
-                ScriptedProgram.runWith(
-                    ScriptedProgram.createJob().addEdge(1, 2)::runJob,
-                    schema -> {
-                      var property = schema.addLongProperty("value");
-                      schema.addMonotoneChannel("low", createOptions(Combiner.MIN), property);
-                      schema.addMonotoneChannel("high", createOptions(Combiner.MAX), property);
-                      return _ -> {};
-                    }))
-        .hasMessageContaining("monotone channels 'low' and 'high' have the same property");
+    assertFails(
+        ScriptedProgram.createJob().addEdge(1, 2),
+        "monotone channels 'low' and 'high' have the same property",
+        schema -> {
+          var property = schema.addLongProperty("value");
+          schema.addMonotoneChannel("low", createOptions(Combiner.MIN), property);
+          schema.addMonotoneChannel("high", createOptions(Combiner.MAX), property);
+          return _ -> {};
+        });
   }
 
   @Test
   void rejectsSumCombiner() {
-    assertThatThrownBy(
-            () ->
-                ScriptedProgram.runWith(
-                    ScriptedProgram.createJob().addEdge(1, 2)::runJob,
-                    schema -> {
-                      schema.addMonotoneChannel(
-                          "sums", createOptions(Combiner.SUM), schema.addLongProperty("sum"));
-                      return _ -> {};
-                    }))
-        .hasMessageContaining("channel 'sums' is monotone, so it needs");
+    assertFails(
+        ScriptedProgram.createJob().addEdge(1, 2),
+        "channel 'sums' is monotone, so it needs",
+        schema -> {
+          schema.addMonotoneChannel(
+              "sums", createOptions(Combiner.SUM), schema.addLongProperty("sum"));
+          return _ -> {};
+        });
   }
 
   private static ChannelOptions createOptions(Combiner combiner) {

@@ -3,7 +3,7 @@ package org.lorvik.testkit;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lorvik.testkit.ScriptedProgram.assertFails;
 
 import java.util.List;
 import java.util.Map;
@@ -104,16 +104,14 @@ class MostFrequentValueTest {
                 schema.addLongChannel(
                     "votes", ChannelOptions.toVertices().withMostFrequentValue()))) {
       LocalJob job = ScriptedProgram.createJob().addEdge(0, 1);
-      assertThatThrownBy(
-              () ->
-                  ScriptedProgram.runWith(
-                      job::runJob,
-                      schema -> {
-                        schema.addLongProperty("mode");
-                        declaration.accept(schema);
-                        return Vertex::voteToHalt;
-                      }))
-          .hasMessageContaining("channel 'votes'");
+      assertFails(
+          job,
+          "channel 'votes'",
+          schema -> {
+            schema.addLongProperty("mode");
+            declaration.accept(schema);
+            return Vertex::voteToHalt;
+          });
     }
   }
 

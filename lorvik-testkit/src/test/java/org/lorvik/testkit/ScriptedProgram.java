@@ -1,5 +1,7 @@
 package org.lorvik.testkit;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.lorvik.api.Master;
@@ -25,6 +27,13 @@ public final class ScriptedProgram implements VertexProgram {
 
   static LocalResult runWith(Supplier<LocalResult> run, Function<Schema, VertexProgram> factory) {
     return ScopedValue.where(FACTORY, factory).call(run::get);
+  }
+
+  static void assertFails(
+      LocalJob job, String expectedText, Function<Schema, VertexProgram> factory) {
+    assertThatThrownBy(() -> runWith(job::runJob, factory))
+        .isInstanceOf(LocalJobException.class)
+        .hasMessageContaining(expectedText);
   }
 
   @Override

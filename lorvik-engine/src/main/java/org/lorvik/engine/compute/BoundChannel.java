@@ -47,7 +47,7 @@ public record BoundChannel(
   public Reducer getReducer() {
     Reducer reducer = spec.reducer();
     if (reducer == null) {
-      throw new IllegalStateException("channel '" + spec.name() + "' has no combiner");
+      throw spec.describeMisuse("has no combiner");
     }
     return reducer;
   }
@@ -55,7 +55,7 @@ public record BoundChannel(
   /** Returns the layout key of a channel that has a direction. */
   public LayoutKey getLayoutKey() {
     if (layoutKey == null) {
-      throw new IllegalStateException("channel '" + spec.name() + "' has no direction");
+      throw spec.describeMisuse("has no direction");
     }
     return layoutKey;
   }

@@ -8,6 +8,7 @@ import org.lorvik.api.BytesMessages;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ChannelSpec;
 import org.lorvik.engine.proto.EdgeDirection;
 
 /**
@@ -17,7 +18,7 @@ import org.lorvik.engine.proto.EdgeDirection;
  */
 final class BytesEndpoint implements BytesMessages {
   private final UncombinedReader reader;
-  private final String name;
+  private final ChannelSpec spec;
   private final EdgeDirection[] directions;
   private final WordCodec codec = new WordCodec();
   private long receivedWords;
@@ -26,12 +27,12 @@ final class BytesEndpoint implements BytesMessages {
 
   BytesEndpoint(UncombinedReader reader, List<EdgeDirection> directions) {
     this.reader = reader;
-    this.name = reader.channel.spec().name();
+    this.spec = reader.channel.spec();
     this.directions = directions.toArray(new EdgeDirection[0]);
   }
 
   void sendMessage(ChannelWriter writer, KeySpace keySpace, long key, ByteBuffer value) {
-    int length = WordCodec.checkLength(value, "channel", name);
+    int length = WordCodec.checkLength(value, "channel", spec.name());
     writer.sendMessage(keySpace, key, length);
     for (int index = 0; index < WordCodec.getWordCount(length); index++) {
       writer.sendMessage(keySpace, key, WordCodec.readWord(value, index));
@@ -41,7 +42,7 @@ final class BytesEndpoint implements BytesMessages {
   void sendToNeighbors(
       ChannelWriter writer, PartitionTopology topology, int vertex, ByteBuffer value) {
     if (directions.length == 0) {
-      throw new IllegalStateException("channel '" + name + "' has no direction");
+      throw spec.describeMisuse("has no direction");
     }
     for (EdgeDirection direction : directions) {
       Adjacency edges = topology.getEdges(direction, false);

@@ -61,6 +61,10 @@ abstract sealed class ChannelReader implements AutoCloseable
     setLong(receivedBits, vertex >>> 6, getLong(receivedBits, vertex >>> 6) | 1L << vertex);
   }
 
+  final IllegalArgumentException rejectRead(String problem) {
+    return channel.spec().describeMisuse(problem);
+  }
+
   /** Called once in a dense superstep. Returns whether {@link #readInput} reads the values. */
   boolean needsValues(Partition partition, ChannelInput input) {
     return true;

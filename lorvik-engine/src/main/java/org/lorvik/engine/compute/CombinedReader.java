@@ -45,11 +45,7 @@ sealed class CombinedReader extends ChannelReader permits MonotoneReader {
       results = resultScratch.reserveLongs(topology.getVertexCount());
       clearedLength = 0;
       GatherKernel.gatherRows(
-          topology.getLayout(channel.getLayoutKey()).getSlicedRows(),
-          reducer,
-          channel.edgeFunction(),
-          values,
-          results);
+          topology.getLayout(channel.getLayoutKey()).getSlicedRows(), channel, values, results);
     }
     for (MessageRun run : input.runs()) {
       combineRun(run, topology.getFirstVertexIndex());

@@ -3,9 +3,7 @@ package org.lorvik.engine.compute;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleBinaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SlicedRows;
-import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.Reducer;
 
@@ -24,12 +22,9 @@ interface GatherKernel {
       };
 
   /** Writes one value per row to {@code results}: the absent bits if the row has no message. */
-  static void gatherRows(
-      SlicedRows rows,
-      Reducer reducer,
-      @Nullable DoubleBinaryOperator edgeFunction,
-      long values,
-      long results) {
+  static void gatherRows(SlicedRows rows, BoundChannel channel, long values, long results) {
+    Reducer reducer = channel.getReducer();
+    DoubleBinaryOperator edgeFunction = channel.edgeFunction();
     GatherKernel kernel =
         COPIES
             .get(edgeFunction == null ? Void.class : edgeFunction.getClass())
@@ -40,7 +35,7 @@ interface GatherKernel {
                         GatherKernel.class, SlicedGatherKernel.class, variant));
     NativeMemory.fillLongs(results, rows.getRowCount(), reducer.getAbsentBits());
     DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
-    CompilationBarrier.runSeparately(() -> kernel.reduceRows(rows, function, values, results));
+    channel.spec().runEdgeLoop(() -> kernel.reduceRows(rows, function, values, results));
   }
 
   /** Reduces the non-empty rows. Only a weighted variant calls {@code edgeFunction}. */

@@ -20,7 +20,7 @@ import org.lorvik.engine.proto.EdgeDirection;
  * of which the smaller is the better for every type and combiner. See journal/monotone-channels.md.
  */
 public final class MonotoneChannel {
-  private final String name;
+  private final ChannelSpec spec;
   private final int property;
   private final boolean isDouble;
   private final long maxMask;
@@ -31,7 +31,7 @@ public final class MonotoneChannel {
   MonotoneChannel(ChannelSpec spec, StoredGraph graph) {
     ChannelSpec.Monotone monotone = Objects.requireNonNull(spec.monotone());
     Reducer reducer = spec.reducer();
-    this.name = spec.name();
+    this.spec = spec;
     this.property = monotone.property();
     this.isDouble = reducer == Reducer.DOUBLE_MIN || reducer == Reducer.DOUBLE_MAX;
     this.maxMask = reducer == Reducer.DOUBLE_MAX || reducer == Reducer.LONG_MAX ? -1 : 0;
@@ -105,7 +105,7 @@ public final class MonotoneChannel {
                 superstep,
                 id,
                 formatValue(bits),
-                name,
+                spec.name(),
                 maxMask == 0 ? "larger" : "smaller",
                 limitName,
                 formatValue(limitBits)));
@@ -126,8 +126,7 @@ public final class MonotoneChannel {
         PushKernel.COPIES.get(edgeFunction == null ? Void.class : edgeFunction.getClass());
     for (EdgeDirection direction : directions) {
       Adjacency edges = topology.getEdges(direction, edgeFunction != null);
-      CompilationBarrier.runSeparately(
-          () -> kernel.pushValues(this, edgeFunction, edges, senders, batch));
+      spec.runEdgeLoop(() -> kernel.pushValues(this, edgeFunction, edges, senders, batch));
     }
   }
 

@@ -105,8 +105,7 @@ public final class Outbox {
     if (channel.spec().reducer() != null && layout.getPartials().getRowCount() > 0) {
       GatherKernel.gatherRows(
           layout.getPartials(),
-          channel.getReducer(),
-          channel.edgeFunction(),
+          channel,
           copyOwnValues(scratch, 0),
           target + (long) directCount * Long.BYTES);
     }
@@ -123,15 +122,9 @@ public final class Outbox {
     if (frontierSize == 0) {
       return;
     }
-    int vertexCount = topology.getVertexCount();
     for (EdgeDirection direction : channel.getEdgeDirections()) {
       Adjacency edges = topology.getEdges(direction, channel.edgeFunction() != null);
-      for (int vertex = 0; vertex < vertexCount; vertex++) {
-        long bits = getLong(values, vertex);
-        if (bits != absentBits) {
-          expandValue(edges, vertex, bits, localList, remoteList);
-        }
-      }
+      channel.spec().runEdgeLoop(() -> expandColumn(edges, localList, remoteList));
     }
   }
 
@@ -183,6 +176,16 @@ public final class Outbox {
     localMessages.clearMessages();
     indexMessages.clearMessages();
     idMessages.clearMessages();
+  }
+
+  private void expandColumn(Adjacency edges, MessageList localList, MessageList remoteList) {
+    int vertexCount = topology.getVertexCount();
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      long bits = getLong(values, vertex);
+      if (bits != absentBits) {
+        expandValue(edges, vertex, bits, localList, remoteList);
+      }
+    }
   }
 
   private void expandValue(

@@ -281,19 +281,14 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     if (readers[channel] instanceof CombinedReader reader) {
       return reader;
     }
-    throw rejectRead(channel, "has no combiner, so use getMessages");
+    throw readers[channel].rejectRead("has no combiner, so use getMessages");
   }
 
   private UncombinedReader listMessages(int channel) {
     if (readers[channel] instanceof UncombinedReader reader) {
       return reader.selectVertex(vertex);
     }
-    throw rejectRead(channel, "has a combiner, so use getCombinedMessage");
-  }
-
-  private IllegalArgumentException rejectRead(int channel, String cause) {
-    return new IllegalArgumentException(
-        "channel '" + readers[channel].channel.spec().name() + "' " + cause);
+    throw readers[channel].rejectRead("reduces its messages, so use getCombinedMessage");
   }
 
   private long getEdgeTarget(int edgeIndex) {

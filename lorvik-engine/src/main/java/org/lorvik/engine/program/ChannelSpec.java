@@ -2,6 +2,11 @@ package org.lorvik.engine.program;
 
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
 
 /**
@@ -27,6 +32,80 @@ public record ChannelSpec(
 
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
   public static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
+
+  static ChannelSpec forNumbers(String name, ChannelOptions options, boolean isDouble) {
+    Combiner combiner = options.combiner();
+    Reducer reducer = combiner == null ? null : Reducer.forCombiner(combiner, isDouble);
+    ChannelSpec channel =
+        new ChannelSpec(
+            name,
+            reducer,
+            createLayoutKey(options),
+            options.edgeFunction(),
+            options.alwaysDense(),
+            null);
+    if (options.edgeFunction() != null && (!isDouble || combiner == null)) {
+      throw channel.describeMisuse("has an edge function, so it needs doubles and a combiner");
+    }
+    if (options.mostFrequent() && (isDouble || combiner != null || options.direction() == null)) {
+      throw channel.describeMisuse(
+          "delivers the most frequent value, so it needs longs, a direction and no combiner");
+    }
+    return channel;
+  }
+
+  /** Its messages are always point-to-point, so it has no layout. */
+  static ChannelSpec forBytes(String name, ChannelOptions options) {
+    ChannelSpec channel = forNumbers(name, ChannelOptions.toVertices(), false);
+    if (options.combiner() != null || options.edgeFunction() != null || options.mostFrequent()) {
+      throw channel.describeMisuse(
+          "carries bytes, so it cannot have a combiner, an edge function or a most frequent value");
+    }
+    return channel;
+  }
+
+  /** Returns null if {@code options} has no direction. */
+  static @Nullable LayoutKey createLayoutKey(ChannelOptions options) {
+    return options.direction() == null
+        ? null
+        : LayoutKey.newBuilder()
+            .setDirection(EdgeDirection.valueOf(options.direction().name()))
+            .setCombined(options.combiner() != null)
+            .setCounted(options.mostFrequent())
+            .setWeighted(options.edgeFunction() != null)
+            .build();
+  }
+
+  ChannelSpec toMonotone(int property) {
+    if (layoutKey == null
+        || reducer == null
+        || reducer == Reducer.DOUBLE_SUM
+        || reducer == Reducer.LONG_SUM
+        || alwaysDense) {
+      throw describeMisuse(
+          "is monotone, so it needs a direction and a MIN or MAX combiner, and cannot be always"
+              + " dense");
+    }
+    return new ChannelSpec(
+        name, reducer, null, edgeFunction, false, new Monotone(property, layoutKey));
+  }
+
+  /** Returns an exception whose message is the channel's name followed by {@code problem}. */
+  public IllegalArgumentException describeMisuse(String problem) {
+    return new IllegalArgumentException("channel '" + name + "' " + problem);
+  }
+
+  /** Runs a hot loop that may call the edge function, whose exceptions fail the job. */
+  public void runEdgeLoop(Runnable loop) {
+    try {
+      CompilationBarrier.runSeparately(loop);
+    } catch (RuntimeException | Error failure) {
+      if (edgeFunction == null || failure instanceof JobFailedException) {
+        throw failure;
+      }
+      throw ProgramClass.describeFailure("the edge function of channel '" + name + "'", failure);
+    }
+  }
 
   /** Returns whether a vertex receives the most frequent of its messages. */
   public boolean isMode() {

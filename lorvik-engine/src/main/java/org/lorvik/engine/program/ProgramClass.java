@@ -76,6 +76,7 @@ public final class ProgramClass {
     } catch (ReflectiveOperationException | LinkageError | CancellationException exception) {
       throw describeFailure("the constructor of " + name, exception);
     }
+    schema.sealDeclarations();
     if (schema.getPropertyCount() == 0) {
       throw new JobFailedException("program " + name + " declares no property to write as output");
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
@@ -43,16 +42,17 @@ public final class ProgramSchema implements Schema {
   private int globalCount;
   private boolean outputIsDouble;
   private boolean outputIsVertexId;
+  private boolean isSealed;
 
   @Override
   public DoubleProperty addDoubleProperty(String name) {
     outputIsDouble |= propertyCount == 0;
-    return new DoubleProperty(propertyCount++);
+    return new DoubleProperty(addProperty(name));
   }
 
   @Override
   public LongProperty addLongProperty(String name) {
-    return new LongProperty(propertyCount++);
+    return new LongProperty(addProperty(name));
   }
 
   @Override
@@ -63,46 +63,41 @@ public final class ProgramSchema implements Schema {
 
   @Override
   public DoubleChannel addDoubleChannel(String name, ChannelOptions options) {
-    return new DoubleChannel(addChannel(name, options, true, null));
+    return new DoubleChannel(addChannel(ChannelSpec.forNumbers(name, options, true)));
   }
 
   @Override
   public LongChannel addLongChannel(String name, ChannelOptions options) {
-    return new LongChannel(addChannel(name, options, false, null));
+    return new LongChannel(addChannel(ChannelSpec.forNumbers(name, options, false)));
   }
 
   @Override
   public DoubleChannel addMonotoneChannel(
       String name, ChannelOptions options, DoubleProperty property) {
-    return new DoubleChannel(addChannel(name, options, true, property.index()));
+    return new DoubleChannel(
+        addChannel(ChannelSpec.forNumbers(name, options, true).toMonotone(property.index())));
   }
 
   @Override
   public LongChannel addMonotoneChannel(
       String name, ChannelOptions options, LongProperty property) {
-    return new LongChannel(addChannel(name, options, false, property.index()));
+    return new LongChannel(
+        addChannel(ChannelSpec.forNumbers(name, options, false).toMonotone(property.index())));
   }
 
   @Override
   public BytesChannel addBytesChannel(String name, ChannelOptions options) {
-    if (options.combiner() != null || options.edgeFunction() != null || options.mostFrequent()) {
-      throw new IllegalArgumentException(
-          "channel '"
-              + name
-              + "' carries bytes, so it cannot have a combiner, an edge function or a most frequent"
-              + " value");
-    }
-    // Its messages are always point-to-point, so it needs edge lists but no layout.
-    int index = addChannel(name, ChannelOptions.toVertices(), false, null);
-    if (options.direction() != null) {
-      EdgeDirection direction = EdgeDirection.valueOf(options.direction().name());
-      bytesEdgeLists.put(index, LayoutKey.newBuilder().setDirection(direction).build());
+    int index = addChannel(ChannelSpec.forBytes(name, options));
+    LayoutKey edges = ChannelSpec.createLayoutKey(options);
+    if (edges != null) {
+      bytesEdgeLists.put(index, edges);
     }
     return new BytesChannel(index);
   }
 
   @Override
   public BytesProperty addBytesProperty(String name) {
+    checkOpen(name);
     if (propertyCount == 0) {
       throw new IllegalArgumentException(
           "bytes property '"
@@ -116,28 +111,27 @@ public final class ProgramSchema implements Schema {
 
   @Override
   public DoubleAggregator addDoubleAggregator(String name, Combiner combiner) {
-    aggregators.add(Reducer.forCombiner(combiner, true));
-    return new DoubleAggregator(aggregators.size() - 1);
+    return new DoubleAggregator(addAggregator(name, Reducer.forCombiner(combiner, true)));
   }
 
   @Override
   public LongAggregator addLongAggregator(String name, Combiner combiner) {
-    aggregators.add(Reducer.forCombiner(combiner, false));
-    return new LongAggregator(aggregators.size() - 1);
+    return new LongAggregator(addAggregator(name, Reducer.forCombiner(combiner, false)));
   }
 
   @Override
   public DoubleGlobal addDoubleGlobal(String name) {
-    return new DoubleGlobal(globalCount++);
+    return new DoubleGlobal(addGlobal(name));
   }
 
   @Override
   public LongGlobal addLongGlobal(String name) {
-    return new LongGlobal(globalCount++);
+    return new LongGlobal(addGlobal(name));
   }
 
   @Override
   public VertexSet requireVertices(List<String> ids, String role) {
+    checkOpen(role);
     ids.forEach(id -> requirements.putVertices(id, role));
     RequiredVertices vertices = new RequiredVertices(ids);
     unresolvedSets.add(vertices);
@@ -160,7 +154,13 @@ public final class ProgramSchema implements Schema {
 
   @Override
   public void requireNonNegativeWeights() {
+    checkOpen("requireNonNegativeWeights");
     requirements.setNonNegativeWeights(true);
+  }
+
+  /** Rejects further declarations, for which partitions would have no memory. */
+  void sealDeclarations() {
+    isSealed = true;
   }
 
   public List<ChannelSpec> getChannels() {
@@ -189,7 +189,7 @@ public final class ProgramSchema implements Schema {
     return propertyCount;
   }
 
-  public int getGlobalCount() {
+  int getGlobalCount() {
     return globalCount;
   }
 
@@ -238,61 +238,46 @@ public final class ProgramSchema implements Schema {
         .build();
   }
 
-  private int addChannel(
-      String name, ChannelOptions options, boolean isDouble, @Nullable Integer monotoneProperty) {
+  private int addChannel(ChannelSpec channel) {
+    checkOpen(channel.name());
     if (channels.size() == MAX_CHANNEL_COUNT) {
-      throw new IllegalArgumentException(
-          "channel '" + name + "' exceeds the limit of " + MAX_CHANNEL_COUNT + " channels");
+      throw channel.describeMisuse("exceeds the limit of " + MAX_CHANNEL_COUNT + " channels");
     }
-    Combiner combiner = options.combiner();
-    boolean hasEdgeFunction = options.edgeFunction() != null;
-    if (hasEdgeFunction && (!isDouble || combiner == null)) {
-      throw new IllegalArgumentException(
-          "channel '" + name + "' has an edge function, so it needs doubles and a combiner");
-    }
-    if (options.mostFrequent() && (isDouble || combiner != null || options.direction() == null)) {
-      throw new IllegalArgumentException(
-          "channel '"
-              + name
-              + "' delivers the most frequent value, so it needs longs, a direction and no"
-              + " combiner");
-    }
-    LayoutKey key =
-        options.direction() == null
-            ? null
-            : LayoutKey.newBuilder()
-                .setDirection(EdgeDirection.valueOf(options.direction().name()))
-                .setCombined(combiner != null)
-                .setCounted(options.mostFrequent())
-                .setWeighted(hasEdgeFunction)
-                .build();
-    Reducer reducer = combiner == null ? null : Reducer.forCombiner(combiner, isDouble);
-    ChannelSpec.Monotone monotone = null;
-    if (monotoneProperty != null) {
-      if (key == null
-          || (combiner != Combiner.MIN && combiner != Combiner.MAX)
-          || options.alwaysDense()) {
+    ChannelSpec.Monotone monotone = channel.monotone();
+    for (ChannelSpec other : channels) {
+      if (monotone != null
+          && other.monotone() != null
+          && other.monotone().property() == monotone.property()
+          && other.reducer() != channel.reducer()) {
         throw new IllegalArgumentException(
-            "channel '"
-                + name
-                + "' is monotone, so it needs a direction and a MIN or MAX combiner, and cannot be"
-                + " always dense");
+            "monotone channels '%s' and '%s' have the same property, so they need the same combiner"
+                .formatted(other.name(), channel.name()));
       }
-      for (ChannelSpec other : channels) {
-        if (other.monotone() != null
-            && other.monotone().property() == monotoneProperty
-            && other.reducer() != reducer) {
-          throw new IllegalArgumentException(
-              "monotone channels '%s' and '%s' have the same property, so they need the same combiner"
-                  .formatted(other.name(), name));
-        }
-      }
-      monotone = new ChannelSpec.Monotone(monotoneProperty, key);
-      key = null;
     }
-    channels.add(
-        new ChannelSpec(
-            name, reducer, key, options.edgeFunction(), options.alwaysDense(), monotone));
+    channels.add(channel);
     return channels.size() - 1;
+  }
+
+  private int addProperty(String name) {
+    checkOpen(name);
+    return propertyCount++;
+  }
+
+  private int addAggregator(String name, Reducer reducer) {
+    checkOpen(name);
+    aggregators.add(reducer);
+    return aggregators.size() - 1;
+  }
+
+  private int addGlobal(String name) {
+    checkOpen(name);
+    return globalCount++;
+  }
+
+  private void checkOpen(String declaration) {
+    if (isSealed) {
+      throw new IllegalStateException(
+          "'" + declaration + "' must be declared in the program's constructor");
+    }
   }
 }
