@@ -3,7 +3,6 @@ package org.lorvik.algorithms;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.lorvik.api.Parameters;
 import org.lorvik.api.VertexProgram;
 
 /** Finds the built-in programs by name. */
@@ -26,17 +25,5 @@ public final class Algorithms {
   /** Returns the names of the built-in programs in alphabetical order. */
   public static List<String> getNames() {
     return PROGRAM_CLASSES.keySet().stream().sorted().toList();
-  }
-
-  static int readIterationCount(Parameters parameters, int defaultCount) {
-    long count = parameters.getLong("iterations", defaultCount);
-    if (count < 0 || count > Integer.MAX_VALUE) {
-      throw new IllegalArgumentException(
-          "parameter 'iterations' must be between 0 and "
-              + Integer.MAX_VALUE
-              + ", but is "
-              + count);
-    }
-    return (int) count;
   }
 }

@@ -23,7 +23,7 @@ public final class LabelPropagation implements VertexProgram {
 
   /** Reads {@code iterations}. */
   public LabelPropagation(Schema schema, Parameters parameters) {
-    iterationCount = Algorithms.readIterationCount(parameters, DEFAULT_ITERATION_COUNT);
+    iterationCount = ParameterChecks.readIterationCount(parameters, DEFAULT_ITERATION_COUNT);
     label = schema.addVertexIdProperty("label");
     votes =
         schema.addLongChannel(

@@ -1,5 +1,7 @@
 package org.lorvik.algorithms;
 
+import static org.lorvik.algorithms.ParameterChecks.checkParameter;
+
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
@@ -54,7 +56,7 @@ public final class PageRank implements VertexProgram {
     tolerance = parameters.getDouble("tolerance", DEFAULT_TOLERANCE);
     damping = parameters.getDouble("damping", 0.85);
     iterationCount =
-        Algorithms.readIterationCount(
+        ParameterChecks.readIterationCount(
             parameters, stopsAtTolerance ? Integer.MAX_VALUE : DEFAULT_ITERATION_COUNT);
     firstStoredSuperstep = stopsAtTolerance ? 0 : iterationCount - 1;
     String weighted = parameters.hasValue("weighted") ? parameters.getString("weighted") : "false";
@@ -80,13 +82,6 @@ public final class PageRank implements VertexProgram {
     danglingRank = schema.addDoubleAggregator("dangling_rank", Combiner.SUM);
     rankChange = schema.addDoubleAggregator("l1_change", Combiner.SUM);
     teleportRank = schema.addDoubleGlobal("teleport_rank");
-  }
-
-  private static void checkParameter(boolean isValid, String name, String expected, Object value) {
-    if (!isValid) {
-      throw new IllegalArgumentException(
-          "parameter '" + name + "' must be " + expected + ", but is " + value);
-    }
   }
 
   @Override

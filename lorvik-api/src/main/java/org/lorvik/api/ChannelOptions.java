@@ -54,7 +54,10 @@ public record ChannelOptions(
     return new ChannelOptions(direction, combiner, newEdgeFunction, alwaysDense, mostFrequent);
   }
 
-  /** Skips loading the edge lists that small frontiers use, which saves memory and load time. */
+  /**
+   * Uses the encoding for many senders in every superstep. The edge lists that small frontiers use
+   * are then not loaded, which saves memory and load time.
+   */
   public ChannelOptions withAlwaysDense() {
     return new ChannelOptions(direction, combiner, edgeFunction, true, mostFrequent);
   }

@@ -2,7 +2,10 @@ package org.lorvik.api;
 
 import java.util.List;
 
-/** Collects a program's declarations. Valid only during the program's constructor. */
+/**
+ * Collects a program's declarations. Every method throws IllegalStateException once the program's
+ * constructor has returned.
+ */
 public interface Schema {
   /** The most bytes in one message or in one value of a bytes property: 16 MiB. */
   int MAX_BYTES_LENGTH = 1 << 24;

@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 
 /** The current vertex. The engine reuses this object, so it is valid only during one call. */
 public interface Vertex extends SuperstepContext {
+  /** Returns the id in the input or, if that is a string, the number that the import gave it. */
   long getId();
 
   int getOutDegree();
@@ -31,13 +32,19 @@ public interface Vertex extends SuperstepContext {
    */
   void setValue(BytesProperty property, ByteBuffer value);
 
-  /** Returns whether the previous superstep sent this vertex a message on the channel. */
+  /**
+   * Returns whether the previous superstep sent this vertex a message on the channel. On a monotone
+   * channel, only a message that improves the property counts.
+   */
   boolean hasMessage(Channel channel);
 
   /** Returns the combined message of a channel with a combiner, or the combiner's identity. */
   double getCombinedMessage(DoubleChannel channel);
 
-  /** Returns the combined message of a channel with a combiner, or the combiner's identity. */
+  /**
+   * Returns the combined message of a channel with a combiner, or the combiner's identity. With
+   * {@link ChannelOptions#withMostFrequentValue}, returns that value, or 0.
+   */
   long getCombinedMessage(LongChannel channel);
 
   /** Returns the messages of a channel without a combiner, in a fixed order. */
@@ -85,6 +92,9 @@ public interface Vertex extends SuperstepContext {
   /** Returns a generator seeded by the job seed, the vertex id and the superstep. */
   RandomGenerator getRandom();
 
-  /** Skips this vertex until it receives a message. The job ends when all are skipped. */
+  /**
+   * Skips this vertex until it receives a message or the master activates all vertices. The job
+   * ends when all have halted and no message is in flight.
+   */
   void voteToHalt();
 }

@@ -68,6 +68,8 @@ final class DeterminismCheck {
       return "gave other messages or bytes values";
     } else if (!actual.getGlobalsList().equals(expected.getGlobalsList())) {
       return "ended with other globals";
+    } else if (actual.getActivatesAllVertices() != expected.getActivatesAllVertices()) {
+      return "differed in whether the master called activateAllVertices";
     } else if (!actual.getSummaryMap().equals(expected.getSummaryMap())) {
       return "ended with the summary %s, expected %s"
           .formatted(

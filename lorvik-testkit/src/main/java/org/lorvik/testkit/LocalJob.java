@@ -81,7 +81,10 @@ public final class LocalJob {
     return this;
   }
 
-  /** Fails the job if it has not halted after superstep {@code limit}, which is 1000 by default. */
+  /**
+   * Fails the job if it has not halted after superstep {@code limit}, which is 1000 by default. 0
+   * removes the limit.
+   */
   public LocalJob setSuperstepLimit(int limit) {
     run.setSuperstepLimit(limit);
     return this;

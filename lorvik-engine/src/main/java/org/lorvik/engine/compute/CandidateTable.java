@@ -118,14 +118,13 @@ public final class CandidateTable implements AutoCloseable {
   public MessageRun drainMessages(long startIndex, long endIndex, ScratchBuffer scratch) {
     int start = (int) (startIndex - firstIndex);
     int end = (int) (endIndex - firstIndex);
+    int startWord = start >>> 6;
     int endWord = Math.ceilDiv(end, Long.SIZE);
-    long maxCount = 0;
-    for (int word = start >>> 6; word < endWord; word++) {
-      maxCount += Long.bitCount(getLong(changedBits, word));
-    }
+    long maxCount =
+        NativeMemory.countBits(changedBits + (long) startWord * Long.BYTES, endWord - startWord);
     long keys = scratch.reserveLongs(2 * maxCount);
     int count = 0;
-    for (int word = start >>> 6; word < endWord && count < maxCount; word++) {
+    for (int word = startWord; word < endWord && count < maxCount; word++) {
       long wordIndex = firstIndex + (long) word * Long.SIZE;
       for (long bits = takeChangedBits(word, start, end); bits != 0; bits &= bits - 1) {
         setLong(keys, count++, wordIndex + Long.numberOfTrailingZeros(bits));
@@ -190,7 +189,7 @@ public final class CandidateTable implements AutoCloseable {
   }
 
   /** Returns -1 if {@code left < right}, and otherwise 0. */
-  public static long maskLess(long left, long right) {
+  static long maskLess(long left, long right) {
     long difference = left - right;
     return (difference ^ ((left ^ right) & (difference ^ left))) >> 63;
   }

@@ -26,6 +26,16 @@ final class ClassSpecializer {
     }
   }
 
+  /** Returns one copy of {@code template} per class, which is unloaded with that class. */
+  static <T> ClassValue<T> createCopyPerClass(Class<T> type, Class<? extends T> template) {
+    return new ClassValue<>() {
+      @Override
+      protected T computeValue(Class<?> key) {
+        return createCopy(type, template, key.getName());
+      }
+    };
+  }
+
   /** Returns the class data of the copy that {@code lookup} belongs to. */
   static <T> T getClassData(MethodHandles.Lookup lookup, Class<T> type) {
     try {

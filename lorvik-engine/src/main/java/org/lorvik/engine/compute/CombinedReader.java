@@ -17,7 +17,7 @@ sealed class CombinedReader extends ChannelReader permits MonotoneReader {
   private final double zero;
   private final ScratchBuffer resultScratch = new ScratchBuffer();
   long results;
-  // The first clearedLength results are absent, but for those of the listed vertices.
+  // The first clearedLength results are absent, except those of the listed vertices.
   private final int[] writtenVertices = new int[256];
   private int writtenCount;
   private int clearedLength;
@@ -42,8 +42,8 @@ sealed class CombinedReader extends ChannelReader permits MonotoneReader {
     if (values == 0) {
       clearResults(topology.getVertexCount());
     } else {
-      results = resultScratch.reserveLongs(topology.getVertexCount());
       clearedLength = 0;
+      results = resultScratch.reserveLongs(topology.getVertexCount());
       GatherKernel.gatherRows(
           topology.getLayout(channel.getLayoutKey()).getSlicedRows(), channel, values, results);
     }
@@ -63,11 +63,17 @@ sealed class CombinedReader extends ChannelReader permits MonotoneReader {
     resultScratch.close();
   }
 
+  /** Makes {@code count} results absent. If it throws, the earlier results have been freed. */
+  final void fillResults(int count) {
+    results = resultScratch.reserveLongs(count);
+    NativeMemory.fillLongs(results, count, absentBits);
+  }
+
   /** Undoes a few messages one by one, so a small frontier does not pay for whole partitions. */
   private void clearResults(int vertexCount) {
     if (vertexCount > clearedLength) {
-      results = resultScratch.reserveLongs(vertexCount);
-      NativeMemory.fillLongs(results, vertexCount, absentBits);
+      clearedLength = 0;
+      fillResults(vertexCount);
       clearedLength = vertexCount;
     } else if (clearedLength > 0) {
       for (int index = 0; index < writtenCount; index++) {

@@ -60,13 +60,8 @@ public final class MonotoneChannel {
   }
 
   /** Reverses {@link #toRank(long)}. */
-  public long toBits(long rank) {
+  long toBits(long rank) {
     return isDouble ? flipNegative(rank ^ maxMask) : rank ^ maxMask;
-  }
-
-  /** Returns the address of the values that a message to {@code partition} must improve. */
-  public long getBoundsAddress(Partition partition) {
-    return partition.getColumnAddress(property);
   }
 
   /**
@@ -80,6 +75,7 @@ public final class MonotoneChannel {
     return edgeLists;
   }
 
+  /** Returns the index of the property that a message must improve. */
   int getProperty() {
     return property;
   }

@@ -6,17 +6,16 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.MessageRun;
-import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 
 /** Delivers the best message of a monotone channel to each vertex whose property it improves. */
 public final class MonotoneReader extends CombinedReader {
   private final MonotoneChannel monotone;
-  private final ScratchBuffer messageScratch = new ScratchBuffer();
   private final ScratchBuffer sourceScratch = new ScratchBuffer();
-  // Between partitions, this many results are absent.
-  private int clearedCount;
-  private int capacity;
+  // The results that were absent when the current partition was opened.
+  private int resultCount;
+  // Stays true after a failed superstep, whose messages remain in the results.
+  private boolean isPartitionOpen;
   private @Nullable Partition currentPartition;
   private int vertexCount;
   private long firstIndex;
@@ -119,23 +118,21 @@ public final class MonotoneReader extends CombinedReader {
   void readInput(Partition partition, ChannelInput input, long values) {
     currentPartition = partition;
     vertexCount = partition.getTopology().getVertexCount();
-    boolean isCleared = vertexCount <= clearedCount;
-    // A failed superstep leaves messages behind.
-    clearedCount = 0;
-    if (!isCleared) {
-      results = messageScratch.reserveLongs(vertexCount);
-      NativeMemory.fillLongs(results, vertexCount, absentBits);
-      capacity = vertexCount;
+    if (isPartitionOpen || vertexCount > resultCount) {
+      resultCount = 0;
+      fillResults(vertexCount);
+      resultCount = vertexCount;
     }
+    isPartitionOpen = true;
     firstIndex = partition.getTopology().getFirstVertexIndex();
-    bounds = monotone.getBoundsAddress(partition);
+    bounds = partition.getColumnAddress(monotone.getProperty());
     if (input.candidates() != null) {
       input.candidates().offerCandidates(partition, this, sourceScratch);
     }
     input.runs().forEach(this::offerMessages);
   }
 
-  /** Removes the messages, and fails the job if a vertex's property is still worse than its own. */
+  /** Removes the messages, and fails the job if a vertex's property is worse than its message. */
   void closePartition(Partition partition, int superstep) {
     int wordCount = partition.getWordCount();
     for (int word = 0; word < wordCount; word++) {
@@ -150,13 +147,12 @@ public final class MonotoneReader extends CombinedReader {
         setLong(results, vertex, absentBits);
       }
     }
-    clearedCount = capacity;
+    isPartitionOpen = false;
   }
 
   @Override
   public void close() {
     super.close();
-    messageScratch.close();
     sourceScratch.close();
   }
 }

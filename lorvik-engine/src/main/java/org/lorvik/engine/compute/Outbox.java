@@ -12,6 +12,7 @@ import org.lorvik.engine.compute.mode.CountedPartials;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.EdgeDirection;
@@ -150,13 +151,55 @@ public final class Outbox {
     (isLocal ? localMessages : getMessages(keySpace)).addMessage(key, bits);
   }
 
-  List<MessageList> getLists() {
-    return List.of(senders.getOtherSenders(), localMessages, indexMessages, idMessages);
+  long getMaxEncodedSize() {
+    long size =
+        Long.BYTES
+            + (hasValues()
+                ? ColumnCodec.getMaxEncodedSize(topology.getVertexCount())
+                : senders.getMaxBitmapSize());
+    for (MessageList list : getLists()) {
+      size += list.getMaxEncodedSize();
+    }
+    return size;
   }
 
-  /** Returns whether the column holds a value. */
-  boolean hasValues() {
-    return values != 0 && frontierSize > 0;
+  /**
+   * Writes the frontier size, the vertices' values or the senders' bitmap, and the message lists.
+   * Returns the number of bytes.
+   */
+  long encodeState(long target) {
+    setLong(target, 0, frontierSize);
+    long size = Long.BYTES;
+    if (hasValues()) {
+      size +=
+          ColumnCodec.encodeColumn(values, topology.getVertexCount(), absentBits, target + size);
+    } else if (channel.monotone() != null) {
+      size += senders.encodeBitmap(target + size);
+    }
+    for (MessageList list : getLists()) {
+      size += list.encodeMessages(target + size);
+    }
+    return size;
+  }
+
+  /** Reverses {@link #encodeState}, and returns the number of bytes. */
+  long decodeState(long source) {
+    frontierSize = getLong(source, 0);
+    long size = Long.BYTES;
+    if (hasValues()) {
+      size +=
+          ColumnCodec.decodeColumn(source + size, topology.getVertexCount(), absentBits, values);
+    } else if (channel.monotone() != null) {
+      size += senders.decodeBitmap(source + size);
+    }
+    for (MessageList list : getLists()) {
+      size += list.decodeMessages(source + size);
+    }
+    return size;
+  }
+
+  void freeLists() {
+    getLists().forEach(MessageList::clearMessages);
   }
 
   long getValuesAddress() {
@@ -176,6 +219,15 @@ public final class Outbox {
     localMessages.clearMessages();
     indexMessages.clearMessages();
     idMessages.clearMessages();
+  }
+
+  private List<MessageList> getLists() {
+    return List.of(senders.getOtherSenders(), localMessages, indexMessages, idMessages);
+  }
+
+  /** Returns whether the column holds a value. */
+  private boolean hasValues() {
+    return values != 0 && frontierSize > 0;
   }
 
   private void expandColumn(Adjacency edges, MessageList localList, MessageList remoteList) {

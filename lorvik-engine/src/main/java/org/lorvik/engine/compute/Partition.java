@@ -1,12 +1,10 @@
 package org.lorvik.engine.compute;
 
-import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.mode.ModeHistory;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ColumnCodec;
@@ -17,7 +15,6 @@ import org.lorvik.engine.program.ProgramSchema;
 /** The mutable state of one partition: properties, active bits, outboxes and last results. */
 public final class Partition implements AutoCloseable {
   private final PartitionTopology topology;
-  private final List<BoundChannel> channels;
   private final int vertexCount;
   private final int propertyCount;
   private final NativeBuffer columns;
@@ -37,7 +34,6 @@ public final class Partition implements AutoCloseable {
       List<BoundChannel> channels,
       BufferPool pool) {
     this.topology = topology;
-    this.channels = channels;
     this.vertexCount = topology.getVertexCount();
     this.propertyCount = schema.getPropertyCount();
     int bytesPropertyCount = schema.getBytesPropertyNames().size();
@@ -100,19 +96,14 @@ public final class Partition implements AutoCloseable {
   }
 
   /**
-   * Packs the state for a checkpoint: each numeric property, the active bits, each bytes property,
-   * and for each channel the frontier size, the vertices' values or the senders' bitmap, and the
-   * message lists.
+   * Packs the state for a checkpoint: each numeric property, the active bits, each bytes property
+   * and each outbox.
    */
   public NativeBuffer encodeState(BufferPool pool) {
     long columnSize = ColumnCodec.getMaxEncodedSize(vertexCount);
     long maxSize = propertyCount * columnSize + ColumnCodec.getMaxEncodedSize(getWordCount());
     for (Outbox outbox : outboxes) {
-      maxSize +=
-          Long.BYTES + (outbox.hasValues() ? columnSize : outbox.getSenders().getMaxBitmapSize());
-      for (MessageList list : outbox.getLists()) {
-        maxSize += list.getMaxEncodedSize();
-      }
+      maxSize += outbox.getMaxEncodedSize();
     }
     maxSize += bytesColumns.stream().mapToLong(BytesColumn::getMaxEncodedSize).sum();
     NativeBuffer buffer = pool.acquireBuffer(maxSize);
@@ -124,20 +115,8 @@ public final class Partition implements AutoCloseable {
     for (BytesColumn column : bytesColumns) {
       target += column.encodeValues(target);
     }
-    for (BoundChannel channel : channels) {
-      Outbox outbox = outboxes[channel.index()];
-      setLong(target, 0, outbox.getFrontierSize());
-      target += Long.BYTES;
-      if (outbox.hasValues()) {
-        long absentBits = channel.spec().getAbsentBits();
-        target +=
-            ColumnCodec.encodeColumn(outbox.getValuesAddress(), vertexCount, absentBits, target);
-      } else if (channel.monotone() != null) {
-        target += outbox.getSenders().encodeBitmap(target);
-      }
-      for (MessageList list : outbox.getLists()) {
-        target += list.encodeMessages(target);
-      }
+    for (Outbox outbox : outboxes) {
+      target += outbox.encodeState(target);
     }
     buffer.truncateSize(target - buffer.getAddress());
     return buffer;
@@ -153,20 +132,8 @@ public final class Partition implements AutoCloseable {
     for (BytesColumn column : bytesColumns) {
       source += column.decodeValues(source);
     }
-    for (BoundChannel channel : channels) {
-      Outbox outbox = outboxes[channel.index()];
-      outbox.setFrontierSize(getLong(source, 0));
-      source += Long.BYTES;
-      if (outbox.hasValues()) {
-        long absentBits = channel.spec().getAbsentBits();
-        source +=
-            ColumnCodec.decodeColumn(source, vertexCount, absentBits, outbox.getValuesAddress());
-      } else if (channel.monotone() != null) {
-        source += outbox.getSenders().decodeBitmap(source);
-      }
-      for (MessageList list : outbox.getLists()) {
-        source += list.decodeMessages(source);
-      }
+    for (Outbox outbox : outboxes) {
+      source += outbox.decodeState(source);
     }
     activeVertexCount = countActiveVertices();
   }
@@ -174,7 +141,7 @@ public final class Partition implements AutoCloseable {
   @Override
   public void close() {
     for (Outbox outbox : outboxes) {
-      outbox.getLists().forEach(MessageList::clearMessages);
+      outbox.freeLists();
     }
     bytesColumns.forEach(BytesColumn::close);
     for (ModeHistory history : modeHistories) {
@@ -224,11 +191,7 @@ public final class Partition implements AutoCloseable {
   }
 
   int countActiveVertices() {
-    int count = 0;
-    for (int word = 0; word < getWordCount(); word++) {
-      count += Long.bitCount(getLong(activeBits, word));
-    }
-    return count;
+    return NativeMemory.countBits(activeBits, getWordCount());
   }
 
   boolean hasHaltedVertex() {

@@ -95,7 +95,7 @@ public final class PartitionTopology implements AutoCloseable {
     return vertexCount;
   }
 
-  public boolean containsIndex(long vertexIndex) {
+  boolean containsIndex(long vertexIndex) {
     return Long.compareUnsigned(vertexIndex - firstVertexIndex, getVertexCount()) < 0;
   }
 
@@ -103,7 +103,7 @@ public final class PartitionTopology implements AutoCloseable {
     return Objects.requireNonNull(vertices);
   }
 
-  public PartitionLayout getLayout(LayoutKey key) {
+  PartitionLayout getLayout(LayoutKey key) {
     return Objects.requireNonNull(layouts.get(key));
   }
 

@@ -9,13 +9,7 @@ import org.lorvik.engine.graph.Adjacency;
 interface PushKernel {
   /** One compiled copy per edge function's class, so that its call stays monomorphic. */
   ClassValue<PushKernel> COPIES =
-      new ClassValue<>() {
-        @Override
-        protected PushKernel computeValue(Class<?> type) {
-          return ClassSpecializer.createCopy(
-              PushKernel.class, PrefetchingPushKernel.class, type.getName());
-        }
-      };
+      ClassSpecializer.createCopyPerClass(PushKernel.class, PrefetchingPushKernel.class);
 
   void pushValues(
       MonotoneChannel channel,

@@ -57,10 +57,7 @@ public final class SenderSet {
 
   /** Returns the local vertex and the value of every call. {@code scratch} holds the first run. */
   public List<MessageRun> listSenders(ScratchBuffer scratch) {
-    int count = 0;
-    for (int word = 0; word < wordCount; word++) {
-      count += Long.bitCount(getLong(bitmap, word));
-    }
+    int count = NativeMemory.countBits(bitmap, wordCount);
     long keys = scratch.reserveLongs(2L * count);
     long values = keys + (long) count * Long.BYTES;
     for (int word = 0, index = 0; index < count; word++) {

@@ -2,6 +2,7 @@ package org.lorvik.engine.compute;
 
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
+import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
 import static org.lorvik.engine.memory.NativeMemory.getDouble;
 import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
@@ -20,7 +21,6 @@ import org.lorvik.engine.program.Reducer;
  * about 20 off-heap accesses into one method; see journal/jit-compilation.md.
  */
 final class SlicedGatherKernel implements GatherKernel {
-  private static final int LANE_COUNT = 8;
   private static final Variant VARIANT =
       ClassSpecializer.getClassData(MethodHandles.lookup(), Variant.class);
   private static final Reducer REDUCER = VARIANT.reducer();

@@ -4,6 +4,7 @@ import static java.lang.Double.doubleToLongBits;
 import static java.lang.Double.doubleToRawLongBits;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,6 @@ import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.program.SuperstepValues;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SuperstepRecord;
-import org.lorvik.formats.generator.SplitMix;
 
 /**
  * The flyweight that a program sees: one object per partition and superstep. It sends every NaN
@@ -64,16 +64,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
       Partition partition,
       ChannelReader[] readers,
       BytesAccess bytesAccess) {
-    super(schema, graph.getVertexCount(), graph.getEdgeCount());
-    loadRecord(previous);
+    super(schema, graph.getVertexCount(), graph.getEdgeCount(), previous);
     this.topology = partition.getTopology();
     this.ids = topology.getVertices().getIdsAddress();
     this.outDegrees = topology.getVertices().getOutDegreesAddress();
     this.activeBits = partition.getActiveBitsAddress();
     this.properties = new long[schema.getPropertyCount()];
-    for (int property = 0; property < properties.length; property++) {
-      properties[property] = partition.getColumnAddress(property);
-    }
+    Arrays.setAll(properties, partition::getColumnAddress);
     this.monotoneChannels = new MonotoneChannel[properties.length];
     this.readers = readers;
     this.writers = new ChannelWriter[readers.length];
@@ -101,11 +98,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     for (ChannelWriter writer : writers) {
       digest = Digests.addToHash(digest, writer.finishOutbox());
     }
-    for (int index = 0; index < contributions.length; index++) {
-      contributions[index] = reducers[index].canonicalizeNan(contributions[index]);
-      digest = Digests.addToHash(digest, contributions[index]);
-    }
-    return new PartitionResult(contributions, SplitMix.mixBits(digest), computedVertexCount);
+    return PartitionResult.create(reducers, contributions, digest, computedVertexCount);
   }
 
   @Override

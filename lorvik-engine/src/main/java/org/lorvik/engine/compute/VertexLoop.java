@@ -6,13 +6,7 @@ import org.lorvik.api.VertexProgram;
 interface VertexLoop {
   /** One compiled copy per program class, so that the call of the program stays monomorphic. */
   ClassValue<VertexLoop> COPIES =
-      new ClassValue<>() {
-        @Override
-        protected VertexLoop computeValue(Class<?> type) {
-          return ClassSpecializer.createCopy(
-              VertexLoop.class, ActiveVertexLoop.class, type.getName());
-        }
-      };
+      ClassSpecializer.createCopyPerClass(VertexLoop.class, ActiveVertexLoop.class);
 
   /** Returns the loop as an instance of this copy, so that no shared lambda inlines it. */
   Runnable createLoop(VertexProgram program, VertexCursor cursor, Partition partition);

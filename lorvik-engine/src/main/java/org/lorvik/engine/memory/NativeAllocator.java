@@ -41,7 +41,7 @@ public final class NativeAllocator {
     limitBytes = newLimitBytes;
   }
 
-  /** Returns freed pages to the operating system, where the C library needs to be asked. */
+  /** Returns freed pages to the operating system, if the C library has malloc_trim. */
   public static void releaseFreePages() {
     if (MALLOC_TRIM != null && FREED_BYTES.getAndSet(0) >= MIN_TRIM_BYTES) {
       try {
@@ -61,18 +61,21 @@ public final class NativeAllocator {
   }
 
   static long allocateBytes(long size) {
-    long requiredBytes = ALLOCATED_BYTES.addAndGet(size);
+    long limit = limitBytes;
+    // A refused request is never counted, so it cannot fail another thread's request.
+    long usedBytes =
+        ALLOCATED_BYTES.getAndUpdate(bytes -> size <= limit - bytes ? bytes + size : bytes);
+    if (size > limit - usedBytes) {
+      throw createException(usedBytes + size, limit);
+    }
     long address;
     try {
-      address = requiredBytes > limitBytes ? 0 : (long) MALLOC.invokeExact(size + PADDING_BYTES);
+      address = (long) MALLOC.invokeExact(size + PADDING_BYTES);
     } catch (Throwable throwable) {
       throw new AssertionError(throwable);
     }
     if (address == 0) {
-      ALLOCATED_BYTES.addAndGet(-size);
-      throw new MemoryLimitException(
-          "not enough memory: a worker requires at least %d bytes, but %d bytes are available"
-              .formatted(requiredBytes, Math.min(limitBytes, requiredBytes - 1)));
+      throw createException(usedBytes + size, ALLOCATED_BYTES.addAndGet(-size));
     }
     return address;
   }
@@ -85,6 +88,12 @@ public final class NativeAllocator {
     }
     ALLOCATED_BYTES.addAndGet(-size);
     FREED_BYTES.addAndGet(size);
+  }
+
+  private static MemoryLimitException createException(long requiredBytes, long availableBytes) {
+    return new MemoryLimitException(
+        "not enough memory: a worker requires at least %d bytes, but %d bytes are available"
+            .formatted(requiredBytes, availableBytes));
   }
 
   private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {

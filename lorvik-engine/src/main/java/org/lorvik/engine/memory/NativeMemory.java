@@ -111,6 +111,15 @@ public final class NativeMemory {
     }
   }
 
+  /** Returns the number of set bits in a bitmap of fewer than 2^31 bits. */
+  public static int countBits(long bitmap, int wordCount) {
+    int count = 0;
+    for (int word = 0; word < wordCount; word++) {
+      count += Long.bitCount(getLong(bitmap, word));
+    }
+    return count;
+  }
+
   /** Returns the CRC32C of the bytes. */
   public static int computeChecksum(MemorySegment bytes) {
     CRC32C checksum = new CRC32C();

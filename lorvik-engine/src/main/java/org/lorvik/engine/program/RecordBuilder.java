@@ -26,8 +26,9 @@ public final class RecordBuilder extends SuperstepValues implements Master {
   private final ProgramClass.Instance instance;
   private final SuperstepRecord.Builder record = SuperstepRecord.newBuilder();
 
-  private RecordBuilder(ProgramClass.Instance instance, PreparedGraph graph) {
-    super(instance.schema(), graph.getVertexCount(), graph.getEdgeCount());
+  private RecordBuilder(
+      ProgramClass.Instance instance, PreparedGraph graph, @Nullable SuperstepRecord previous) {
+    super(instance.schema(), graph.getVertexCount(), graph.getEdgeCount(), previous);
     this.instance = instance;
   }
 
@@ -41,8 +42,7 @@ public final class RecordBuilder extends SuperstepValues implements Master {
       PreparedGraph graph,
       @Nullable SuperstepRecord previous,
       List<ShardReport> reports) {
-    RecordBuilder builder = new RecordBuilder(instance, graph);
-    builder.loadRecord(previous);
+    RecordBuilder builder = new RecordBuilder(instance, graph, previous);
     if (previous != null) {
       builder.record.putAllSummary(previous.getSummaryMap());
     }
@@ -108,16 +108,12 @@ public final class RecordBuilder extends SuperstepValues implements Master {
       for (ShardReport report : reports) {
         frontierSize += report.getFrontierSizes(channel);
       }
-      long threshold =
-          channels.get(channel).alwaysDense()
-              ? 0
-              : graphSize
-                  / (channels.get(channel).monotone() == null
-                      ? SPARSE_COST_FACTOR
-                      : PUSH_COST_FACTOR);
+      ChannelSpec spec = channels.get(channel);
+      int costFactor = spec.monotone() == null ? SPARSE_COST_FACTOR : PUSH_COST_FACTOR;
+      long threshold = spec.alwaysDense() ? 0 : graphSize / costFactor;
       long channelBit = 1L << channel;
       boolean isDense = frontierSize > threshold;
-      if (channels.get(channel).monotone() != null) {
+      if (spec.monotone() != null) {
         boolean canExtend =
             (previous.getDenseChannels() & ~previous.getExtendedDenseChannels() & channelBit) != 0;
         if (!hasCommonValue(reports, channel)) {

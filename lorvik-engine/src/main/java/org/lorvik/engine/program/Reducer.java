@@ -26,7 +26,7 @@ public enum Reducer {
   }
 
   /** Returns what a program reads when nothing was sent. */
-  public long getIdentityBits() {
+  long getIdentityBits() {
     return identityBits;
   }
 

@@ -15,19 +15,17 @@ public abstract class SuperstepValues implements SuperstepContext {
   protected final long[] globals;
   private final long vertexCount;
   private final long edgeCount;
-  private int superstep;
+  private final int superstep;
 
-  protected SuperstepValues(ProgramSchema schema, long vertexCount, long edgeCount) {
+  /** Creates the values of the superstep after {@code previous}, or of superstep 0 for null. */
+  protected SuperstepValues(
+      ProgramSchema schema, long vertexCount, long edgeCount, @Nullable SuperstepRecord previous) {
     this.aggregates = schema.createAggregates();
     this.globals = new long[schema.getGlobalCount()];
     this.vertexCount = vertexCount;
     this.edgeCount = edgeCount;
-  }
-
-  /** Moves to the superstep after {@code previous}. Null stands for the state of a new instance. */
-  protected final void loadRecord(@Nullable SuperstepRecord previous) {
+    this.superstep = previous == null ? 0 : previous.getSuperstep() + 1;
     if (previous != null) {
-      superstep = previous.getSuperstep() + 1;
       Arrays.setAll(aggregates, previous::getAggregates);
       Arrays.setAll(globals, previous::getGlobals);
     }

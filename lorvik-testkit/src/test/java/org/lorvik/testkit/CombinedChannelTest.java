@@ -1,0 +1,132 @@
+package org.lorvik.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testkit.ScriptedProgram.runWith;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.DoubleBinaryOperator;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.lorvik.api.ChannelOptions;
+import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
+import org.lorvik.api.DoubleChannel;
+import org.lorvik.api.LongChannel;
+
+/** Combined messages of extreme values, against a reduction over the list of edges. */
+class CombinedChannelTest {
+  private static final int LAST_SUPERSTEP = 5;
+  private static final long[] LONGS = {
+    1, 2, Integer.MAX_VALUE, 0, -1, Long.MIN_VALUE, Long.MAX_VALUE
+  };
+  // Sums of these values and of their products are exact in any order.
+  private static final double[] DOUBLES = {
+    1, -0.0, 0.0, -1, 0.5, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, Double.NaN
+  };
+
+  private record Edge(long source, long target, double weight) {}
+
+  @Property(tries = 100, seed = "1")
+  void combinesEveryMessage(
+      @ForAll long seed,
+      @ForAll Direction direction,
+      @ForAll Combiner combiner,
+      @ForAll boolean hasEdgeFunction) {
+    Random random = new Random(seed);
+    LocalJob job = ScriptedProgram.createJob().setPartitionCount(random.nextInt(1, 9));
+    List<Edge> edges = addRandomEdges(job, direction, random);
+    ChannelOptions options =
+        new ChannelOptions(direction, combiner, null, random.nextBoolean(), false);
+    DoubleBinaryOperator function = (value, weight) -> hasEdgeFunction ? value * weight : value;
+    runWith(
+        job::assertDeterministic,
+        schema -> {
+          schema.addLongProperty("output");
+          LongChannel longs = schema.addLongChannel("longs", options);
+          DoubleChannel doubles =
+              schema.addDoubleChannel(
+                  "doubles", hasEdgeFunction ? options.withEdgeFunction(function) : options);
+          return vertex -> {
+            int superstep = vertex.getSuperstep();
+            List<Long> expectedLongs = new ArrayList<>();
+            List<Double> expectedDoubles = new ArrayList<>();
+            for (Edge edge : edges) {
+              if (superstep > 0 && edge.target() == vertex.getId()) {
+                for (int index : drawValueIndexes(seed, edge.source(), superstep - 1)) {
+                  expectedLongs.add(LONGS[index % LONGS.length]);
+                  expectedDoubles.add(function.applyAsDouble(DOUBLES[index], edge.weight()));
+                }
+              }
+            }
+            if (hasEdgeFunction && combiner != Combiner.SUM) {
+              expectedDoubles.removeAll(List.of(combineDoubles(combiner, List.of())));
+            }
+            assertThat(vertex.hasMessage(longs)).isEqualTo(!expectedLongs.isEmpty());
+            assertThat(vertex.hasMessage(doubles)).isEqualTo(!expectedDoubles.isEmpty());
+            assertThat(vertex.getCombinedMessage(longs))
+                .isEqualTo(combineLongs(combiner, expectedLongs));
+            assertThat(Double.toString(vertex.getCombinedMessage(doubles)))
+                .isEqualTo(Double.toString(combineDoubles(combiner, expectedDoubles)));
+            if (superstep == LAST_SUPERSTEP) {
+              vertex.voteToHalt();
+              return;
+            }
+            for (int index : drawValueIndexes(seed, vertex.getId(), superstep)) {
+              vertex.sendToNeighbors(longs, LONGS[index % LONGS.length]);
+              vertex.sendToNeighbors(doubles, DOUBLES[index]);
+            }
+          };
+        });
+  }
+
+  /** Adds a graph with extreme ids and a hub, and returns the edges that messages follow. */
+  private static List<Edge> addRandomEdges(LocalJob job, Direction direction, Random random) {
+    boolean isUndirected = random.nextBoolean();
+    long[] ids = random.longs(2 + random.nextInt(1 << random.nextInt(7))).toArray();
+    ids[0] = Long.MAX_VALUE;
+    ids[1] = Long.MIN_VALUE;
+    LongStream.of(ids).forEach(job.setUndirected(isUndirected)::addVertex);
+    int weightCount = random.nextInt(DOUBLES.length) + 1;
+    List<Edge> edges = new ArrayList<>();
+    for (int count = random.nextInt(8 * ids.length); count > 0; count--) {
+      long source = ids[random.nextInt(ids.length)];
+      long target = ids[random.nextBoolean() ? 0 : random.nextInt(ids.length)];
+      double weight = DOUBLES[random.nextInt(weightCount)];
+      job.addEdge(source, target, weight);
+      if (isUndirected || direction != Direction.IN) {
+        edges.add(new Edge(source, target, weight));
+      }
+      if (isUndirected || direction != Direction.OUT) {
+        edges.add(new Edge(/* source= */ target, /* target= */ source, weight));
+      }
+    }
+    return edges;
+  }
+
+  /** Returns what a vertex sends. Odd supersteps have few senders, so they are often sparse. */
+  private static int[] drawValueIndexes(long seed, long id, int superstep) {
+    var random = new SplittableRandom(seed + 31 * id + superstep);
+    int count = superstep % 2 == 0 || random.nextInt(20) == 0 ? random.nextInt(3) : 0;
+    return random.ints(count, 0, 1 + Math.floorMod(seed + superstep, DOUBLES.length)).toArray();
+  }
+
+  private static long combineLongs(Combiner combiner, List<Long> values) {
+    return switch (combiner) {
+      case SUM -> values.stream().reduce(0L, Long::sum);
+      case MIN -> values.stream().reduce(Long.MAX_VALUE, Math::min);
+      case MAX -> values.stream().reduce(Long.MIN_VALUE, Math::max);
+    };
+  }
+
+  private static double combineDoubles(Combiner combiner, List<Double> values) {
+    return switch (combiner) {
+      case SUM -> values.stream().reduce(0.0, Double::sum);
+      case MIN -> values.stream().reduce(Double.POSITIVE_INFINITY, Math::min);
+      case MAX -> values.stream().reduce(Double.NEGATIVE_INFINITY, Math::max);
+    };
+  }
+}
