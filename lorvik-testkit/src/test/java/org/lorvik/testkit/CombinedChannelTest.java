@@ -11,11 +11,13 @@ import java.util.function.DoubleBinaryOperator;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
 import org.lorvik.api.Direction;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.LongChannel;
+import org.lorvik.api.LongProperty;
 
 /** Combined messages of extreme values, against a reduction over the list of edges. */
 class CombinedChannelTest {
@@ -81,6 +83,36 @@ class CombinedChannelTest {
             }
           };
         });
+  }
+
+  /** A receiver adds later differences to a partial, so a redo must reproduce its bits. */
+  @Test
+  void partialThatIsNanHasCanonicalBits() {
+    LocalJob job = ScriptedProgram.createJob().setPartitionCount(2);
+    LongStream.range(0, 1000).forEach(job::addVertex);
+    LongStream.range(0, 20).forEach(source -> job.addEdge(source, 999));
+    ChannelOptions options =
+        ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.SUM).withAlwaysDense();
+
+    LocalResult result =
+        runWith(
+            job::runJob,
+            schema -> {
+              LongProperty bits = schema.addLongProperty("bits");
+              DoubleChannel channel = schema.addDoubleChannel("infinities", options);
+              return vertex -> {
+                if (vertex.getSuperstep() == 0) {
+                  vertex.sendToNeighbors(
+                      channel,
+                      vertex.getId() == 0 ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
+                }
+                vertex.setValue(
+                    bits, Double.doubleToRawLongBits(vertex.getCombinedMessage(channel)));
+                vertex.voteToHalt();
+              };
+            });
+
+    assertThat(result.getLongValues().get(999L)).isEqualTo(Double.doubleToLongBits(Double.NaN));
   }
 
   /** Adds a graph with extreme ids and a hub, and returns the edges that messages follow. */

@@ -73,6 +73,6 @@ public record BoundChannel(
   /** Returns the message for one edge, or the absent bits if {@code function} suppresses it. */
   long applyFunction(DoubleBinaryOperator function, long bits, double weight) {
     double message = function.applyAsDouble(Double.longBitsToDouble(bits), weight);
-    return Double.doubleToRawLongBits(getReducer().normalizeEdgeMessage(message));
+    return Double.doubleToLongBits(getReducer().normalizeEdgeMessage(message));
   }
 }

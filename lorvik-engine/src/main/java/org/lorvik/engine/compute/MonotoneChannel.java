@@ -30,10 +30,10 @@ public final class MonotoneChannel {
 
   MonotoneChannel(ChannelSpec spec, StoredGraph graph) {
     ChannelSpec.Monotone monotone = Objects.requireNonNull(spec.monotone());
-    Reducer reducer = spec.reducer();
+    Reducer reducer = Objects.requireNonNull(spec.reducer());
     this.spec = spec;
     this.property = monotone.property();
-    this.isDouble = reducer == Reducer.DOUBLE_MIN || reducer == Reducer.DOUBLE_MAX;
+    this.isDouble = reducer.isDouble();
     this.maxMask = reducer == Reducer.DOUBLE_MAX || reducer == Reducer.LONG_MAX ? -1 : 0;
     this.directions =
         StoredGraph.splitDirection(graph.normalizeKey(monotone.edges()).getDirection());

@@ -12,7 +12,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 public final class MonotoneReader extends CombinedReader {
   private final MonotoneChannel monotone;
   private final ScratchBuffer sourceScratch = new ScratchBuffer();
-  // The results that were absent when the current partition was opened.
+  // Between partitions, this many results are absent.
   private int resultCount;
   // Stays true after a failed superstep, whose messages remain in the results.
   private boolean isPartitionOpen;

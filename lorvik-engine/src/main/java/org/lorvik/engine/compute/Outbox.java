@@ -15,6 +15,7 @@ import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 
 /**
@@ -104,11 +105,11 @@ public final class Outbox {
       setLong(target, slot, getLong(values, getInt(directVertices, slot)));
     }
     if (channel.spec().reducer() != null && layout.getPartials().getRowCount() > 0) {
-      GatherKernel.gatherRows(
-          layout.getPartials(),
-          channel,
-          copyOwnValues(scratch, 0),
-          target + (long) directCount * Long.BYTES);
+      long partials = target + (long) directCount * Long.BYTES;
+      GatherKernel.gatherRows(layout.getPartials(), channel, copyOwnValues(scratch, 0), partials);
+      if (channel.getReducer().isDouble()) {
+        canonicalizeNans(partials, layout.getPartials().getRowCount());
+      }
     }
   }
 
@@ -219,6 +220,18 @@ public final class Outbox {
     localMessages.clearMessages();
     indexMessages.clearMessages();
     idMessages.clearMessages();
+  }
+
+  /**
+   * Receivers add differences to the partials that they hold, so a redo must reproduce their bits.
+   * See {@link Reducer#canonicalizeNan}.
+   */
+  private static void canonicalizeNans(long partials, int count) {
+    for (int index = 0; index < count; index++) {
+      if (Double.isNaN(NativeMemory.getDouble(partials, index))) {
+        NativeMemory.setDouble(partials, index, Double.NaN);
+      }
+    }
   }
 
   private List<MessageList> getLists() {

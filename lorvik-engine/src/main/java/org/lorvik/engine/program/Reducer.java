@@ -25,6 +25,10 @@ public enum Reducer {
     };
   }
 
+  public boolean isDouble() {
+    return this == DOUBLE_SUM || this == DOUBLE_MIN || this == DOUBLE_MAX;
+  }
+
   /** Returns what a program reads when nothing was sent. */
   long getIdentityBits() {
     return identityBits;
@@ -47,11 +51,7 @@ public enum Reducer {
    * whether its code is compiled, so no digest or record may hold them.
    */
   public long canonicalizeNan(long bits) {
-    return switch (this) {
-      case DOUBLE_SUM, DOUBLE_MIN, DOUBLE_MAX ->
-          Double.doubleToLongBits(Double.longBitsToDouble(bits));
-      case LONG_SUM, LONG_MIN, LONG_MAX -> bits;
-    };
+    return isDouble() ? Double.doubleToLongBits(Double.longBitsToDouble(bits)) : bits;
   }
 
   /** Reduces two values. It compares references because the JIT compiler cannot fold a switch. */

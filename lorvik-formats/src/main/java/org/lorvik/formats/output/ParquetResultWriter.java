@@ -67,8 +67,13 @@ final class ParquetResultWriter implements OutputFile {
     if (rows.strings != null) {
       batch.bytes(columnIndex, rows.strings);
     } else if (rows.isDouble) {
+      // The bits of a computed NaN differ between runs.
       batch.doubles(
-          columnIndex, Arrays.stream(rows.values).mapToDouble(Double::longBitsToDouble).toArray());
+          columnIndex,
+          Arrays.stream(rows.values)
+              .mapToDouble(Double::longBitsToDouble)
+              .map(value -> Double.isNaN(value) ? Double.NaN : value)
+              .toArray());
     } else {
       batch.longs(columnIndex, rows.values);
     }

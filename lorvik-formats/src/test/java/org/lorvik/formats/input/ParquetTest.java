@@ -107,6 +107,19 @@ class ParquetTest {
     }
   }
 
+  @Test
+  void writesEveryNanWithTheSameBits() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ResultWriter.writeRows(
+        output,
+        new ResultColumn.Longs(List.of(MemorySegment.ofArray(new long[] {0}))),
+        new ResultColumn.Doubles(List.of(MemorySegment.ofArray(new long[] {-1}))),
+        OutputFormat.PARQUET);
+
+    assertThat(Double.doubleToRawLongBits(readValues(output.toByteArray())[0]))
+        .isEqualTo(Double.doubleToLongBits(Double.NaN));
+  }
+
   private static double[] readValues(byte[] content) throws IOException {
     DoubleStream.Builder values = DoubleStream.builder();
     long expectedId = 0;
