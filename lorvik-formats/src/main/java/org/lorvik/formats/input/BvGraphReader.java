@@ -46,6 +46,7 @@ final class BvGraphReader extends BVGraph {
     }
     Properties properties = new Properties();
     properties.load(new ByteArrayInputStream(file.storage.readFile(location)));
+    properties.replaceAll((_, value) -> value.toString().strip());
     Object graphClass = properties.setProperty(GRAPHCLASS_PROPERTY_KEY, getClass().getName());
     if (!String.valueOf(graphClass).endsWith(".BVGraph")) {
       throw file.createError(

@@ -177,7 +177,7 @@ class GraphInputTest {
         nodes=2
         """;
 
-    writeText("g.properties", properties + "arcs=1");
+    writeText("g.properties", properties + "arcs=1 ");
     assertThat(readPath("g").edges).containsExactly("0>1");
     writeText("g.properties", properties + "arcs=2");
     assertThatThrownBy(() -> readPath("g")).hasMessageContaining("declares 2 edges, but has 1");
