@@ -19,14 +19,14 @@ public record AnswerChecker(
     switch (algorithm) {
       case "pagerank" -> {
         PageRankCheck check = new PageRankCheck(graph);
-        if (!allowsReference || !Adjacency.fitsInMemory(edgeCount)) {
+        if (!allowsReference || !NeighborLists.fitsInMemory(edgeCount)) {
           check.checkResidual(iterationCount);
           return "rank_sum_and_residual";
         }
         check.compareWithReference(iterationCount);
       }
       case "cdlp" -> {
-        if (!allowsReference || !Adjacency.fitsInMemory(2 * edgeCount)) {
+        if (!allowsReference || !NeighborLists.fitsInMemory(2 * edgeCount)) {
           graph.visitEdges((_, _, _) -> {});
           graph.checkVertices(
               index -> Arrays.binarySearch(graph.ids, graph.values[index]) >= 0,

@@ -37,7 +37,7 @@ final class LabelChecks {
   }
 
   static void checkPropagation(ResultGraph graph, int iterationCount) {
-    Adjacency rows = Adjacency.buildRows(graph, true);
+    NeighborLists rows = NeighborLists.buildRows(graph, true);
     int[] labels = graph.streamIndexes().toArray();
     for (int iteration = 0; iteration < iterationCount; iteration++) {
       int[] previous = labels;
@@ -46,7 +46,7 @@ final class LabelChecks {
     graph.checkLabels(labels);
   }
 
-  private static int findMode(Adjacency rows, int[] labels, int index) {
+  private static int findMode(NeighborLists rows, int[] labels, int index) {
     int[] votes =
         Arrays.copyOfRange(rows.neighbors(), rows.offsets()[index], rows.offsets()[index + 1]);
     for (int vote = 0; vote < votes.length; vote++) {

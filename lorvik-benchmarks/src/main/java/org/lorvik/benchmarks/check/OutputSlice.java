@@ -21,7 +21,6 @@ import org.lorvik.storage.Storage;
  * come from a stored graph's out-edges, without the engine's layouts, messages or vertex programs.
  */
 final class OutputSlice {
-
   private static final int SAMPLE_COUNT = 10_007;
 
   private final Map<String, String> hashesByFileName = new TreeMap<>();

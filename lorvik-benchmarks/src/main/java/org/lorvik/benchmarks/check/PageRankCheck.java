@@ -26,7 +26,7 @@ final class PageRankCheck {
   }
 
   void compareWithReference(int iterationCount) {
-    Adjacency rows = Adjacency.buildRows(graph, false);
+    NeighborLists rows = NeighborLists.buildRows(graph, false);
     double[] ranks = new double[graph.ids.length];
     double[] contributions = new double[ranks.length];
     Arrays.fill(ranks, 1.0 / ranks.length);

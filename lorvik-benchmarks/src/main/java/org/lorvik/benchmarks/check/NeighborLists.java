@@ -3,7 +3,7 @@ package org.lorvik.benchmarks.check;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** Neighbour lists in compressed sparse rows. */
-record Adjacency(int[] offsets, int[] neighbors) {
+record NeighborLists(int[] offsets, int[] neighbors) {
   /** Returns whether {@code entryCount} neighbours fit in one array and in half of the heap. */
   static boolean fitsInMemory(long entryCount) {
     return entryCount < Integer.MAX_VALUE - 8
@@ -11,7 +11,7 @@ record Adjacency(int[] offsets, int[] neighbors) {
   }
 
   /** Lists each vertex's in-neighbours, and with {@code includesOutEdges} its out-neighbours. */
-  static Adjacency buildRows(ResultGraph graph, boolean includesOutEdges) {
+  static NeighborLists buildRows(ResultGraph graph, boolean includesOutEdges) {
     AtomicIntegerArray cursors = new AtomicIntegerArray(graph.ids.length);
     graph.visitEdges(
         (source, target, _) -> {
@@ -32,6 +32,6 @@ record Adjacency(int[] offsets, int[] neighbors) {
             neighbors[cursors.getAndIncrement(source)] = target;
           }
         });
-    return new Adjacency(offsets, neighbors);
+    return new NeighborLists(offsets, neighbors);
   }
 }
