@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -143,6 +144,23 @@ public final class FileStorage implements Storage {
       deleteTree(toPath(location));
     } catch (IOException exception) {
       throw wrapException("delete", location, exception);
+    }
+  }
+
+  @Override
+  public void deleteUncommittedFiles(String directory) throws IOException {
+    Path path = toPath(directory);
+    try {
+      for (String name : listNames(path)) {
+        if (TemporaryNames.isTemporary(name)) {
+          // Unlike Files.delete, this skips another user's file in a directory such as /tmp.
+          var _ = path.resolve(name).toFile().delete();
+        }
+      }
+    } catch (AccessDeniedException _) {
+      // Writing to a directory does not require the permission to list it.
+    } catch (IOException exception) {
+      throw wrapException("delete uncommitted files in", directory, exception);
     }
   }
 

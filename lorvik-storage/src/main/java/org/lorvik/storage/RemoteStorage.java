@@ -34,8 +34,8 @@ public abstract class RemoteStorage implements Storage, Closeable {
   protected abstract boolean readRange(String location, long offset, MemorySegment destination)
       throws IOException;
 
-  protected abstract StorageOutput openOutput(String location, Durability durability)
-      throws IOException;
+  /** Every remote file is durable. */
+  protected abstract StorageOutput openOutput(String location) throws IOException;
 
   /** Checks that files can move between the directories, and creates the target if needed. */
   protected abstract void prepareMove(String sourceDirectory, String targetDirectory)
@@ -45,6 +45,9 @@ public abstract class RemoteStorage implements Storage, Closeable {
   protected abstract boolean moveFile(String source, String target) throws IOException;
 
   protected abstract void deleteTree(String location) throws IOException;
+
+  /** Implements {@link #deleteUncommittedFiles}. */
+  protected abstract void discardOutputs(String directory) throws IOException;
 
   @Override
   public final Optional<FileStatus> getStatus(String location) throws IOException {
@@ -75,7 +78,7 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final StorageOutput createFile(String location, Durability durability) throws IOException {
-    return callBackend("create", location, () -> openOutput(location, durability));
+    return callBackend("create", location, () -> openOutput(location));
   }
 
   @Override
@@ -113,6 +116,11 @@ public abstract class RemoteStorage implements Storage, Closeable {
   @Override
   public final void deleteRecursively(String location) throws IOException {
     runBackend("delete", location, () -> deleteTree(location));
+  }
+
+  @Override
+  public final void deleteUncommittedFiles(String directory) throws IOException {
+    runBackend("delete uncommitted files in", directory, () -> discardOutputs(directory));
   }
 
   private void moveUnlessMoved(String source, String target) throws IOException {

@@ -74,6 +74,11 @@ public final class RoutingStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public void deleteUncommittedFiles(String directory) throws IOException {
+    getBackend(directory).deleteUncommittedFiles(directory);
+  }
+
+  @Override
   public synchronized void close() {
     isClosed = true;
     try {

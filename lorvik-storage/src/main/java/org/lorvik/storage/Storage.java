@@ -49,6 +49,12 @@ public interface Storage {
   /** Deletes a file or a directory tree. A missing location is not an error. */
   void deleteRecursively(String location) throws IOException;
 
+  /**
+   * Deletes the uncommitted files directly in {@code directory}, which a crash or an outage leaves,
+   * as far as permissions allow. A writer that is still open there fails to commit.
+   */
+  default void deleteUncommittedFiles(String directory) throws IOException {}
+
   /** Returns how many concurrent requests one client needs to hide the latency at a location. */
   default int getRequestConcurrency(String location) {
     return 1;

@@ -3,6 +3,7 @@ package org.lorvik.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -105,6 +106,22 @@ public abstract class StorageContract {
     assertThat(storage.readFile(file)).isEqualTo(createContent(3));
     storage.writeFile(file, createContent(size));
     assertThat(storage.readFile(file)).isEqualTo(createContent(size));
+  }
+
+  @Test
+  void deletesOnlyUncommittedFilesDirectlyInTheDirectory() throws IOException {
+    assumeFalse(storage instanceof InMemoryStorage, "it stores nothing before a commit");
+    storage.deleteUncommittedFiles(directory);
+    storage.writeFile(file, createContent(3));
+    try (StorageOutput abandoned = storage.createFile(file, Durability.DURABLE);
+        StorageOutput nested = storage.createFile(directory + "/child/file", Durability.DURABLE)) {
+      abandoned.write(createContent(LARGE_SIZE));
+      nested.write(createContent(LARGE_SIZE));
+      storage.deleteUncommittedFiles(directory);
+      assertThatThrownBy(abandoned::commit).isExactlyInstanceOf(IOException.class);
+      nested.commit();
+    }
+    assertThat(storage.readFile(file)).isEqualTo(createContent(3));
   }
 
   @Test

@@ -150,9 +150,13 @@ final class HighWaterMarks implements AutoCloseable {
       storage.writeFile(
           getLocation(options.memberId()),
           new ConsensusFile(mark, new byte[0]).encodeFile(ConsensusFile.MARK_MAGIC));
+      boolean mayFollowInterruptedWrite = isFailing || mark.getTerm() != writtenMark.getTerm();
       isFailing = false;
       writtenMark = mark;
       onWritten.run();
+      if (mayFollowInterruptedWrite) {
+        storage.deleteUncommittedFiles(options.markLocation());
+      }
     } catch (IOException | RuntimeException exception) {
       if (!isFailing) {
         LOGGER.warn("cannot write the high-water mark, retrying: {}", exception.toString());

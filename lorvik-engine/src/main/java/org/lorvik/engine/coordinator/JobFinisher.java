@@ -78,6 +78,7 @@ final class JobFinisher {
         () -> {
           moveDirectories(storage, manifest.getDirectoriesList(), output);
           storage.deleteRecursively(stagingDirectory);
+          storage.deleteUncommittedFiles(output);
           storage.writeFile(output + "/_SUCCESS", new byte[0]);
           return true;
         },

@@ -112,8 +112,9 @@ final class Registrar {
   private void initializeCluster(String name) {
     context.runWithRetries(
         () -> {
-          context.storage.writeFile(
-              context.config.storageLocation() + "/" + name + "/nonce", name.getBytes(UTF_8));
+          String directory = context.config.storageLocation() + "/" + name;
+          context.storage.deleteUncommittedFiles(directory);
+          context.storage.writeFile(directory + "/nonce", name.getBytes(UTF_8));
           return true;
         },
         _ ->

@@ -48,6 +48,7 @@ final class JarStore {
 
   /** Deletes the jars that were absent from {@code usedLocations} throughout the grace period. */
   synchronized void deleteUnusedJars(Set<String> usedLocations) throws IOException {
+    storage.deleteUncommittedFiles(directory);
     List<String> unusedLocations =
         storage.listDirectory(directory).stream()
             .map(FileStatus::location)

@@ -109,6 +109,7 @@ final class Manifests {
       context
           .storage()
           .moveFiles(reference.getDataDirectory(), directory, StoredGraph.listFileNames(manifest));
+      context.storage().deleteUncommittedFiles(directory);
       reference.setDataDirectory(directory);
     }
     Sections.writeMessageFile(

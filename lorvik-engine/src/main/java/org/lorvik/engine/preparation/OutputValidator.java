@@ -71,6 +71,8 @@ final class OutputValidator {
       directory = directory.substring(0, Math.max(FILE_ROOT.length(), directory.lastIndexOf('/')));
     }
     context.storage().createFile(directory + "/_probe", Durability.TEMPORARY).close();
+    // An earlier attempt may have crashed during its probe.
+    context.storage().deleteUncommittedFiles(directory);
   }
 
   static String getProbeLocation(TaskContext context, String directory) {

@@ -3,17 +3,28 @@ package org.lorvik.engine.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.Sha256;
-import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.FileStorage;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.TemporaryNames;
 
 final class JarStoreTest {
-  private final Storage storage = new InMemoryStorage();
-  private final JarStore store = createStore("secret");
+  private final Storage storage = new FileStorage();
+  private final Path root;
+  private final JarStore store;
+
+  JarStoreTest(@TempDir Path root) {
+    this.root = root;
+    store = createStore("secret");
+  }
 
   @Test
   void deletesOnlyItsOwnUnusedJarsAfterTheGracePeriod() throws IOException {
@@ -34,10 +45,19 @@ final class JarStoreTest {
     }
   }
 
+  @Test
+  void deletesInterruptedUpload() throws IOException {
+    String jar = uploadJar(store, 1);
+    Path uncommittedFile =
+        Files.createFile(Path.of(URI.create(jar)).resolveSibling(TemporaryNames.createName()));
+    store.deleteUnusedJars(Set.of(jar));
+    assertThat(uncommittedFile).doesNotExist();
+  }
+
   private JarStore createStore(String secret) {
     var coordinator = new ClusterFile.Coordinator("c0", "127.0.0.1", 1, 2, 3);
     return new JarStore(
-        storage, new ClusterFile(1, secret, "file:/storage", List.of(coordinator), false));
+        storage, new ClusterFile(1, secret, "file:" + root, List.of(coordinator), false));
   }
 
   private static String uploadJar(JarStore store, int size) throws IOException {

@@ -26,12 +26,12 @@ import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
-import org.lorvik.storage.Durability;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.RemoteStorage;
 import org.lorvik.storage.Segments;
 import org.lorvik.storage.StorageOutput;
+import org.lorvik.storage.TemporaryNames;
 
 /** HDFS, configured by {@code client-defaults.xml} and then by the files in HADOOP_CONF_DIR. */
 public final class HdfsStorage extends RemoteStorage {
@@ -126,7 +126,7 @@ public final class HdfsStorage extends RemoteStorage {
   }
 
   @Override
-  protected StorageOutput openOutput(String location, Durability durability) throws IOException {
+  protected StorageOutput openOutput(String location) throws IOException {
     return new HdfsOutput(location, getFileSystem(location), toPath(location));
   }
 
@@ -151,6 +151,15 @@ public final class HdfsStorage extends RemoteStorage {
   @Override
   protected void deleteTree(String location) throws IOException {
     getFileSystem(location).delete(toPath(location), /* recursive= */ true);
+  }
+
+  @Override
+  protected void discardOutputs(String directory) throws IOException {
+    for (FileStatus child : fetchChildren(directory)) {
+      if (TemporaryNames.isTemporary(child.getName())) {
+        deleteTree(child.location());
+      }
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.lorvik.storage.s3;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -18,7 +19,7 @@ final class MultipartUpload {
   private final String uploadId;
   private final List<CompletedPart> parts = new ArrayList<>();
 
-  MultipartUpload(S3Client client, ObjectName name, String uploadId) {
+  private MultipartUpload(S3Client client, ObjectName name, String uploadId) {
     this.client = client;
     this.name = name;
     this.uploadId = uploadId;
@@ -29,15 +30,17 @@ final class MultipartUpload {
     return new MultipartUpload(client, name, response.uploadId());
   }
 
-  /** Releases the parts that crashed writers left below {@code directory}. */
-  static void abortUploads(S3Client client, ObjectName directory) {
+  /** Aborts the uploads below {@code directory} whose keys match {@code keyFilter}. */
+  static void abortUploads(S3Client client, ObjectName directory, Predicate<String> keyFilter) {
     String bucket = directory.bucket();
     try {
       var pages =
           client.listMultipartUploadsPaginator(b -> b.bucket(bucket).prefix(directory.getPrefix()));
       for (var upload : pages.uploads()) {
-        new MultipartUpload(client, new ObjectName(bucket, upload.key()), upload.uploadId())
-            .abortUpload();
+        if (keyFilter.test(upload.key())) {
+          new MultipartUpload(client, new ObjectName(bucket, upload.key()), upload.uploadId())
+              .abortUpload();
+        }
       }
     } catch (S3Exception exception) {
       // Listing uploads is a separate permission, which deleting files does not require.

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.lorvik.storage.Durability;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.RemoteStorage;
 import org.lorvik.storage.StorageOutput;
@@ -144,7 +143,7 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
-  protected StorageOutput openOutput(String location, Durability durability) {
+  protected StorageOutput openOutput(String location) {
     return new S3Output(client, location);
   }
 
@@ -191,7 +190,14 @@ public final class S3Storage extends RemoteStorage {
     if (!name.key().isEmpty()) {
       deleteObject(name);
     }
-    MultipartUpload.abortUploads(client, name);
+    MultipartUpload.abortUploads(client, name, _ -> true);
+  }
+
+  @Override
+  protected void discardOutputs(String directory) {
+    ObjectName name = ObjectName.parseLocation(directory);
+    MultipartUpload.abortUploads(
+        client, name, key -> key.indexOf('/', name.getPrefix().length()) < 0);
   }
 
   @Override
