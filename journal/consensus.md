@@ -49,10 +49,14 @@ Raft assumes that a member keeps what it acknowledged. If A and B commit while C
 The chosen rule has two parts:
 
 - The leader applies an entry only when every member has it, or when a high-water mark in storage covers it. A healthy cluster never waits for
-  storage and writes a mark at most once a second. After an awaited write the leader needs one more quorum of heartbeats, since a member could have read the
-  earlier mark and voted in the meantime.
-- From its start until it has caught up with a leader, a member reads the marks before each vote. It neither supports a candidate nor campaigns
+  storage and writes a mark at most once a second. After an awaited write a quorum must confirm once more that it has the entry, since a member could have lost it and read the
+  earlier mark in the meantime.
+- A member reads the marks once after its start, and answers nothing before that. It neither supports a candidate nor campaigns
   with a log that ends before the highest mark, and it rejects leaders of earlier terms.
+
+At first a member read the marks before each vote until it had caught up, and the leader's second quorum needed only heartbeats. With five members and
+200 ms per S3 request, no leader was elected after a restart: the reads outlasted the election timeout, at which Ratis interrupts them. The stricter
+quorum makes one read sufficient, and it runs in the background.
 
 So a member that has not caught up can vote, but only for a candidate that provably has every applied entry. Forbidding that vote would be no
 safer, and in the example A could never be elected again, since both B and C are behind.
@@ -77,4 +81,25 @@ each refused start appends a configuration entry.
   if the disk of a single member is rolled back by less than that.
 - By reasoning, not seen in a test: if the leader is paused between a commit and its mark, the other copy is rolled back, and the other two elect a
   leader, that entry is replaced. Nobody was told of it, but the old leader rejects the replacement until it restarts or receives a snapshot.
-- A member can forget a vote that it has just given; see `library-contracts.md`.
+
+## A forgotten vote
+
+B votes for A in term T, A pauses, and B's disk is replaced. No mark has term T yet, so B can elect C in T, or in an earlier term. By Ratis 3.3.0's source,
+both leaders can then commit: `ServerState.recognizeLeader` rejects a second leader only while it remembers the first, which a restart or a pre-vote ends, and
+`computeTruncateIndices` takes entries with the same term and index to be equal. A test shows the second election; the two commits are by reasoning.
+
+| Option | Why not |
+|---|---|
+| The elected leader claims its term before it proposes anything | Too late. Ratis has appended a configuration entry by then, which can later pass for the other leader's command at that index |
+| A restarted member skips the term after the mark | Failed elections use up any number of terms without a mark |
+| Each term belongs to one member | Needs Ratis's private state, and B could still support an earlier term |
+| Every vote request waits for a write to storage | No election while storage is down, or slower than the election timeout, since each retry has a new term |
+
+The chosen rule mirrors that for commits (`CandidacyGuard`):
+
+- A vote counts only if the candidate recorded its term in storage before it asked, or if every member granted it. The record is written when the first pre-vote is granted.
+  Ratis repeats pre-votes in the same term, so any write latency is tolerated, and an isolated member writes nothing.
+- A starting member raises its term to the highest recorded one, and gives no vote in it.
+
+A failover costs one more small write, as each commit does while a member is down. Without storage, commits needed every member already. Now the election does too,
+so only a member with the longest log can win it. A recorded term without an election makes the next restarted member depose the leader once.

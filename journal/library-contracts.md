@@ -54,4 +54,22 @@ could elect another leader in the same term. If the first leader also has uncomm
 could differ unnoticed. This is by reasoning, and needs two faults within about a second of an election, and a third later.
 
 The voter and the candidate now sync the directory before a vote counts. That second fsync halves the disk latency at which elections time out, which we accept for safety.
-It does not cover a disk that is replaced within that second, which `docs/faults.md` excludes. Recording each candidacy in storage would, but then no leader could be elected while storage is down.
+A replaced disk needs more; see "A forgotten vote" in `consensus.md`.
+
+Ratis never deletes a snapshot that it was receiving (`tmp`), writing (`*.tmp`) or replacing (`sm.tmp*`) during a crash. A member deletes them when it starts.
+
+## Uncommitted files
+
+A kill or an outage during a write leaves a hidden file or a multipart upload. Most writes go to a job's directories, which are deleted. The others call
+`Storage.deleteUncommittedFiles`. It needs no clock and no owner, because a live writer that it hits fails to commit and is retried. A fixed temporary name
+would need no deletion, but two writers of one file could then publish a mixture.
+
+| Write | Its remains are deleted |
+|---|---|
+| A high-water mark | After the first mark of a term, and the first after a failure |
+| A jar | By the sweep of unused jars |
+| `_SUCCESS`, and S3's copies into an output | By the repeated publication |
+| A layout's manifest, and S3's copies beside it | By the next publication of a layout |
+| The probe of a `file:` output, and the nonce | By the next attempt |
+
+One case remains: a new cluster's first leader that dies between writing its nonce and committing it leaves that directory, which looks like another cluster's.

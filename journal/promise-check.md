@@ -247,7 +247,7 @@ No run gave a wrong value.
 
 | Finding | State |
 |---|---|
-| A storage outage during the write of a high-water mark leaves a 28-byte uncommitted file: 2 of 24 outages. It was below the tolerance, and showed only in the printed minima | Not fixed; documented in storage.md |
+| A storage outage during the write of a high-water mark leaves a 28-byte uncommitted file: 2 of 24 outages. It was below the tolerance, and showed only in the printed minima | Fixed later; see `library-contracts.md` |
 | Seed 4027582 at bee7623, 1 of 100,000, which another author ran: an import failed at its third power loss | Fixed in a5f77bf, with a case in `MassFailureTest` |
 | The mutation `retired-state-matches-checkpoint` failed 22 of 300 seeds before, and 0 of 4,000 at e7b6a02 | A gap in coverage: no seed reaches that branch any more |
 | `suspended-shard-holds-the-barrier` and `suspended-shard-replays-its-log` fail only 2 and 1 of 4,000 seeds | The 1,000 seeds of the test suite may miss a regression |

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Makes directory entries durable. Thread-safe. */
-final class DirectorySync {
+public final class DirectorySync {
   private static final int MAX_CACHE_SIZE = 1024;
 
   /** The attributes distinguish a directory from an earlier one with the same path. */
@@ -17,12 +17,14 @@ final class DirectorySync {
 
   private final Set<DirectoryIdentity> durableDirectories = ConcurrentHashMap.newKeySet();
 
+  DirectorySync() {}
+
   /**
    * Syncs {@code directory} and, the first time, its ancestors. Any of them may have been created
    * without a sync, for a TEMPORARY file or by another process.
    */
   void syncDirectoryAndAncestors(Path directory) throws IOException {
-    syncDirectory(directory);
+    syncPath(directory);
     var identity =
         new DirectoryIdentity(directory, Files.readAttributes(directory, "fileKey,creationTime"));
     if (durableDirectories.contains(identity)) {
@@ -36,7 +38,7 @@ final class DirectorySync {
           || !Files.isReadable(path)) {
         break;
       }
-      syncDirectory(path);
+      syncPath(path);
     }
     if (durableDirectories.size() >= MAX_CACHE_SIZE) {
       durableDirectories.clear();
@@ -44,8 +46,9 @@ final class DirectorySync {
     durableDirectories.add(identity);
   }
 
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
+  /** Syncs one file or directory. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }

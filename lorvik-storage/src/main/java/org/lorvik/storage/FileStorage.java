@@ -132,7 +132,7 @@ public final class FileStorage implements Storage {
       throw wrapException("move files from " + sourceDirectory + " to", targetDirectory, exception);
     }
     try {
-      DirectorySync.syncDirectory(source);
+      DirectorySync.syncPath(source);
     } catch (NoSuchFileException exception) {
       // An earlier move emptied the source directory, and it was deleted since.
     }

@@ -53,14 +53,19 @@ final class CommitGuard {
     waitUntil(
         () -> isEverywhere.getAsBoolean() || marks.getWrittenMark().compareTo(entry) >= 0,
         isLeader);
-    // A member that lost the entry may have read the earlier mark and voted for a candidate
-    // without it. A quorum that follows this leader after the write rules that out.
+    // A member that lost the entry may have read the earlier mark. So a quorum must have the entry
+    // after the write: whichever of them loses it then reads this mark.
     long writeNanos = System.nanoTime();
     sendHeartbeats.run();
     waitUntil(
         () ->
             isEverywhere.getAsBoolean()
-                || countMembers(term, reply -> reply.sendNanos() > writeNanos) > memberCount / 2,
+                || countMembers(
+                        term,
+                        reply ->
+                            reply.sendNanos() > writeNanos
+                                && reply.matchIndex() >= entry.getIndex())
+                    > memberCount / 2,
         isLeader);
   }
 

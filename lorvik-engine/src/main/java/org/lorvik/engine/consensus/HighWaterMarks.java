@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records in durable storage the last entry that each member committed as the leader. Each member
- * writes only its own file, so that a former leader cannot lower the maximum.
+ * A directory in durable storage with one increasing mark per member, such as the last entry that
+ * it committed as the leader. Each member writes only its own file, so none can lower the maximum.
  */
 final class HighWaterMarks implements AutoCloseable {
   /** Precedes every log entry. */
@@ -24,6 +24,7 @@ final class HighWaterMarks implements AutoCloseable {
   private static final long WRITE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final ConsensusOptions options;
+  private final String directory;
   private final Storage storage;
   private final Thread writer =
       Thread.ofPlatform().name("high-water-mark").daemon().unstarted(this::writeMarks);
@@ -35,7 +36,8 @@ final class HighWaterMarks implements AutoCloseable {
   private boolean isFailing;
   private boolean isClosed;
 
-  HighWaterMarks(ConsensusOptions options, Storage storage) {
+  HighWaterMarks(ConsensusOptions options, Storage storage, String directory) {
+    this.directory = directory;
     this.options = options;
     this.storage = storage;
   }
@@ -48,8 +50,7 @@ final class HighWaterMarks implements AutoCloseable {
   TermIndex readHighestMark() throws IOException {
     TermIndex highestMark = NO_ENTRY;
     for (String memberId : options.addressesById().keySet()) {
-      TermIndex mark = readMark(getLocation(memberId));
-      highestMark = mark.compareTo(highestMark) > 0 ? mark : highestMark;
+      highestMark = selectLater(highestMark, readMark(getLocation(memberId)));
     }
     return highestMark;
   }
@@ -71,7 +72,7 @@ final class HighWaterMarks implements AutoCloseable {
         Thread.sleep(Failures.getRetryDelayMillis(attemptCount));
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while waiting for " + options.markLocation());
+        throw new InterruptedIOException("interrupted while waiting for " + directory);
       }
     }
   }
@@ -79,7 +80,7 @@ final class HighWaterMarks implements AutoCloseable {
   /** Writes {@code entry} or a later mark, at once or else within the write interval. */
   synchronized void requestWrite(TermIndex entry, boolean isAwaited) {
     boolean wasIdle = requestedMark.equals(writtenMark);
-    requestedMark = entry;
+    requestedMark = selectLater(requestedMark, entry);
     isUrgent |= isAwaited;
     if (wasIdle || isAwaited) {
       notifyAll();
@@ -155,7 +156,7 @@ final class HighWaterMarks implements AutoCloseable {
       writtenMark = mark;
       onWritten.run();
       if (mayFollowInterruptedWrite) {
-        storage.deleteUncommittedFiles(options.markLocation());
+        storage.deleteUncommittedFiles(directory);
       }
     } catch (IOException | RuntimeException exception) {
       if (!isFailing) {
@@ -165,7 +166,11 @@ final class HighWaterMarks implements AutoCloseable {
     }
   }
 
+  private static TermIndex selectLater(TermIndex first, TermIndex second) {
+    return first.compareTo(second) >= 0 ? first : second;
+  }
+
   private String getLocation(String memberId) {
-    return options.markLocation() + "/" + memberId;
+    return directory + "/" + memberId;
   }
 }

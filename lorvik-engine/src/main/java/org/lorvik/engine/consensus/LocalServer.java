@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -25,8 +27,10 @@ import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.lorvik.storage.DirectorySync;
 
 /** The configured Ratis server of this member. */
 final class LocalServer implements AutoCloseable {
@@ -38,6 +42,7 @@ final class LocalServer implements AutoCloseable {
 
   private static final int MAX_ENTRY_BYTES = MAX_BATCH_BYTES + (1 << 20);
   private static final long MIN_ELECTION_TIMEOUT_MILLIS = 500;
+  static final long MAX_ELECTION_TIMEOUT_MILLIS = 2 * MIN_ELECTION_TIMEOUT_MILLIS;
 
   private final ConsensusOptions options;
   private final RaftServer server;
@@ -68,7 +73,7 @@ final class LocalServer implements AutoCloseable {
 
   /** Makes the last vote durable. Ratis syncs the file that holds it, but not its rename. */
   static void syncVote(ConsensusOptions options) throws IOException {
-    LogStateMachine.syncPath(options.directory().resolve(GROUP_ID.getUuid() + "/current"));
+    DirectorySync.syncPath(options.directory().resolve(GROUP_ID.getUuid() + "/current"));
   }
 
   void startServer() throws IOException {
@@ -83,6 +88,22 @@ final class LocalServer implements AutoCloseable {
       throw new IOException(
           "%s belongs to a cluster of the coordinators %s, but %s are configured"
               .formatted(options.directory(), storedIds, configuredIds));
+    }
+  }
+
+  /** Raises the current term to at least {@code term}, which only a request can do in Ratis. */
+  void raiseTerm(long term) throws IOException {
+    if (division.getInfo().getCurrentTerm() < term) {
+      var header =
+          RaftRpcRequestProto.newBuilder()
+              .setRequestorId(server.getId().toByteString())
+              .setReplyId(server.getId().toByteString())
+              .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID));
+      server.requestVote(
+          RequestVoteRequestProto.newBuilder()
+              .setServerRequest(header)
+              .setCandidateTerm(term)
+              .build());
     }
   }
 
@@ -131,7 +152,7 @@ final class LocalServer implements AutoCloseable {
     RaftServerConfigKeys.setStorageDir(properties, List.of(options.directory().toFile()));
 
     Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
-    Rpc.setTimeoutMax(properties, toDuration(2 * MIN_ELECTION_TIMEOUT_MILLIS));
+    Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
     // By default Ratis closes itself after a pause of a minute.
     TimeDuration never = TimeDuration.valueOf(10_000, DAYS);
     RaftServerConfigKeys.setCloseThreshold(properties, never);

@@ -1,15 +1,16 @@
 package org.lorvik.engine.consensus;
 
 import static java.util.Objects.requireNonNull;
+import static org.lorvik.storage.DirectorySync.syncPath;
 
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -27,6 +28,7 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,7 @@ final class LogStateMachine extends BaseStateMachine {
     super.initialize(server, groupId, storage);
     snapshots.init(storage);
     directory = storage.getStorageDir();
+    deletePartialSnapshots(directory);
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
@@ -151,9 +154,17 @@ final class LogStateMachine extends BaseStateMachine {
     listener.onFailure(new IOException("the Raft server has stopped"));
   }
 
-  static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
+  /** Ratis never deletes the snapshots that it was replacing or writing during a crash. */
+  private static void deletePartialSnapshots(RaftStorageDirectory directory) throws IOException {
+    FileUtils.deleteFully(directory.getTmpDir());
+    // It is missing after a crash between the two renames that install a snapshot.
+    FileUtils.createDirectories(directory.getStateMachineDir());
+    for (File parent : List.of(directory.getRoot(), directory.getStateMachineDir())) {
+      try (var paths = Files.newDirectoryStream(parent.toPath(), "*.tmp*")) {
+        for (Path path : paths) {
+          FileUtils.deleteFully(path);
+        }
+      }
     }
   }
 

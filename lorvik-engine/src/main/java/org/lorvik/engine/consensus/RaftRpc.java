@@ -48,6 +48,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   private final ConsensusOptions options;
   private final VoteGuard voteGuard;
+  private final CandidacyGuard candidacyGuard;
   private final CommitGuard commitGuard;
   private final Map<String, RpcClient> clientsByMember = new HashMap<>();
   private final Map<String, LogAppender> appendersByMember = new ConcurrentHashMap<>();
@@ -56,9 +57,14 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private volatile @Nullable RaftServer server;
 
   RaftRpc(
-      ConsensusOptions options, Transport transport, VoteGuard voteGuard, CommitGuard commitGuard) {
+      ConsensusOptions options,
+      Transport transport,
+      VoteGuard voteGuard,
+      CandidacyGuard candidacyGuard,
+      CommitGuard commitGuard) {
     this.options = options;
     this.voteGuard = voteGuard;
+    this.candidacyGuard = candidacyGuard;
     this.commitGuard = commitGuard;
     options
         .addressesById()
@@ -106,8 +112,8 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   private Message handleVote(RequestVoteRequestProto request) throws IOException {
-    RequestVoteReplyProto reply =
-        voteGuard.guardVote(request, () -> requireNonNull(server).requestVote(request));
+    voteGuard.checkCandidate(request);
+    RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
     syncGrantedVote(request, reply);
     // A Ratis candidate ignores the vote of a member whose reply shows an empty log. The guard has
     // made that vote safe, and the only member that kept its disk cannot be elected without it.
@@ -123,18 +129,12 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   private Message handleAppend(AppendEntriesRequestProto request) throws IOException {
-    voteGuard.checkLeader(request.getLeaderTerm());
-    AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
-    if (reply.getResult() == AppendResult.SUCCESS
-        && request.getPreviousLog().getTerm() == request.getLeaderTerm()
-        && getLastIndex(request) >= request.getLeaderCommit()) {
-      voteGuard.setCaughtUp();
-    }
-    return reply;
+    voteGuard.checkRestored();
+    return requireNonNull(server).appendEntries(request);
   }
 
   private Message handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
-    voteGuard.checkLeader(request.getLeaderTerm());
+    voteGuard.checkRestored();
     return requireNonNull(server).installSnapshot(request);
   }
 
@@ -142,8 +142,11 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     voteGuard.checkCandidate(request);
     RequestVoteReplyProto reply =
-        RequestVoteReplyProto.parseFrom(
-            callMember(request.getServerRequest(), REQUEST_VOTE, request));
+        candidacyGuard.requestVote(
+            request,
+            () ->
+                RequestVoteReplyProto.parseFrom(
+                    callMember(request.getServerRequest(), REQUEST_VOTE, request)));
     syncGrantedVote(request, reply);
     return reply;
   }

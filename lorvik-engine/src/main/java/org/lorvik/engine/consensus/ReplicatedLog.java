@@ -33,6 +33,7 @@ public final class ReplicatedLog implements AutoCloseable {
   private final ExecutorService rpcThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-rpc-", 0).daemon().factory());
   private final HighWaterMarks marks;
+  private final HighWaterMarks candidacies;
   private final VoteGuard voteGuard;
   private final CommitGuard commitGuard;
   private final RaftRpc rpc;
@@ -53,10 +54,12 @@ public final class ReplicatedLog implements AutoCloseable {
     this.options = options;
     this.transport = transport;
     this.eventThread = eventThread;
-    marks = new HighWaterMarks(options, storage);
-    voteGuard = new VoteGuard(marks);
+    marks = new HighWaterMarks(options, storage, options.markLocation());
+    candidacies = new HighWaterMarks(options, storage, options.markLocation() + "/candidacies");
+    voteGuard = new VoteGuard(marks, candidacies);
+    var candidacyGuard = new CandidacyGuard(options.getMemberCount(), candidacies);
     commitGuard = new CommitGuard(options.getMemberCount(), marks);
-    rpc = new RaftRpc(options, transport, voteGuard, commitGuard);
+    rpc = new RaftRpc(options, transport, voteGuard, candidacyGuard, commitGuard);
     server = new LocalServer(options, rpc, new LogStateMachine(new LogListener()));
     monitor = new MemberMonitor(options.memberId(), rpc, server::isLeader);
   }
@@ -74,6 +77,8 @@ public final class ReplicatedLog implements AutoCloseable {
       server.startServer();
       if (options.getMemberCount() == 1) {
         firstLeadership.join();
+      } else {
+        rpcThreads.execute(() -> voteGuard.restoreBounds(server));
       }
     } catch (CompletionException exception) {
       throw new IOException(
@@ -132,7 +137,8 @@ public final class ReplicatedLog implements AutoCloseable {
   @Override
   public void close() throws IOException {
     isClosed = true;
-    try (marks) {
+    try (marks;
+        candidacies) {
       server.close();
     } finally {
       rpcThreads.shutdownNow();
@@ -190,7 +196,6 @@ public final class ReplicatedLog implements AutoCloseable {
         if (options.getMemberCount() == 1) {
           checkOwnLog();
         } else {
-          voteGuard.setCaughtUp();
           awaitProtection(entry);
         }
         eventThread.execute(() -> acquireLeadership(entry.getTerm()));

@@ -1,80 +1,81 @@
 package org.lorvik.engine.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Distrusts a member's disk from the start of its process until it has caught up with a leader.
- * Until then the high-water mark takes the place of the entries and the term that it may have lost.
+ * Distrusts the disk with which a member starts. The marks in storage, read once after the start,
+ * substitute for the entries, the term and the vote that it may have lost.
  */
 final class VoteGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoteGuard.class);
+  private static final long RETRY_DELAY_MILLIS = 250;
+  private static final int ATTEMPTS_PER_WARNING = 240;
+
+  /** The last entry and term for which others may rely on an earlier process of this member. */
+  private record Bounds(TermIndex entry, long term) {}
 
   private final HighWaterMarks marks;
-  private volatile boolean isCaughtUp;
-  private @Nullable TermIndex mark;
-  private @Nullable String lastWarning;
+  private final HighWaterMarks candidacies;
+  private volatile @Nullable Bounds bounds;
+  private final AtomicBoolean hasRefusedCandidate = new AtomicBoolean();
 
-  VoteGuard(HighWaterMarks marks) {
+  VoteGuard(HighWaterMarks marks, HighWaterMarks candidacies) {
     this.marks = marks;
+    this.candidacies = candidacies;
   }
 
-  void setCaughtUp() {
-    isCaughtUp = true;
+  /** Retries until it succeeds or is interrupted. Until then this member refuses all requests. */
+  void restoreBounds(LocalServer server) {
+    try {
+      for (int attemptCount = 1; bounds == null; attemptCount++) {
+        try {
+          TermIndex entry = marks.readHighestMark();
+          long term = Math.max(entry.getTerm(), candidacies.readHighestMark().getTerm());
+          // Ratis then rejects the leaders of earlier terms.
+          server.raiseTerm(term);
+          bounds = new Bounds(entry, term);
+        } catch (IOException | RuntimeException exception) {
+          if (attemptCount % ATTEMPTS_PER_WARNING == 1) {
+            LOGGER.warn(
+                "waiting for the high-water marks to be readable: {}", exception.toString());
+          }
+          Thread.sleep(RETRY_DELAY_MILLIS);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The member is closed.
+    }
   }
 
   /** Throws unless this member may support the candidate, which may be itself. */
   void checkCandidate(RequestVoteRequestProto request) throws IOException {
-    if (!isCaughtUp) {
-      checkLastEntry(TermIndex.valueOf(request.getCandidateLastEntry()));
+    checkRestored();
+    Bounds restored = requireNonNull(bounds);
+    if (!request.getPreVote() && request.getCandidateTerm() <= restored.term()) {
+      throw new IOException(
+          "this coordinator may have voted in term " + restored.term() + " before its start");
     }
-  }
-
-  /** Runs {@code vote} if the candidate is eligible. No leader is acknowledged in between. */
-  synchronized <T> T guardVote(
-      RequestVoteRequestProto request, CheckedSupplier<T, IOException> vote) throws IOException {
-    checkCandidate(request);
-    return vote.get();
-  }
-
-  /** Throws if a later leader than that of {@code leaderTerm} is known to have existed. */
-  void checkLeader(long leaderTerm) throws IOException {
-    if (!isCaughtUp) {
-      synchronized (this) {
-        long markTerm = (mark != null ? mark : readMark()).getTerm();
-        if (leaderTerm < markTerm) {
-          throw new IOException("term " + leaderTerm + " was superseded by term " + markTerm);
-        }
+    if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(restored.entry()) < 0) {
+      String reason = "waiting for a coordinator whose log reaches the entry " + restored.entry();
+      if (!hasRefusedCandidate.getAndSet(true)) {
+        LOGGER.warn("{}", reason);
       }
+      throw new IOException(reason);
     }
   }
 
-  private synchronized void checkLastEntry(TermIndex lastEntry) throws IOException {
-    TermIndex requiredEntry = readMark();
-    if (lastEntry.compareTo(requiredEntry) < 0) {
-      throw createRefusal("waiting for a coordinator whose log reaches the entry " + requiredEntry);
+  /** Throws unless this member may answer a leader or a candidate. */
+  void checkRestored() throws IOException {
+    if (bounds == null) {
+      throw new IOException("this coordinator has not yet read the high-water marks");
     }
-  }
-
-  private TermIndex readMark() throws IOException {
-    try {
-      mark = marks.readHighestMark();
-      return mark;
-    } catch (IOException exception) {
-      throw createRefusal("waiting for the high-water marks to be readable: " + exception);
-    }
-  }
-
-  private IOException createRefusal(String reason) {
-    if (!reason.equals(lastWarning)) {
-      lastWarning = reason;
-      LOGGER.warn("{}", reason);
-    }
-    return new IOException(reason);
   }
 }

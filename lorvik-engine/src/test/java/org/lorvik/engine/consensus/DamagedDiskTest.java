@@ -7,10 +7,12 @@ import static org.lorvik.engine.process.RuntimeFixtures.TIMEOUT_SECONDS;
 import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
+import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 
 class DamagedDiskTest {
   /** Several election timeouts. A slow machine can only make the test miss a wrong election. */
@@ -83,6 +86,46 @@ class DamagedDiskTest {
       cluster.stopMember(leader.id());
       cluster.commitEntries(1);
       cluster.awaitConvergence();
+    }
+  }
+
+  @Test
+  void memberThatLostItsVoteElectsNoSecondLeaderInThatTerm() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      // Without c2 and without its mark, the first leader never completes a commit.
+      cluster.isUnwritable = location -> location.matches("file:/m/c\\d");
+      cluster.assignAddresses(3);
+      Member first = cluster.startMember("c0");
+      cluster.startMember("c1");
+      waitUntil(
+          "Ratis has a leader",
+          () -> first.log().listMembers().stream().anyMatch(MemberStatus::isLeader));
+      String voterId = first.log().listMembers().getFirst().isLeader() ? "c1" : "c0";
+      cluster.stopMembers();
+      Properties vote = new Properties();
+      vote.load(
+          new StringReader(Files.readString(cluster.listFiles(voterId, "raft-meta").getFirst())));
+      cluster.deleteDirectory(voterId);
+
+      cluster.isUnwritable = _ -> false;
+      cluster.startMember(voterId);
+      cluster.startMember("c2");
+      assertThat(cluster.awaitLeader().state().lastTerm)
+          .isGreaterThan(Long.parseLong(vote.getProperty("term")));
+    }
+  }
+
+  @Test
+  void deletesPartialSnapshots() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(1);
+      cluster.stopMembers();
+      Path snapshots = cluster.listFiles("c0", "sm").getFirst();
+      Path written = Files.createFile(snapshots.resolve("snapshot.1_8.tmp"));
+      Path received = Files.createDirectories(snapshots.resolveSibling("tmp/snapshot-1"));
+      cluster.startMember("c0");
+      assertThat(written).doesNotExist();
+      assertThat(received).doesNotExist();
     }
   }
 

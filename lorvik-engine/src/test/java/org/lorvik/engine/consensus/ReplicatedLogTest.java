@@ -79,6 +79,16 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void electsLeaderWhenReadingTheMarksOutlastsTheElectionTimeout() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.storageDelayMillis = 400;
+      cluster.startMembers(3);
+      cluster.commitEntries(1);
+      cluster.awaitConvergence();
+    }
+  }
+
+  @Test
   void leaderWithoutQuorumAnswersNothing() throws Exception {
     try (var cluster = new TestCluster(root)) {
       cluster.startMembers(3);

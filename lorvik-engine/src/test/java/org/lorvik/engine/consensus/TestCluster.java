@@ -9,6 +9,7 @@ import static org.lorvik.engine.process.RuntimeFixtures.findFreeAddress;
 import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.lorvik.engine.process.EventThread;
@@ -73,6 +75,8 @@ final class TestCluster implements AutoCloseable {
 
   final AtomicInteger failedStorageCallCount = new AtomicInteger();
   volatile boolean isStorageDown;
+  volatile long storageDelayMillis;
+  volatile Predicate<String> isUnwritable = _ -> false;
   int snapshotInterval = 1000;
 
   private final Path root;
@@ -85,10 +89,14 @@ final class TestCluster implements AutoCloseable {
     this.root = root;
   }
 
-  void startMembers(int memberCount) throws IOException {
+  void assignAddresses(int memberCount) throws IOException {
     for (int index = 0; index < memberCount; index++) {
       addressesById.putIfAbsent("c" + index, findFreeAddress());
     }
+  }
+
+  void startMembers(int memberCount) throws IOException {
+    assignAddresses(memberCount);
     for (String id : addressesById.keySet()) {
       startMember(id);
     }
@@ -217,7 +225,15 @@ final class TestCluster implements AutoCloseable {
             Storage.class.getClassLoader(),
             new Class<?>[] {Storage.class},
             (_, method, arguments) -> {
-              if (isStorageDown) {
+              try {
+                Thread.sleep(storageDelayMillis);
+              } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+              }
+              if (isStorageDown
+                  || (method.getName().equals("writeFile")
+                      && isUnwritable.test((String) arguments[0]))) {
                 failedStorageCallCount.incrementAndGet();
                 throw new IOException("storage is down");
               }
