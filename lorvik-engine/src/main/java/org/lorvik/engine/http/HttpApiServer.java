@@ -63,11 +63,15 @@ public final class HttpApiServer implements AutoCloseable {
   public static HttpApiServer startServer(
       InetSocketAddress address, ClusterFile cluster, CoordinatorService service, Storage storage)
       throws IOException {
-    HttpServer server = cluster.tls() ? HttpsServer.create() : HttpServer.create();
+    HttpServer server;
+    try {
+      server = cluster.tls() ? HttpsServer.create(address, 0) : HttpServer.create(address, 0);
+    } catch (IOException exception) {
+      throw new IOException("cannot listen on " + address + ": " + exception, exception);
+    }
     if (server instanceof HttpsServer secureServer) {
       secureServer.setHttpsConfigurator(new HttpsConfigurator(cluster.deriveHttpTls().context()));
     }
-    server.bind(address, 0);
     var routes = new ApiRoutes(service, storage, cluster);
     var api = new HttpApiServer(server, routes, cluster);
     server.setExecutor(api.executor);
@@ -75,10 +79,6 @@ public final class HttpApiServer implements AutoCloseable {
     server.start();
     api.executor.execute(api::deleteUnusedJars);
     return api;
-  }
-
-  public int getPort() {
-    return server.getAddress().getPort();
   }
 
   @Override

@@ -141,7 +141,7 @@ final class PeerConnections {
       }
     }
 
-    /** An evicted process that rejoins would keep its old connections open for good. */
+    /** An evicted process that rejoins would keep its old connections open indefinitely. */
     private void closeEarlierIncarnations() {
       for (Connection other : connectionsByIncarnation.values()) {
         if (other.firstEpoch < firstEpoch

@@ -87,9 +87,13 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
     }
     cluster = new ClusterFile(1, SECRET, STORAGE_LOCATION, addresses, usesTls);
     for (int index = 0; index < 3; index++) {
-      var address = new InetSocketAddress("127.0.0.1", addresses.get(index).httpPort());
-      servers.add(HttpApiServer.startServer(address, cluster, new Member(index), storage));
+      servers.add(startServer(index));
     }
+  }
+
+  HttpApiServer startServer(int index) throws IOException {
+    var address = new InetSocketAddress("127.0.0.1", addresses.get(index).httpPort());
+    return HttpApiServer.startServer(address, cluster, new Member(index), storage);
   }
 
   LorvikClient createClient(String secret, Duration timeout) {

@@ -1,11 +1,13 @@
 package org.lorvik.engine.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -63,6 +65,13 @@ final class HttpApiTest {
     assertThat(refusal.statusCode()).isEqualTo(409);
     assertThat(refusal.body()).contains("file:/o is not empty");
     assertThat(coordinators.listJobs()).hasSize(1);
+  }
+
+  @Test
+  void namesPortThatIsInUse() {
+    var address = new InetSocketAddress("127.0.0.1", getPort());
+    assertThatThrownBy(() -> coordinators.startServer(0))
+        .hasMessageContaining("cannot listen on " + address);
   }
 
   @Test
@@ -242,6 +251,10 @@ final class HttpApiTest {
         .containsAllEntriesOf(JsonParser.parseString(expectedJson).getAsJsonObject().asMap());
   }
 
+  private int getPort() {
+    return coordinators.cluster.coordinators().getFirst().httpPort();
+  }
+
   private JsonObject getDocument(String path) throws Exception {
     HttpResponse<String> response = sendRequest("GET", path, "", TOKEN);
     assertThat(response.statusCode()).isEqualTo(200);
@@ -251,8 +264,7 @@ final class HttpApiTest {
   private HttpResponse<String> sendRequest(String method, String path, String body, String token)
       throws Exception {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + coordinators.servers.getFirst().getPort() + path))
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + getPort() + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);

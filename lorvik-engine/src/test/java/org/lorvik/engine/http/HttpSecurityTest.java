@@ -107,7 +107,9 @@ final class HttpSecurityTest {
   }
 
   private Socket connectSocket(SocketFactory factory) throws IOException {
-    Socket socket = factory.createSocket("127.0.0.1", coordinators.servers.getFirst().getPort());
+    Socket socket =
+        factory.createSocket(
+            "127.0.0.1", coordinators.cluster.coordinators().getFirst().httpPort());
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     return socket;
   }

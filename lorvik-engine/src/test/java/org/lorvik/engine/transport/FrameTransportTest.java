@@ -30,7 +30,7 @@ class FrameTransportTest {
   private final ClusterSecret secret = new ClusterSecret(SECRET);
 
   @Provide
-  Arbitrary<List<Integer>> payloadSizes() {
+  Arbitrary<List<Integer>> generatePayloadSizes() {
     return Arbitraries.oneOf(
             Arbitraries.of(0, 1, Frame.MAX_PAYLOAD_BYTES),
             Arbitraries.integers().between(8100, 16_500),
@@ -41,7 +41,9 @@ class FrameTransportTest {
 
   @Property(tries = 30, seed = "1")
   void deliversFramesFromManyThreadsWithoutLeaks(
-      @ForAll("payloadSizes") List<Integer> sizes, @ForAll boolean isLocal, @ForAll boolean usesTls)
+      @ForAll("generatePayloadSizes") List<Integer> sizes,
+      @ForAll boolean isLocal,
+      @ForAll boolean usesTls)
       throws Exception {
     long allocatedBytes = NativeAllocator.getAllocatedBytes();
     try (var sender = new TestWorker(new ClusterSecret(SECRET, usesTls));

@@ -86,8 +86,9 @@ class PortSecurityTest {
     for (var otherSecret :
         List.of(
             new ClusterSecret("another secret", usesTls), new ClusterSecret(SECRET, !usesTls))) {
-      try (var stranger = new Transport(otherSecret, 1)) {
-        assertThat(sendUntilClosed(stranger, protocol, protocol, Unpooled.buffer())).isFalse();
+      try (var otherTransport = new Transport(otherSecret, 1)) {
+        assertThat(sendUntilClosed(otherTransport, protocol, protocol, Unpooled.buffer()))
+            .isFalse();
       }
     }
     Protocol otherProtocol = protocol == Protocol.RPC ? Protocol.CONTROL : Protocol.RPC;

@@ -109,8 +109,7 @@ public final class HdfsStorage extends RemoteStorage {
   protected boolean readRange(String location, long offset, MemorySegment destination)
       throws IOException {
     try (FSDataInputStream input = openFile(location)) {
-      return Segments.fillSegment(
-          (buffer, position) -> input.read(position, buffer), offset, destination);
+      return fillSegment(input, offset, destination);
     }
   }
 
@@ -167,6 +166,13 @@ public final class HdfsStorage extends RemoteStorage {
     for (FileSystem fileSystem : fileSystemsByAuthority.values()) {
       fileSystem.close();
     }
+  }
+
+  /** Returns false if the file ends before {@code destination} is full. */
+  static boolean fillSegment(FSDataInputStream input, long offset, MemorySegment destination)
+      throws IOException {
+    return Segments.fillSegment(
+        (buffer, position) -> input.read(position, buffer), offset, destination);
   }
 
   private FSDataInputStream openFile(String location) throws IOException {

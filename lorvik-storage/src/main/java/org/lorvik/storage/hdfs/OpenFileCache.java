@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.storage.Segments;
 
 /**
  * Keeps immutable files open for a short time, which saves a NameNode request per read.
@@ -45,9 +44,7 @@ final class OpenFileCache {
     boolean isFilled = false;
     try {
       FSDataInputStream input = getFile(location).getInput(opener, location);
-      isFilled =
-          Segments.fillSegment(
-              (buffer, position) -> input.read(position, buffer), offset, destination);
+      isFilled = HdfsStorage.fillSegment(input, offset, destination);
       return isFilled;
     } finally {
       if (!isFilled) {

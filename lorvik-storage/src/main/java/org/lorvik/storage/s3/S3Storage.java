@@ -242,7 +242,11 @@ public final class S3Storage extends RemoteStorage {
       }
       upload.completeUpload();
     } catch (RuntimeException exception) {
-      upload.abortUpload();
+      try {
+        upload.abortUpload();
+      } catch (RuntimeException abortFailure) {
+        exception.addSuppressed(abortFailure);
+      }
       throw exception;
     }
   }
