@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 final class HeaderDetector {
   static final Pattern NUMBER = Pattern.compile("[-+]?[.,]?\\d[\\d.,]*+([eE][-+]?\\d+)?");
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][-\\p{L}\\p{N}_ ()]*+");
+  private static final Pattern UNDERLINE = Pattern.compile(":?-{3,}:?");
 
   private final InputFile file;
   private final InputOptions options;
@@ -39,7 +40,7 @@ final class HeaderDetector {
           first.size() == (options.isVertexFile() ? 1 : 2) || ignoresOtherColumns();
       return true;
     }
-    if (!areNames(first)
+    if (!(areNames(first) || areDottedNames(first, laterRows))
         || laterRows.stream()
             .filter(row -> !row.equals(first))
             .anyMatch(row -> row.contains(first.getFirst()) || row.contains(first.getLast()))) {
@@ -90,6 +91,24 @@ final class HeaderDetector {
           "the header %s has more fields than the rows below it; quote the names that contain spaces, or set the option skip_lines"
               .formatted(layout.header));
     }
+  }
+
+  /** Rejects a {@code row} of dashes below the header, as Markdown and SQL clients write it. */
+  void checkHeaderUnderline(List<String> row) {
+    if (!layout.header.isEmpty()
+        && row.stream().allMatch(field -> field.isEmpty() || UNDERLINE.matcher(field).matches())) {
+      throw file.createError(
+          "the row %s below the header may be an underline; remove that line".formatted(row));
+    }
+  }
+
+  /** Distinguishes names such as {@code gene.a}, which R writes, from ids that are host names. */
+  private static boolean areDottedNames(List<String> first, List<List<String>> laterRows) {
+    return !laterRows.isEmpty()
+        && areNames(first.stream().map(field -> field.replace('.', '_')).toList())
+        && laterRows.stream()
+            .flatMap(row -> row.stream().limit(2))
+            .noneMatch(id -> id.contains("."));
   }
 
   private static boolean areNames(List<String> fields) {

@@ -54,6 +54,7 @@ final class TableDetector {
     if (!isAdjacency && !rows.isEmpty()) {
       layout.columns = Columns.resolve(file, layout.header, this::isNumericColumn);
       headerDetector.checkHeaderWidth(rows);
+      headerDetector.checkHeaderUnderline(rows.getFirst());
     }
     setFieldCounts();
     List<String> ids = getSampledIds();

@@ -83,6 +83,9 @@ class TextFormatsTest {
           src dst weight/1 2 ! '' ! 1>2
           [::1] [::2] ! '' ! [::1]>[::2]
           a: b ! id_type=string ! a:>b
+          gene.a,gene.b/x,y ! header=true ! x>y
+          gene.a,gene.b,weight/x,y,7 ! '' ! x>y:7.0
+          a.org,b.org/c.org,d.org ! '' ! a.org>b.org c.org>d.org
           """)
   void readsSameEdgesForEveryLineEndingAndSplitSize(String text, String options, String expected)
       throws IOException {
@@ -150,6 +153,9 @@ class TextFormatsTest {
           source id target id weight/1 2 7 ! '' ! has more fields than the rows
           src dst edge weight/1 2 7 ! '' ! has more fields than the rows
           1: 2 3/2: 3/3: ! format=adjacency ! the colon or bracket in '1:'
+          gene.a,gene.b/x,y ! '' ! may be a header, a title or data
+          source,target/------,------/x,y ! '' ! may be an underline
+          | source | target |/|:---|---|/| x | y | ! '' ! may be an underline
           (1, 2)/(2, 3) ! '' ! the colon or bracket in '(1'
           1,2,"1,250.25" ! '' ! remove any thousands separators
           1/2 3 ! vertices ! line 2: expected at most 1 fields
