@@ -10,6 +10,8 @@ import picocli.CommandLine.Command;
 final class CompletionCommand implements Runnable {
   @Override
   public void run() {
-    System.out.print(AutoComplete.bash("lorvik", Main.createCommandLine()));
+    String script = AutoComplete.bash("lorvik", Main.createCommandLine());
+    // picocli turns off Bash's file name completion for string options, which locations are.
+    System.out.print(script.replace("compopt +o default", "compopt -o default"));
   }
 }
