@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
-import org.lorvik.client.Json;
 import org.lorvik.testing.history.History;
 import org.lorvik.testing.history.PromiseChecker;
 import org.lorvik.testing.history.Violation;
@@ -69,20 +68,15 @@ final class Report {
 
   /** Returns the faults that were applied before the client saw the job end. */
   static List<History.Fault> listFaultsBeforeEnd(History history) {
-    long endMillis =
-        history.getEntries(History.Kind.EVENT).stream()
-            .filter(entry -> entry.data().getAsJsonObject().has("state"))
-            .filter(
-                entry ->
-                    JobState.valueOf(entry.data().getAsJsonObject().get("state").getAsString())
-                        .isTerminal())
-            .mapToLong(History.Entry::timeMs)
-            .findFirst()
-            .orElse(Long.MAX_VALUE);
-    return history.getEntries(History.Kind.FAULT).stream()
-        .filter(entry -> entry.timeMs() < endMillis)
-        .map(entry -> Json.GSON.fromJson(entry.data(), History.Fault.class))
+    return history.getEntries(History.Kind.FAULT, History.Kind.EVENT).stream()
+        .takeWhile(entry -> entry.kind() == History.Kind.FAULT || !isJobEnd(entry.getEvent()))
+        .filter(entry -> entry.kind() == History.Kind.FAULT)
+        .map(entry -> entry.getValue(History.Fault.class))
         .toList();
+  }
+
+  private static boolean isJobEnd(JobEvent event) {
+    return event.hasField("state") && JobState.valueOf(event.getString("state")).isTerminal();
   }
 
   private void addTotal(String name, int count) {

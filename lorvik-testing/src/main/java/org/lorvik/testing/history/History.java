@@ -1,7 +1,6 @@
 package org.lorvik.testing.history;
 
 import com.google.gson.JsonElement;
-import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +35,15 @@ public final class History {
   }
 
   /** {@code timeMs} is the client's Unix time. */
-  public record Entry(long timeMs, Kind kind, JsonElement data) {}
+  public record Entry(long timeMs, Kind kind, JsonElement data) {
+    public <T> T getValue(Class<T> type) {
+      return Json.GSON.fromJson(data, type);
+    }
+
+    public JobEvent getEvent() {
+      return new JobEvent(data.getAsJsonObject());
+    }
+  }
 
   /** A request, and the job id that it returned. */
   public record Submission(JsonElement request, String jobId) {}
@@ -72,16 +79,16 @@ public final class History {
     entries.add(new Entry(System.currentTimeMillis(), kind, Json.GSON.toJsonTree(data)));
   }
 
-  public synchronized List<Entry> getEntries(Kind kind) {
-    return entries.stream().filter(entry -> entry.kind() == kind).toList();
+  public synchronized List<Entry> getEntries(Kind... kinds) {
+    return entries.stream().filter(entry -> List.of(kinds).contains(entry.kind())).toList();
   }
 
   public <T> List<T> getValues(Kind kind, Class<T> type) {
-    return getEntries(kind).stream().map(entry -> Json.GSON.fromJson(entry.data(), type)).toList();
+    return getEntries(kind).stream().map(entry -> entry.getValue(type)).toList();
   }
 
   public List<JobEvent> getEvents() {
-    return getValues(Kind.EVENT, JsonObject.class).stream().map(JobEvent::new).toList();
+    return getEntries(Kind.EVENT).stream().map(Entry::getEvent).toList();
   }
 
   public List<JobEvent> getEvents(String type) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.EventPage;
@@ -23,7 +22,6 @@ public final class PromiseChecker {
   private final Expectation expected;
   private final List<JobStatus> statuses;
   private final List<OutputSnapshot> outputs;
-  private final List<History.Fault> faults;
   private final JobStatus lastStatus;
   private final boolean isCompleted;
   private final boolean hasDamagedCheckpoint;
@@ -39,11 +37,11 @@ public final class PromiseChecker {
     }
     this.expected = expectations.getLast();
     this.outputs = history.getValues(History.Kind.OUTPUT, OutputSnapshot.class);
-    this.faults = history.getValues(History.Kind.FAULT, History.Fault.class);
     this.lastStatus = statuses.getLast();
     this.isCompleted = statuses.stream().anyMatch(status -> status.state() == JobState.COMPLETED);
     this.hasDamagedCheckpoint =
-        faults.stream().anyMatch(fault -> fault.type().equals(History.Fault.DAMAGE_CHECKPOINT));
+        history.getValues(History.Kind.FAULT, History.Fault.class).stream()
+            .anyMatch(fault -> fault.type().equals(History.Fault.DAMAGE_CHECKPOINT));
     for (JobEvent event : history.getEvents("worker_lost")) {
       event.getPartitions("partitions").forEach(id -> lossCounts.merge(id, 1, Integer::sum));
     }
@@ -183,7 +181,8 @@ public final class PromiseChecker {
 
   private void checkMonotonicProgress() {
     var claim = Violation.Claim.MONOTONIC_PROGRESS;
-    Map<Integer, Integer> highestSupersteps = new HashMap<>();
+    Map<Integer, Integer> previousSupersteps = new HashMap<>();
+    Map<Integer, Integer> decreaseCounts = new HashMap<>();
     int superstep = -1;
     for (JobStatus status : statuses) {
       if (status.superstep() < superstep) {
@@ -191,15 +190,17 @@ public final class PromiseChecker {
       }
       superstep = status.superstep();
       for (JobStatus.Partition partition : status.partitions()) {
+        int id = partition.id();
         int completed = partition.completedSuperstep();
-        int highest = highestSupersteps.merge(partition.id(), completed, Math::max);
-        if (completed < highest
-            && !lossCounts.containsKey(partition.id())
+        int previous = Objects.requireNonNullElse(previousSupersteps.put(id, completed), completed);
+        // Each loss of a partition allows one decrease.
+        if (completed < previous
+            && decreaseCounts.merge(id, 1, Integer::sum) > lossCounts.getOrDefault(id, 0)
             && !hasDamagedCheckpoint) {
           addViolation(
               claim,
               "healthy partition %d went from superstep %d to %d"
-                  .formatted(partition.id(), highest, completed));
+                  .formatted(id, previous, completed));
         }
       }
     }
@@ -245,9 +246,16 @@ public final class PromiseChecker {
 
   /** Without this check, an engine could keep promise 2 by declaring healthy workers lost. */
   private void checkEvictions() {
-    Set<String> targets = faults.stream().map(History.Fault::target).collect(Collectors.toSet());
-    for (JobEvent event : history.getEvents("worker_lost")) {
-      if (!targets.contains(History.Fault.ANY_TARGET)
+    // Only earlier faults count, because a drained worker, for example, is killed later anyway.
+    Set<String> targets = new HashSet<>();
+    for (History.Entry entry : history.getEntries(History.Kind.FAULT, History.Kind.EVENT)) {
+      if (entry.kind() == History.Kind.FAULT) {
+        targets.add(entry.getValue(History.Fault.class).target());
+        continue;
+      }
+      JobEvent event = entry.getEvent();
+      if (event.getType().equals("worker_lost")
+          && !targets.contains(History.Fault.ANY_TARGET)
           && !targets.contains(event.getString("worker"))) {
         addViolation(Violation.Claim.NO_FALSE_EVICTION, "no fault caused " + event.json());
       }

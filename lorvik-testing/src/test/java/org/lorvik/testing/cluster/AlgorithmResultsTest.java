@@ -3,6 +3,7 @@ package org.lorvik.testing.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.lorvik.testing.cluster.TestGraphs.DATA_DIRECTORY;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,8 +23,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the algorithms' results on real processes with published values. */
 final class AlgorithmResultsTest {
-  private static final Path DATA_DIRECTORY = Path.of("../../shared/data").toAbsolutePath();
-
   @TempDir private static Path sharedDirectory;
   private static TestCluster cluster;
   private static Path cnrGraph;

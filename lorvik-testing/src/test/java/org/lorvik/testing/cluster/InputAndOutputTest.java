@@ -2,6 +2,7 @@ package org.lorvik.testing.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.lorvik.testing.cluster.TestGraphs.DATA_DIRECTORY;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,9 +21,6 @@ import org.lorvik.client.JobStatus;
 
 /** Runs the published files, string ids and the output options through the command line. */
 final class InputAndOutputTest {
-  private static final Path DATA_DIRECTORY =
-      Path.of("../../shared/data").toAbsolutePath().normalize();
-
   @TempDir private static Path sharedDirectory;
   private static TestCluster cluster;
 

@@ -2,8 +2,6 @@ package org.lorvik.testing.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,7 +54,8 @@ final class JobQueueTest {
       Polling.waitUntil(
           "the native memory is released", () -> sumMetric(cluster, "native_memory_bytes") == 0);
       Polling.waitUntil("the logs are released", () -> sumMetric(cluster, "log_bytes") == 0);
-      Polling.waitUntil("the jobs' files are deleted", () -> hasOnlyFiles(cluster, initialFiles));
+      Polling.waitUntil(
+          "the jobs' files are deleted", () -> initialFiles.containsAll(listJobFiles(cluster)));
       for (String algorithm : TestGraphs.ALGORITHMS) {
         Path output = directory.resolve(algorithm);
         assertThat(output.toFile().list())
@@ -70,19 +69,9 @@ final class JobQueueTest {
     return cluster.listLiveWorkers().stream().mapToLong(worker -> worker.metrics().get(name)).sum();
   }
 
-  private static boolean hasOnlyFiles(TestCluster cluster, List<Path> files) throws IOException {
-    try {
-      return files.containsAll(listJobFiles(cluster));
-    } catch (UncheckedIOException exception) {
-      // A directory was deleted during the listing.
-      return false;
-    }
-  }
-
-  private static List<Path> listJobFiles(TestCluster cluster) throws IOException {
-    try (Stream<Path> storage = Files.walk(cluster.getDirectory().resolve("storage"));
-        Stream<Path> workers = Files.walk(cluster.getDirectory().resolve("workers"))) {
-      return Stream.concat(storage, workers).filter(Files::isRegularFile).toList();
-    }
+  private static List<Path> listJobFiles(TestCluster cluster) {
+    return Stream.of("storage", "workers")
+        .flatMap(name -> FileTrees.listFiles(cluster.getDirectory().resolve(name), "").stream())
+        .toList();
   }
 }

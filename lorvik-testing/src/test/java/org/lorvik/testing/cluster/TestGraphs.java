@@ -11,6 +11,9 @@ import java.util.Random;
 final class TestGraphs {
   static final List<String> ALGORITHMS = List.of("pagerank", "sssp", "cdlp", "wcc", "bfs");
 
+  /** Published graphs and results. Tests that need them are skipped if it is absent. */
+  static final Path DATA_DIRECTORY = Path.of("../../shared/data").toAbsolutePath().normalize();
+
   /** Every algorithm runs at least this many supersteps on the layered graph. */
   static final int LAYER_COUNT = 40;
 

@@ -23,6 +23,7 @@ final class WorkerCrashTest extends FaultTestBase {
     job =
         workload.startJob(
             client, algorithm, workload.useTextInput(createRequest(algorithm), algorithm));
+    job.recordFault("SIGSTOP", stoppedWorker);
     awaitStatus(status -> status.stage() != null && status.stage().completedTaskCount() > 0);
     cluster.destroyProcess(job, workers.getFirst().id());
     cluster.destroyProcess(job, stoppedWorker);

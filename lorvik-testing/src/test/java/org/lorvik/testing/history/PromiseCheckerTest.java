@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,25 @@ final class PromiseCheckerTest {
     lines.replaceAll(line -> line.contains(selector) ? line.replace(oldText, newText) : line);
     assertThat(findViolations(lines))
         .anyMatch(violation -> violation.claim() == claim && violation.message().contains(message));
+  }
+
+  @Test
+  void rejectsEvictionBeforeItsFault() throws IOException {
+    List<String> lines = createLines();
+    lines.sort(Comparator.comparing(line -> line.contains("\"FAULT\"")));
+    assertThat(findViolations(lines))
+        .extracting(Violation::claim)
+        .containsExactly(Violation.Claim.NO_FALSE_EVICTION);
+  }
+
+  @Test
+  void allowsOneDecreasePerLossOfPartition() throws IOException {
+    List<String> lines = createLines();
+    lines.addFirst(formatEntry(0, "STATUS", formatStatus("RUNNING", 1, 0)));
+    lines.addFirst(formatEntry(0, "STATUS", formatStatus("RUNNING", 1, 1)));
+    assertThat(findViolations(lines))
+        .extracting(Violation::message)
+        .containsExactly("healthy partition 1 went from superstep 1 to 0");
   }
 
   @Test
