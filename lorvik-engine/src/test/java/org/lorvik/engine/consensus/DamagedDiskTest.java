@@ -149,8 +149,9 @@ class DamagedDiskTest {
   }
 
   @Test
-  void commitsWithoutStorageOnlyWhileEveryMemberIsUp() throws Exception {
+  void electsAndCommitsWithoutStorageOnlyWhileEveryMemberIsUp() throws Exception {
     try (var cluster = new TestCluster(root)) {
+      cluster.isUnwritable = _ -> true;
       cluster.startMembers(3);
       cluster.commitEntries(1);
       cluster.awaitConvergence();
@@ -162,6 +163,7 @@ class DamagedDiskTest {
       CompletableFuture<Void> write = leader.proposeTexts(List.of("on two disks"));
       Thread.sleep(OBSERVATION_MILLIS / 3);
       assertThat(write).isNotDone();
+      cluster.isUnwritable = _ -> false;
 
       cluster.isStorageDown = false;
       write.get(TIMEOUT_SECONDS, SECONDS);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.client.JobStatus;
+import org.lorvik.storage.TemporaryNames;
 
 /** Runs the published files, string ids and the output options through the command line. */
 final class InputAndOutputTest {
@@ -57,6 +58,14 @@ final class InputAndOutputTest {
     assertThat(status.edgeCount()).isEqualTo(edgeCount);
     assertThat(status.summary()).containsEntry("id_type", idType);
     assertThat(readLines()).hasSize((int) vertexCount);
+  }
+
+  @Test
+  void deletesOutputProbeOfCrashedAttempt() throws Exception {
+    Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\n");
+    Path probe = Files.createFile(directory.resolve(TemporaryNames.createName()));
+    runJob(input, "wcc");
+    assertThat(probe).doesNotExist();
   }
 
   @Test
