@@ -13,4 +13,5 @@ with `SUM`, `MIN` and `MAX`, and an aggregator with `SUM`. On a cluster the same
 | **One NaN wherever bits leave a partition** | All 6 variants pass |
 
 Those bits are sent values, the partials of an export vector, aggregates, globals and Parquet output. The cost is one comparison per send of a double and per
-partial, and none in the gather or the push. It was not measured.
+partial, and none in the gather or the push. Three alternating runs of a warm PageRank (120M edges, four workers with four threads) took 35.9, 38.4 and 34.7 ms per
+superstep at 1dac599, and 37.2, 38.3 and 37.4 ms at e0f6c76. The median is 4% higher, within the earlier range; refactorings also lie between the two.
