@@ -43,14 +43,16 @@ final class CandidacyGuard {
       throws IOException {
     Vote vote =
         new Vote(request.getCandidateTerm() + (request.getPreVote() ? 1 : 0), request.getPreVote());
-    if (!isRecorded(vote)) {
-      RequestVoteReplyProto reply = call.get();
-      if (!reply.getServerReply().getSuccess()
-          || awaitUnanimity(request.getServerRequest().getReplyId().toStringUtf8(), vote)) {
-        return reply;
-      }
+    boolean wasRecorded = isRecorded(vote);
+    RequestVoteReplyProto reply = call.get();
+    if (wasRecorded
+        || !reply.getServerReply().getSuccess()
+        || awaitUnanimity(request.getServerRequest().getReplyId().toStringUtf8(), vote)) {
+      return reply;
     }
-    return call.get();
+    // The vote preceded the record. A pre-vote promises nothing, and Ratis would reject a second
+    // one.
+    return vote.isPreVote() ? reply : call.get();
   }
 
   /**

@@ -49,6 +49,16 @@ class CandidacyGuardTest {
   }
 
   @Test
+  void recordsTermDuringPreVoteWithoutRepeatingIt() throws IOException {
+    try (HighWaterMarks candidacies = createMarks(new InMemoryStorage(), root)) {
+      var request = createRequest("c1").toBuilder().setPreVote(true).build();
+      var singleReply = List.of(GRANTED).iterator();
+      new CandidacyGuard(3, candidacies).requestVote(request, singleReply::next);
+      assertThat(candidacies.readHighestMark().getTerm()).isEqualTo(TERM + 1);
+    }
+  }
+
+  @Test
   void countsOnlyUnanimousVotesWithoutStorage() throws IOException {
     try (HighWaterMarks candidacies =
         createMarks(new FileStorage(), Files.createFile(root.resolve("no-directory")))) {
