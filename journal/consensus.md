@@ -103,3 +103,13 @@ The chosen rule mirrors that for commits (`CandidacyGuard`):
 
 A failover costs one more small write, as each commit does while a member is down. Without storage, commits needed every member already. Now the election does too,
 so only a member with the longest log can win it. A recorded term without an election makes the next restarted member depose the leader once.
+
+Seconds from closing the leader's connections to a ready successor, as the median and range of 12 failovers in one run, with three members and delayed in-memory storage:
+
+| Version | 5 ms per storage call | 100 ms |
+|---|---|---|
+| No record | 1.20 (0.68 to 1.36) | 1.11 (0.77 to 1.46) |
+| Record, then repeat the pre-vote | 1.99 (1.47 to 2.30) | |
+| Record, and count the first pre-vote (chosen) | 1.13 (0.56 to 1.62) | 1.35 (0.94 to 1.81) |
+
+Repeating a pre-vote looked harmless. But granting one restarts the voter's timer, after which Ratis takes the dead leader for valid and rejects the next.
