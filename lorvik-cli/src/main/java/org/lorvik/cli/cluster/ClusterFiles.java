@@ -2,7 +2,6 @@ package org.lorvik.cli.cluster;
 
 import com.google.gson.JsonParseException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikException;
+import org.lorvik.storage.DirectorySync;
 
 /** Creates cluster files, and reads and writes the JSON files of a cluster's directory. */
 public final class ClusterFiles {
@@ -37,9 +37,7 @@ public final class ClusterFiles {
   /** Replaces {@code file} atomically and durably with {@code document} as JSON, in mode 600. */
   public static void writeDocument(Path file, Object document) throws IOException {
     replaceFile(file, document, StandardOpenOption.SYNC);
-    try (FileChannel directory = FileChannel.open(getParent(file))) {
-      directory.force(true);
-    }
+    DirectorySync.syncPath(getParent(file));
   }
 
   /** Replaces {@code file} atomically, but not durably. */
