@@ -156,7 +156,11 @@ public final class HdfsStorage extends RemoteStorage {
   protected void discardOutputs(String directory) throws IOException {
     for (FileStatus child : fetchChildren(directory)) {
       if (TemporaryNames.isTemporary(child.getName())) {
-        deleteTree(child.location());
+        try {
+          deleteTree(child.location());
+        } catch (AccessControlException _) {
+          // The file is another user's, in a directory with the sticky bit.
+        }
       }
     }
   }

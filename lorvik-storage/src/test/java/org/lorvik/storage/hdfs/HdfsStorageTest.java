@@ -78,6 +78,24 @@ class HdfsStorageTest extends StorageContract {
     }
   }
 
+  @Test
+  void skipsUncommittedFileOfAnotherUser() throws Exception {
+    try (StorageOutput output = storage.createFile(file, Durability.DURABLE);
+        HdfsStorage otherStorage = new HdfsStorage()) {
+      cluster
+          .getFileSystem()
+          .setPermission(new org.apache.hadoop.fs.Path(directory), new FsPermission("1777"));
+      PrivilegedExceptionAction<?> deletion =
+          () -> {
+            otherStorage.deleteUncommittedFiles(directory);
+            return true;
+          };
+      UserGroupInformation.createRemoteUser("other").doAs(deletion);
+      output.commit();
+    }
+    assertThat(storage.getStatus(file)).isPresent();
+  }
+
   /** Runs last, since it removes a DataNode that is in every pipeline. */
   @Test
   @Order(Integer.MAX_VALUE)
