@@ -57,6 +57,8 @@ The voter and the candidate now sync the directory before a vote counts. That se
 A replaced disk needs more; see "A forgotten vote" in `consensus.md`.
 
 Ratis never deletes a snapshot that it was receiving (`tmp`), writing (`*.tmp`) or replacing (`sm.tmp*`) during a crash. A member deletes them when it starts.
+After a crash between the two renames of an installation, `sm` is missing and `sm.tmp*` has the only snapshots that precede the log, so it is renamed back first.
+Without that, Ratis starts with a purged log and no snapshot, and never applies an entry.
 
 ## Uncommitted files
 

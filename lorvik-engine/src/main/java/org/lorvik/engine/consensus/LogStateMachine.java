@@ -67,9 +67,10 @@ final class LogStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
       throws IOException {
     super.initialize(server, groupId, storage);
-    snapshots.init(storage);
     directory = storage.getStorageDir();
+    restoreSnapshotDirectory(directory.getStateMachineDir().toPath());
     deletePartialSnapshots(directory);
+    snapshots.init(storage);
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
@@ -154,10 +155,26 @@ final class LogStateMachine extends BaseStateMachine {
     listener.onFailure(new IOException("the Raft server has stopped"));
   }
 
+  /**
+   * Undoes the first of the two renames that install a snapshot, if a crash prevented the second.
+   * The purged log cannot be applied without the old snapshots.
+   */
+  private static void restoreSnapshotDirectory(Path snapshotDirectory) throws IOException {
+    try (var paths =
+        Files.newDirectoryStream(
+            requireNonNull(snapshotDirectory.getParent()),
+            snapshotDirectory.getFileName() + ".tmp*")) {
+      for (Path path : paths) {
+        if (Files.notExists(snapshotDirectory)) {
+          Files.move(path, snapshotDirectory);
+        }
+      }
+    }
+  }
+
   /** Ratis never deletes the snapshots that it was replacing or writing during a crash. */
   private static void deletePartialSnapshots(RaftStorageDirectory directory) throws IOException {
     FileUtils.deleteFully(directory.getTmpDir());
-    // It is missing after a crash between the two renames that install a snapshot.
     FileUtils.createDirectories(directory.getStateMachineDir());
     for (File parent : List.of(directory.getRoot(), directory.getStateMachineDir())) {
       try (var paths = Files.newDirectoryStream(parent.toPath(), "*.tmp*")) {

@@ -16,6 +16,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +127,23 @@ class DamagedDiskTest {
       cluster.startMember("c0");
       assertThat(written).doesNotExist();
       assertThat(received).doesNotExist();
+    }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void restoresSnapshotAfterCrashBetweenTheRenamesOfAnInstallation() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.snapshotInterval = 8;
+      cluster.startMembers(1);
+      // Enough entries to purge the first log segment.
+      cluster.commitEntries(100);
+      cluster.stopMembers();
+      Path snapshots = cluster.listFiles("c0", "sm").getFirst();
+      Files.move(snapshots, snapshots.resolveSibling("sm.tmp20270101-000000_000"));
+
+      cluster.startMember("c0");
+      cluster.awaitConvergence();
     }
   }
 
