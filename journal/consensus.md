@@ -79,6 +79,9 @@ each refused start appends a configuration entry.
 - With a member down and storage down, commits wait. A member that restarts while storage is down also waits.
 - The mark of a healthy cluster lags by up to a second. Those entries can be lost if a majority of disks is rolled back and the other members are down, or
   if the disk of a single member is rolled back by less than that.
+- A mark is overwritten without a condition. If S3 executes a request after its client has abandoned it (30 s, or a crash) and has written a later mark, the mark
+  is lower until the next write. Entries are lost if during that time one member lacks them, a second loses its disk, and the leader is down. `If-Match` would
+  prevent it on servers that support it, and is not built. One file per mark is no alternative, since a listing can miss both the old file and the new one.
 - By reasoning, not seen in a test: if the leader is paused between a commit and its mark, the other copy is rolled back, and the other two elect a
   leader, that entry is replaced. Nobody was told of it, but the old leader rejects the replacement until it restarts or receives a snapshot.
 
