@@ -17,7 +17,6 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.StagePlan;
-import org.lorvik.engine.proto.StageProgress;
 import org.lorvik.engine.proto.TaskResult;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.slf4j.Logger;
@@ -108,7 +107,7 @@ final class StageDriver {
   }
 
   private Stage getStage() {
-    return job.data.getStage().getStage();
+    return job.data.getStage();
   }
 
   private void enqueuePlanningIfDone() {
@@ -127,7 +126,7 @@ final class StageDriver {
         planningStartMillis - stageStartMillis,
         job.context.getNowMillis() - planningStartMillis);
     if (plan.hasStage()) {
-      proposeStage(StageProgress.newBuilder().setStage(plan.getStage()));
+      proposeStage(plan.getStage());
     } else if (plan.hasGraph()) {
       job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), this::deleteRuns);
     } else {
@@ -145,14 +144,14 @@ final class StageDriver {
         });
   }
 
-  private void proposeStage(StageProgress.Builder progress) {
+  private void proposeStage(Stage stage) {
     stageNumber++;
     waitingTasks.clear();
     attempts.clear();
     results.clear();
     failureCounts.clear();
     exitCounts.clear();
-    job.proposeCommand(Command.newBuilder().setStartStage(progress), this::beginStage);
+    job.proposeCommand(Command.newBuilder().setStartStage(stage), this::beginStage);
   }
 
   private void handleFailure(int taskIndex, Failure failure) {
@@ -173,7 +172,7 @@ final class StageDriver {
     } else if (failure.getKind() == Failure.Kind.DAMAGED_FILE && restartCount < MAX_RESTART_COUNT) {
       // Temporary files do not survive a power loss, but the input does.
       restartCount++;
-      proposeStage(StageProgress.newBuilder());
+      proposeStage(Stage.getDefaultInstance());
     } else {
       job.failJob(failure.getMessage());
     }

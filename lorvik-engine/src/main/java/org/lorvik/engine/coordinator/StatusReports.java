@@ -20,7 +20,7 @@ final class StatusReports {
   static JobStatus.Builder describeJob(Leader leader, ReplicatedJob job) {
     JobDataOrBuilder data = job.getData();
     JobDriver driver = leader.findDriver(job);
-    Stage stage = data.getStage().getStage();
+    Stage stage = data.getStage();
     return JobStatus.newBuilder()
         .setId(data.getId())
         .setSpec(data.getSpec())
