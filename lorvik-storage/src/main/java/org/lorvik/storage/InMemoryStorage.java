@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
  */
 public final class InMemoryStorage implements Storage {
   private final TreeMap<String, byte[]> files = new TreeMap<>();
+  private final Map<StorageOutput, String> locationsByOpenOutput = new IdentityHashMap<>();
 
   /** Returns the sorted locations of all committed files. */
   public synchronized List<String> listAllFiles() {
@@ -68,25 +71,42 @@ public final class InMemoryStorage implements Storage {
   }
 
   @Override
-  public StorageOutput createFile(String location, Durability durability) {
-    return new AtomicOutput(location) {
-      private final ByteArrayOutputStream content = new ByteArrayOutputStream();
+  public synchronized StorageOutput createFile(String location, Durability durability) {
+    StorageOutput output =
+        new AtomicOutput(location) {
+          private final ByteArrayOutputStream content = new ByteArrayOutputStream();
 
-      @Override
-      protected void appendContent(MemorySegment source) {
-        content.writeBytes(source.toArray(ValueLayout.JAVA_BYTE));
-      }
+          @Override
+          protected void appendContent(MemorySegment source) {
+            content.writeBytes(source.toArray(ValueLayout.JAVA_BYTE));
+          }
 
-      @Override
-      protected void publishContent() {
-        synchronized (InMemoryStorage.this) {
-          files.put(location, content.toByteArray());
-        }
-      }
+          @Override
+          protected void publishContent() throws IOException {
+            synchronized (InMemoryStorage.this) {
+              if (locationsByOpenOutput.remove(this) == null) {
+                throw new IOException("the uncommitted file of " + location + " was deleted");
+              }
+              files.put(location, content.toByteArray());
+            }
+          }
 
-      @Override
-      protected void discardContent() {}
-    };
+          @Override
+          protected void discardContent() {
+            synchronized (InMemoryStorage.this) {
+              locationsByOpenOutput.remove(this);
+            }
+          }
+        };
+    locationsByOpenOutput.put(output, location);
+    return output;
+  }
+
+  @Override
+  public synchronized void deleteUncommittedFiles(String directory) {
+    locationsByOpenOutput
+        .values()
+        .removeIf(location -> location.substring(0, location.lastIndexOf('/')).equals(directory));
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.lorvik.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -110,7 +109,6 @@ public abstract class StorageContract {
 
   @Test
   void deletesOnlyUncommittedFilesDirectlyInTheDirectory() throws IOException {
-    assumeFalse(storage instanceof InMemoryStorage, "it stores nothing before a commit");
     storage.deleteUncommittedFiles(directory);
     storage.writeFile(file, createContent(3));
     try (StorageOutput abandoned = storage.createFile(file, Durability.DURABLE);
