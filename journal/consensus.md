@@ -79,9 +79,6 @@ each refused start appends a configuration entry.
 - With a member down and storage down, commits wait. A member that restarts while storage is down also waits.
 - The mark of a healthy cluster lags by up to a second. Those entries can be lost if a majority of disks is rolled back and the other members are down, or
   if the disk of a single member is rolled back by less than that.
-- A mark is overwritten without a condition. If S3 executes a request after its client has abandoned it (30 s, or a crash) and has written a later mark, the mark
-  is lower until the next write. Entries are lost if during that time one member lacks them, a second loses its disk, and the leader is down. `If-Match` would
-  prevent it on servers that support it, and is not built. One file per mark is no alternative, since a listing can miss both the old file and the new one.
 - By reasoning, not seen in a test: if the leader is paused between a commit and its mark, the other copy is rolled back, and the other two elect a
   leader, that entry is replaced. Nobody was told of it, but the old leader rejects the replacement until it restarts or receives a snapshot.
 
@@ -116,3 +113,16 @@ Seconds from closing the leader's connections to a ready successor, as the media
 | Record, and count the first pre-vote (chosen) | 1.13 (0.56 to 1.62) | 1.35 (0.94 to 1.81) |
 
 Repeating a pre-vote looked harmless. But granting one restarts the voter's timer, after which Ratis takes the dead leader for valid and rejects the next.
+
+## A delayed write of a mark
+
+Storage may execute a request after its client has timed out or crashed, and has written a later mark. That lowers the mark. With the old mark written back by a test,
+one member lagging, a second with an empty disk and the leader down, 10 of 13 acknowledged commands were lost.
+
+| Option | Outcome |
+|---|---|
+| One file per mark, and the highest in a listing | Not built. A listing can miss both the deleted file and the new one |
+| S3: `If-Match` with the last ETag, or `If-None-Match` | Chosen. SeaweedFS answers a replayed request with 412. A process's first write costs one more request, and a lost response costs the retry interval of 1 s |
+| `file:` and HDFS: delete the uncommitted files at the start and after a failure | Chosen. A delayed rename then has no source |
+
+Each member has its own directory. In a shared one, two candidates whose writes take longer than the retry interval would delete each other's files without end.

@@ -68,7 +68,7 @@ would need no deletion, but two writers of one file could then publish a mixture
 
 | Write | Its remains are deleted |
 |---|---|
-| A high-water mark | After the first mark of a term, and the first after a failure |
+| A high-water mark | When its member starts, and before the first write after a failure |
 | A jar | By the sweep of unused jars |
 | `_SUCCESS`, and S3's copies into an output | By the repeated publication |
 | A layout's manifest, and S3's copies beside it | By the next publication of a layout |

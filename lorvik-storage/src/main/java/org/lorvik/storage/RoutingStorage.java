@@ -74,6 +74,11 @@ public final class RoutingStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public void replaceFile(String location, byte[] content) throws IOException {
+    getBackend(location).replaceFile(location, content);
+  }
+
+  @Override
   public void deleteUncommittedFiles(String directory) throws IOException {
     getBackend(directory).deleteUncommittedFiles(directory);
   }

@@ -74,4 +74,13 @@ public interface Storage {
       output.commit();
     }
   }
+
+  /**
+   * Like {@link #writeFile}, for a file with one writer that never returns to an earlier content. A
+   * delayed request cannot undo a later call, provided that the writer calls {@link
+   * #deleteUncommittedFiles} before its first call and after each failure.
+   */
+  default void replaceFile(String location, byte[] content) throws IOException {
+    writeFile(location, content);
+  }
 }

@@ -34,6 +34,7 @@ final class HighWaterMarks implements AutoCloseable {
   private long nextWriteNanos = System.nanoTime();
   private boolean isUrgent;
   private boolean isFailing;
+  private boolean isFenced;
   private boolean isClosed;
 
   HighWaterMarks(ConsensusOptions options, Storage storage, String directory) {
@@ -118,6 +119,12 @@ final class HighWaterMarks implements AutoCloseable {
 
   private void writeMarks() {
     try {
+      // Ahead of the first write, which a failover waits for.
+      fenceEarlierWrites();
+    } catch (IOException | RuntimeException _) {
+      // The first write retries it and reports the failure.
+    }
+    try {
       while (awaitWriteTime()) {
         writeRequestedMark();
       }
@@ -148,21 +155,27 @@ final class HighWaterMarks implements AutoCloseable {
       nextWriteNanos = System.nanoTime() + WRITE_INTERVAL_NANOS;
     }
     try {
-      storage.writeFile(
+      fenceEarlierWrites();
+      storage.replaceFile(
           getLocation(options.memberId()),
           new ConsensusFile(mark, new byte[0]).encodeFile(ConsensusFile.MARK_MAGIC));
-      boolean mayFollowInterruptedWrite = isFailing || mark.getTerm() != writtenMark.getTerm();
       isFailing = false;
       writtenMark = mark;
       onWritten.run();
-      if (mayFollowInterruptedWrite) {
-        storage.deleteUncommittedFiles(directory);
-      }
     } catch (IOException | RuntimeException exception) {
       if (!isFailing) {
         LOGGER.warn("cannot write the high-water mark, retrying: {}", exception.toString());
       }
       isFailing = true;
+      isFenced = false;
+    }
+  }
+
+  /** Deletes the files of interrupted writes, whose delayed rename would lower the mark. */
+  private void fenceEarlierWrites() throws IOException {
+    if (!isFenced) {
+      storage.deleteUncommittedFiles(getMemberDirectory(options.memberId()));
+      isFenced = true;
     }
   }
 
@@ -171,6 +184,11 @@ final class HighWaterMarks implements AutoCloseable {
   }
 
   private String getLocation(String memberId) {
+    return getMemberDirectory(memberId) + "/mark";
+  }
+
+  /** In a shared directory, two members could fence each other's slow writes without end. */
+  private String getMemberDirectory(String memberId) {
     return directory + "/" + memberId;
   }
 }

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -70,14 +73,35 @@ class CandidacyGuardTest {
   }
 
   @Test
-  void markOfNewTermDeletesInterruptedWrite() throws Exception {
-    Path uncommittedFile = Files.createFile(root.resolve(TemporaryNames.createName()));
-    try (HighWaterMarks marks = createMarks(new FileStorage(), root)) {
+  void deletesOnlyOwnInterruptedWritesBeforeEachAttempt() throws Exception {
+    Path ownFile = Files.createDirectory(root.resolve("c0")).resolve(TemporaryNames.createName());
+    Path otherFile = Files.createDirectory(root.resolve("c1")).resolve(TemporaryNames.createName());
+    Files.createFile(ownFile);
+    Files.createFile(otherFile);
+    Storage delegate = new FileStorage();
+    List<Boolean> wasDeletedByAttempt = new CopyOnWriteArrayList<>();
+    InvocationHandler failFirstWrite =
+        (_, method, arguments) -> {
+          if (method.getName().equals("replaceFile")) {
+            wasDeletedByAttempt.add(Files.notExists(ownFile));
+            if (wasDeletedByAttempt.size() == 1) {
+              Files.write(ownFile, new byte[0]);
+              throw new IOException("the rename timed out");
+            }
+          }
+          return method.invoke(delegate, arguments);
+        };
+    var storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, failFirstWrite);
+    try (HighWaterMarks marks = createMarks(storage, root)) {
       marks.startWriter(() -> {});
       marks.requestWrite(TermIndex.valueOf(TERM, 0), true);
-      waitUntil("the uncommitted file is deleted", () -> Files.notExists(uncommittedFile));
-      assertThat(marks.readHighestMark().getTerm()).isEqualTo(TERM);
+      waitUntil("the mark is written", () -> marks.getWrittenMark().getTerm() == TERM);
     }
+    assertThat(wasDeletedByAttempt).containsExactly(true, true);
+    assertThat(otherFile).exists();
   }
 
   private HighWaterMarks createMarks(Storage storage, Path directory) {

@@ -94,7 +94,7 @@ class DamagedDiskTest {
   void memberThatLostItsVoteElectsNoSecondLeaderInThatTerm() throws Exception {
     try (var cluster = new TestCluster(root)) {
       // Without c2 and without its mark, the first leader never completes a commit.
-      cluster.isUnwritable = location -> location.matches("file:/m/c\\d");
+      cluster.isUnwritable = location -> location.matches("file:/m/c\\d/mark");
       cluster.assignAddresses(3);
       Member first = cluster.startMember("c0");
       cluster.startMember("c1");
@@ -214,7 +214,7 @@ class DamagedDiskTest {
 
       var start = new FutureTask<>(() -> cluster.startMember("c0"));
       Thread.ofPlatform().start(start);
-      waitUntil("the mark was read twice", () -> cluster.failedStorageCallCount.get() >= 2);
+      waitUntil("the mark was read twice", () -> cluster.failedReadCount.get() >= 2);
       assertThat(start).isNotDone();
       cluster.isStorageDown = false;
 

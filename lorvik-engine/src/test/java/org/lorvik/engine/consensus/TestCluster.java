@@ -73,7 +73,7 @@ final class TestCluster implements AutoCloseable {
   /** The texts that were confirmed as applied. */
   final List<String> committedTexts = new ArrayList<>();
 
-  final AtomicInteger failedStorageCallCount = new AtomicInteger();
+  final AtomicInteger failedReadCount = new AtomicInteger();
   volatile boolean isStorageDown;
   volatile long storageDelayMillis;
   volatile Predicate<String> isUnwritable = _ -> false;
@@ -232,9 +232,11 @@ final class TestCluster implements AutoCloseable {
                 throw new InterruptedIOException();
               }
               if (isStorageDown
-                  || (method.getName().equals("writeFile")
+                  || (method.getName().equals("replaceFile")
                       && isUnwritable.test((String) arguments[0]))) {
-                failedStorageCallCount.incrementAndGet();
+                if (method.getName().equals("readFile")) {
+                  failedReadCount.incrementAndGet();
+                }
                 throw new IOException("storage is down");
               }
               try {

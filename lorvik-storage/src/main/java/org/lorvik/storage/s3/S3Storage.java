@@ -1,5 +1,7 @@
 package org.lorvik.storage.s3;
 
+import static org.lorvik.storage.StorageExceptions.runBackend;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -9,10 +11,13 @@ import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.RemoteStorage;
 import org.lorvik.storage.StorageOutput;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -21,6 +26,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** S3, configured by the AWS SDK's standard settings. A directory is a common key prefix. */
@@ -38,6 +44,9 @@ public final class S3Storage extends RemoteStorage {
   private final S3Client client;
   private final SdkHttpClient downloadHttpClient;
   private final S3Client downloadClient;
+
+  /** The results of {@link #replaceFile}, which save its next call a request. */
+  private final Map<String, String> etagsByLocation = new ConcurrentHashMap<>();
 
   public S3Storage() {
     this(DEFAULT_COPY_PART_SIZE);
@@ -145,6 +154,24 @@ public final class S3Storage extends RemoteStorage {
   @Override
   protected StorageOutput openOutput(String location) {
     return new S3Output(client, location);
+  }
+
+  /** The server may execute an abandoned request late, so each names the version it replaces. */
+  @Override
+  public void replaceFile(String location, byte[] content) throws IOException {
+    runBackend(
+        "replace",
+        location,
+        () -> {
+          ObjectName name = ObjectName.parseLocation(location);
+          Optional<String> etag =
+              Optional.ofNullable(etagsByLocation.remove(location))
+                  .or(() -> fetchMetadata(client, name).map(HeadObjectResponse::eTag));
+          var request = PutObjectRequest.builder().bucket(name.bucket()).key(name.key());
+          etag.ifPresentOrElse(request::ifMatch, () -> request.ifNoneMatch("*"));
+          etagsByLocation.put(
+              location, client.putObject(request.build(), RequestBody.fromBytes(content)).eTag());
+        });
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.lorvik.storage.s3;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -39,6 +40,11 @@ final class FaultyProxy implements AutoCloseable {
 
   /** The same for response bytes. */
   final Queue<AtomicLong> responseByteLimits = new ConcurrentLinkedQueue<>();
+
+  /** The request bytes that were forwarded while {@link #isRecording} was set. */
+  final ByteArrayOutputStream recordedRequests = new ByteArrayOutputStream();
+
+  volatile boolean isRecording;
 
   private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
 
@@ -93,6 +99,9 @@ final class FaultyProxy implements AutoCloseable {
         if (limit != null && limit.addAndGet(-size) < 0) {
           limits.remove(limit);
           return;
+        }
+        if (isRequest && isRecording) {
+          recordedRequests.write(buffer, 0, size);
         }
         target.getOutputStream().write(buffer, 0, size);
       }

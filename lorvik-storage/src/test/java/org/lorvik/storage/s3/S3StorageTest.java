@@ -1,10 +1,15 @@
 package org.lorvik.storage.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
@@ -72,6 +77,7 @@ class S3StorageTest extends StorageContract {
   void clearFaults() {
     proxy.pendingRejectionCount.set(0);
     proxy.pendingSilenceCount.set(0);
+    proxy.isRecording = false;
     proxy.embeddedErrorRequests.clear();
     proxy.requestByteLimits.clear();
     proxy.responseByteLimits.clear();
@@ -84,6 +90,45 @@ class S3StorageTest extends StorageContract {
     assertThat(proxy.pendingRejectionCount.getAndSet(2)).isZero();
     assertThat(storage.readFile(file)).isEqualTo(createContent(100));
     assertThat(proxy.pendingRejectionCount).hasValue(0);
+  }
+
+  @Test
+  void delayedRequestDoesNotUndoLaterReplacement() throws IOException {
+    proxy.isRecording = true;
+    // The first request creates the object, and the second replaces it.
+    for (int size : new int[] {10, 20}) {
+      proxy.recordedRequests.reset();
+      storage.replaceFile(file, createContent(size));
+      String requests = proxy.recordedRequests.toString(ISO_8859_1);
+      storage.replaceFile(file, createContent(size + 1));
+
+      assertThat(sendRequest(requests.substring(requests.indexOf("PUT ")))).contains(" 412 ");
+      assertThat(storage.readFile(file)).isEqualTo(createContent(size + 1));
+    }
+  }
+
+  @Test
+  void replacementSucceedsAfterFailedCondition() throws IOException {
+    storage.replaceFile(file, createContent(1));
+    storage.writeFile(file, createContent(2));
+    assertThatThrownBy(() -> storage.replaceFile(file, createContent(3)))
+        .isExactlyInstanceOf(IOException.class);
+    storage.replaceFile(file, createContent(3));
+    assertThat(storage.readFile(file)).isEqualTo(createContent(3));
+  }
+
+  /** Returns the server's final status line. */
+  private String sendRequest(String request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+        var response =
+            new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1))) {
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      return response
+          .lines()
+          .filter(line -> line.matches("HTTP/1.1 [^1].*"))
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   /** The SDK's default socket timeout is 30 s. */
