@@ -11,7 +11,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,7 +21,8 @@ import java.util.TreeMap;
  */
 public final class InMemoryStorage implements Storage {
   private final TreeMap<String, byte[]> files = new TreeMap<>();
-  private final Map<StorageOutput, String> locationsByOpenOutput = new IdentityHashMap<>();
+  private final IdentityHashMap<StorageOutput, String> locationsByOpenOutput =
+      new IdentityHashMap<>();
 
   /** Returns the sorted locations of all committed files. */
   public synchronized List<String> listAllFiles() {
