@@ -50,8 +50,7 @@ final class CandidacyGuard {
         || awaitUnanimity(request.getServerRequest().getReplyId().toStringUtf8(), vote)) {
       return reply;
     }
-    // The vote preceded the record. A pre-vote promises nothing, and Ratis would reject a second
-    // one.
+    // The vote preceded the record. A pre-vote promises nothing, and Ratis would reject a second.
     return vote.isPreVote() ? reply : call.get();
   }
 
