@@ -53,7 +53,8 @@ public final class PromiseChecker {
     checker.checkConfinedRecovery();
     checker.checkFencing();
     checker.checkWholeOutput();
-    checker.checkMonotonicProgress();
+    checker.checkJobProgress();
+    checker.checkPartitionProgress();
     checker.checkClientClaims();
     checker.checkEvictions();
     return checker.violations.stream().distinct().toList();
@@ -179,30 +180,14 @@ public final class PromiseChecker {
     }
   }
 
-  private void checkMonotonicProgress() {
+  private void checkJobProgress() {
     var claim = Violation.Claim.MONOTONIC_PROGRESS;
-    Map<Integer, Integer> previousSupersteps = new HashMap<>();
-    Map<Integer, Integer> decreaseCounts = new HashMap<>();
     int superstep = -1;
     for (JobStatus status : statuses) {
       if (status.superstep() < superstep) {
         addViolation(claim, "superstep went from " + superstep + " to " + status.superstep());
       }
       superstep = status.superstep();
-      for (JobStatus.Partition partition : status.partitions()) {
-        int id = partition.id();
-        int completed = partition.completedSuperstep();
-        int previous = Objects.requireNonNullElse(previousSupersteps.put(id, completed), completed);
-        // Each loss of a partition allows one decrease.
-        if (completed < previous
-            && decreaseCounts.merge(id, 1, Integer::sum) > lossCounts.getOrDefault(id, 0)
-            && !hasDamagedCheckpoint) {
-          addViolation(
-              claim,
-              "healthy partition %d went from superstep %d to %d"
-                  .formatted(id, previous, completed));
-        }
-      }
     }
     List<Long> supersteps =
         history.getEvents("superstep_completed").stream()
@@ -211,6 +196,37 @@ public final class PromiseChecker {
     long count = lastStatus.state().isTerminal() ? superstep + 1 : supersteps.size();
     checkEqual(
         claim, "the completed supersteps", LongStream.range(0, count).boxed().toList(), supersteps);
+  }
+
+  /**
+   * Each loss of a partition allows one recovery. Its superstep may decrease repeatedly during
+   * that, because a redo's progress is not replicated and so is absent after a failover or abort.
+   */
+  private void checkPartitionProgress() {
+    if (hasDamagedCheckpoint) {
+      return;
+    }
+    Map<Integer, Integer> highestSupersteps = new HashMap<>();
+    Map<Integer, Integer> recoveryCounts = new HashMap<>();
+    Set<Integer> recoveringPartitions = new HashSet<>();
+    for (JobStatus status : statuses) {
+      for (JobStatus.Partition partition : status.partitions()) {
+        int id = partition.id();
+        int completed = partition.completedSuperstep();
+        int highest = highestSupersteps.merge(id, completed, Math::max);
+        if (completed == highest) {
+          if (Set.of(JobState.RUNNING, JobState.WRITING_OUTPUT).contains(status.state())) {
+            recoveringPartitions.remove(id);
+          }
+        } else if (recoveringPartitions.add(id)
+            && recoveryCounts.merge(id, 1, Integer::sum) > lossCounts.getOrDefault(id, 0)) {
+          addViolation(
+              Violation.Claim.MONOTONIC_PROGRESS,
+              "healthy partition %d went from superstep %d to %d"
+                  .formatted(id, highest, completed));
+        }
+      }
+    }
   }
 
   private void checkClientClaims() {

@@ -88,7 +88,15 @@ final class PromiseCheckerTest {
   }
 
   @Test
-  void allowsOneDecreasePerLossOfPartition() throws IOException {
+  void acceptsRepeatedDecreaseDuringOneRecovery() throws IOException {
+    List<String> lines = createLines();
+    lines.add(5, formatEntry(4, "STATUS", formatStatus("RECOVERING", 1, 1)));
+    lines.add(6, formatEntry(4, "STATUS", formatStatus("RECOVERING", 1, 0)));
+    assertThat(findViolations(lines)).isEmpty();
+  }
+
+  @Test
+  void rejectsDecreaseOfRecoveredPartition() throws IOException {
     List<String> lines = createLines();
     lines.addFirst(formatEntry(0, "STATUS", formatStatus("RUNNING", 1, 0)));
     lines.addFirst(formatEntry(0, "STATUS", formatStatus("RUNNING", 1, 1)));
