@@ -90,6 +90,9 @@ and one leadership's commands apply in order and never after a successor's. The 
 
 ### Directed tests for the rules that random seeds miss
 
+Near 0ce60ea, `scripts/mutate-protocol 1000 5` failed no seed for 6 of its 25 mutations. Three of those had unit tests. The other three, and one that
+failed a single seed, got these:
+
 | Mutation | Test that fails |
 |---|---|
 | `log-space-is-reserved` | Both tests of `LogBudgetTest`: no early checkpoint, and no pause at half the budget |
