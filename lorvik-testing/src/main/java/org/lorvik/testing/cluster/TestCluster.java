@@ -15,8 +15,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.lorvik.cli.cluster.ClusterDirectory;
+import org.lorvik.cli.cluster.ClusterSettings;
 import org.lorvik.cli.cluster.LocalCluster;
 import org.lorvik.cli.cluster.ProcessIdentity;
+import org.lorvik.cli.cluster.WorkerResources;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.Json;
@@ -35,7 +37,8 @@ public final class TestCluster implements AutoCloseable {
       new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_RANGE_COUNT));
 
   private final Path directory;
-  private final Thread shutdownHook = new Thread(this::stopProcesses);
+  private final Thread shutdownHook = new Thread(this::stopPermanently);
+  private boolean isClosed;
 
   private TestCluster(Path directory) {
     this.directory = directory;
@@ -168,18 +171,32 @@ public final class TestCluster implements AutoCloseable {
     runCommand("cluster", "start", "--directory", directory).requireSuccess();
   }
 
+  /** Like {@link #restartProcesses}, in this JVM. The monitor excludes the shutdown hook. */
+  public synchronized void startProcesses() throws IOException, InterruptedException {
+    if (isClosed) {
+      throw new IllegalStateException("the cluster in " + directory + " is closed");
+    }
+    new LocalCluster(new ClusterDirectory(directory))
+        .startCluster(ClusterSettings.forWorkers(0, WorkerResources.DEFAULTS));
+  }
+
+  public synchronized void stopProcesses() throws IOException, InterruptedException {
+    new LocalCluster(new ClusterDirectory(directory)).stopCluster();
+  }
+
   @Override
   public void close() {
-    stopProcesses();
+    stopPermanently();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
 
-  private void stopProcesses() {
+  private synchronized void stopPermanently() {
+    isClosed = true;
     // A test's timeout interrupts it, and the processes must stop in that case too.
     boolean wasInterrupted = Thread.interrupted();
     try {
       if (Files.exists(directory)) {
-        new LocalCluster(new ClusterDirectory(directory)).stopCluster();
+        stopProcesses();
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

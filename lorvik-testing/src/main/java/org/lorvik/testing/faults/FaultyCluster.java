@@ -8,10 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.lorvik.cli.cluster.ClusterDirectory;
-import org.lorvik.cli.cluster.ClusterSettings;
-import org.lorvik.cli.cluster.LocalCluster;
 import org.lorvik.cli.cluster.ProcessIdentity;
-import org.lorvik.cli.cluster.WorkerResources;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.LorvikClient;
@@ -118,7 +115,7 @@ public final class FaultyCluster implements AutoCloseable {
 
   public void killAllProcesses(JobRecorder job) throws IOException, InterruptedException {
     job.recordFault("KILL_ALL", History.Fault.ANY_TARGET);
-    new LocalCluster(clusterDirectory).stopCluster();
+    processes.stopProcesses();
   }
 
   /** Makes every access to the cluster's storage fail, with a symbolic link to itself. */
@@ -139,8 +136,7 @@ public final class FaultyCluster implements AutoCloseable {
         Signal.CONT.sendToProcess(process.pid());
       }
     }
-    new LocalCluster(clusterDirectory)
-        .startCluster(ClusterSettings.forWorkers(0, WorkerResources.DEFAULTS));
+    processes.startProcesses();
   }
 
   @Override
