@@ -64,6 +64,8 @@ public final class RecoveryPlanner {
     int maxCount = Math.min(candidates.length, distributor.getPartitions().length);
     Optional<List<Placement>> best = scatterEvenly();
     double bestMillis = best.isPresent() ? predictTotalMillis(model, best.get()) : 0;
+    // Idle workers are the first candidates, but may be too slow to adopt, so count excludes them.
+    int idleCount = countIdleCandidates();
     int worseCount = 0;
     // The total is roughly convex in the number of adopters, so the search ends soon after its
     // minimum.
@@ -71,7 +73,7 @@ public final class RecoveryPlanner {
         count >= Math.max(1, Math.min(maxCount, MIN_ADOPTER_COUNT))
             && worseCount++ < MAX_WORSE_COUNT;
         count = (int) (count / ADOPTER_COUNT_GROWTH)) {
-      for (double[] shares : listShareOptions(count)) {
+      for (double[] shares : listShareOptions(Math.min(candidates.length, idleCount + count))) {
         Optional<List<Placement>> plan = distributor.packRuns(shares);
         double millis = plan.isPresent() ? predictTotalMillis(model, plan.get()) : Double.NaN;
         if (plan.isPresent() && (best.isEmpty() || millis <= bestMillis)) {
@@ -139,6 +141,14 @@ public final class RecoveryPlanner {
       limited.add(worker.scaleSpeed(Math.min(1, speeds[speeds.length / 2] / worker.speed())));
     }
     return limited;
+  }
+
+  private int countIdleCandidates() {
+    int count = 0;
+    for (int worker : candidates) {
+      count += keptLoads.runCounts[worker] == 0 ? 1 : 0;
+    }
+    return count;
   }
 
   private List<double[]> listShareOptions(int count) {

@@ -111,6 +111,24 @@ class RecoveryPlannerTest {
   }
 
   @Test
+  void slowIdleWorkersDoNotDisplaceTheLeastBusyAdopters() {
+    List<Long> costs = new ArrayList<>(Collections.nCopies(101 * 5, 1000L));
+    // Workers 0 to 4 are the least busy, and worker 50 sets the superstep time in every plan.
+    Collections.fill(costs.subList(0, 5 * 5), 900L);
+    costs.set(50 * 5, 20_000L);
+    PartitionSizes sizes = new PartitionSizes(costs, Collections.nCopies(costs.size(), 1L));
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(100, 10));
+    workers.addAll(createWorkers(2, 0.1));
+    RecoveryPlanner planner =
+        new RecoveryPlanner(
+            sizes, workers, placeEvenly(100, 5), List.of(new Placement(500, 5, NO_WORKER)));
+
+    assertThat(planner.minimizeLostTime(MODEL).orElseThrow())
+        .extracting(Placement::worker)
+        .containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+  }
+
+  @Test
   void givesPartitionsToPreferredWorkersAndPlansTheRest() {
     PartitionSizes sizes = createSizes(new Random(7), 40);
     List<Placement> preferred = List.of(new Placement(28, 6, 2), new Placement(34, 3, 0));
