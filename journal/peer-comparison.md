@@ -44,6 +44,39 @@ Giraph 1.3 runs on JDK 17 only with an older ZooKeeper client: 3.4.14 cannot par
 
 The C++ peers ran without a launcher: each rank was started directly, and found the others through MPICH's `PMI_PORT` and a small key-value server.
 
+For the comparison at `6db640a` we tuned both on 8 two-core machines, with quarter-size graphs and other seeds. MPICH used UCX over TCP. Each figure is one run of 5 iterations, in ms per iteration:
+
+| Setting, on the web graph | libgrape-lite | Gemini |
+|---|---|---|
+| Two threads, UCX's defaults | 401 | 711 |
+| MPI's progress loop sleeps for 50 µs when idle | 700 | 634 |
+| It yields instead of spinning; also in all later rows | 353 | 624 |
+| Segments of 256 KiB; also in all later rows | 341 | 604 |
+| No rendezvous protocol | 334 | Hung while loading |
+| One thread | 404 | 813, 799 |
+| Passive OpenMP waiting; also in all later rows | | 630, 642 |
+| Socket buffers of 8 MiB | 330, 373 | 664, 593 |
+| `nice -n 19` | 315, 410 | 577, 535 |
+| CUBIC without slow start after idle, instead of BBR (Gemini with `nice`) | 356, 367 | 599, 634 |
+
+| libgrape-lite's partitions | Web | R-MAT | Hub |
+|---|---|---|---|
+| Ranges of equal vertex count | 338 | 208, 227 | 222, 197 |
+| Ranges rebalanced by edges | 341 | 246, 227 | 266, 187 |
+| Hashed | | 230, 228 | |
+
+Only yielding is clearly beyond the noise, probably because a spinning rank competes with the machine's own traffic. The timed runs yield and use two threads, large segments and equal ranges, and Gemini
+also waits passively under `nice`. The guess that BBR's pacing slows the peers' bursts was wrong, so the timed runs keep the machines' TCP defaults.
+
+| Sent by all machines in 40 iterations, GB | Web | R-MAT | Hub |
+|---|---|---|---|
+| libgrape-lite | 18.5 | 10.4 | 11.6 |
+| Gemini | 18.9 | 11.7 | 11.2 |
+| Lorvik's whole job, with its checkpoints and output | 8.2 | 4.5 | 5.2 |
+
+So a factor of about 2.2 in each ratio can come from traffic alone, and a network that costs no CPU would probably give lower ratios. On R-MAT the ratio of 2.3 depends on convergence: Lorvik sends differences, which
+shrink from 189 MB in superstep 2 to 33 MB in superstep 20. Its first 10 supersteps are only 1.7 times as fast as libgrape-lite's mean iteration, against 3.9 times on both other graphs.
+
 ## Tuning libgrape-lite
 
 The second comparison loads binary edges with dense ids through each peer's own loader classes. Partitioning was chosen on quarter-size graphs, with four processes of two threads on
