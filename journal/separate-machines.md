@@ -73,8 +73,8 @@ still stalled for 1.2 s, but it lost 31 s, and its lead over `one-replacement` f
 cost 17 s. A move of 2.4 s restores 3% of the capacity, or 6 ms per superstep, and so needs about 400 supersteps to pay off. Delaying it after a crash, as for a slow worker, is untested.
 `standby` shortens the median reload from 538 to 321 ms, and loses that gain in its moves.
 
-`lorvik-benchmark --events` takes the longest superstep up to three after a recovery as its stall. Here that was often the move, so it reports medians of 2.3, 2.4 and 2.2 s for `planned`, `standby` and `even-scatter`.
-The table's stalls and the plot come from the same code with `Stall.WINDOW` set to 1.
+`lorvik-benchmark --events` took the longest superstep up to three after a recovery as its stall. Here that was often the move, so it reported medians of 2.3, 2.4 and 2.2 s for `planned`, `standby` and `even-scatter`.
+Its search now ends before the next move, which gives the table's stalls and the plot.
 
 On 128 machines, `CoupledOscillators` first stalled for 5.2, 19.1 and 19.6 s, because partitions were balanced on edges while it costs per vertex. Measured costs made that 3.3 to 4.6 s. One partition per
 adopter would need 13 × 0.11 s, but the planner used only 63 to 110 of 127 workers for 110 partitions, and each redone superstep waits for its slowest adopter.

@@ -46,18 +46,31 @@ record Stall(JobTrace trace, JobTrace causes, int superstep, double normalMillis
 
   static List<Stall> findMoveStalls(JobTrace trace, JobTrace failureFree) {
     List<Stall> stalls = new ArrayList<>();
+    int previousSuperstep = -1;
     for (JobEvent move : trace.listEvents("partitions_moved")) {
-      addStall(stalls, trace, List.of(move), failureFree);
+      // Moves at one barrier share their stall.
+      if (trace.findSuperstepBefore(move) != previousSuperstep) {
+        previousSuperstep = trace.findSuperstepBefore(move);
+        addStall(stalls, trace, List.of(move), failureFree);
+      }
     }
     return stalls;
+  }
+
+  /** Returns the last superstep that {@code cause} may delay, which precedes any later move. */
+  private static int findWindowEnd(JobTrace trace, JobEvent cause) {
+    int start = trace.findSuperstepBefore(cause);
+    return trace.listEvents("partitions_moved").stream()
+        .mapToInt(trace::findSuperstepBefore)
+        .filter(superstep -> superstep > start)
+        .reduce(Math.min(trace.getLastSuperstep(), start + WINDOW), Math::min);
   }
 
   private static void addStall(
       List<Stall> stalls, JobTrace trace, List<JobEvent> causes, JobTrace failureFree) {
     IntStream.rangeClosed(
             trace.findSuperstepBefore(causes.getFirst()) + 1,
-            Math.min(
-                trace.getLastSuperstep(), trace.findSuperstepBefore(causes.getLast()) + WINDOW))
+            findWindowEnd(trace, causes.getLast()))
         .mapToObj(
             superstep ->
                 new Stall(

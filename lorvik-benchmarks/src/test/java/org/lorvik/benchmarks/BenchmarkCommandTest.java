@@ -90,6 +90,32 @@ class BenchmarkCommandTest {
     assertThat(runCommand("--events %s %s".formatted(failureFree, faulty))).isEqualTo(1);
   }
 
+  @Test
+  void separatesCrashFromTheMovesAfterIt(@TempDir Path directory) throws IOException {
+    Path failureFree = writeEvents(directory.resolve("normal.json"), superstep -> 100, Map.of());
+    Path faulty =
+        writeEvents(
+            directory.resolve("planned.1.json"),
+            superstep -> superstep == 6 ? 300 : superstep == 8 ? 900 : 100,
+            Map.of(
+                5,
+                """
+                {"type":"worker_lost","time_ms":540,"partitions":[1]}
+                {"type":"recovery_started","time_ms":550,"checkpoint_superstep":2,"target_superstep":5,"predicted_ms":1}
+                {"type":"recovery_completed","time_ms":700,"reload_ms":50,"redo_ms":100}
+                """,
+                7,
+                """
+                {"type":"partitions_moved","time_ms":1000}
+                {"type":"partitions_moved","time_ms":1100}
+                """));
+
+    assertThat(runCommand("--events %s %s".formatted(failureFree, faulty))).isZero();
+    assertThat(output.toString())
+        .contains("planned.worst_stall_ms 200\n")
+        .containsOnlyOnce("move_stall_ms=800");
+  }
+
   /** Writes supersteps 0 to 20, each followed by its entry of {@code otherEvents}. */
   private static Path writeEvents(
       Path file, IntUnaryOperator durations, Map<Integer, String> otherEvents) throws IOException {
