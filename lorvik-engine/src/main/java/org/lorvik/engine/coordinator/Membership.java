@@ -164,7 +164,8 @@ final class Membership {
     if (member.connectionId != connectionId) {
       closeConnection(member);
       member.connectionId = connectionId;
-      member.lastHeardMillis = context.getNowMillis();
+      // The worker may have left this connection, so it keeps a new leader's additional timeout.
+      member.lastHeardMillis = Math.max(member.lastHeardMillis, context.getNowMillis());
       membersByConnection.put(connectionId, member);
     }
   }
