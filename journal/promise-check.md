@@ -1,23 +1,36 @@
 # The promise check
 
-The checker's author did not write the engine. It has since made the two storage and consensus fixes below.
+Each check was run by a checker who had not written the engine. The first one has since made the two storage and consensus fixes below.
+The sections are in time order, and [the check of the final code](#the-check-of-the-final-code) is the last.
 
 ## What is claimed, and where it is checked
 
-| Claim | Source | Evidence |
-|---|---|---|
-| The five promises | Design | `PromiseChecker`, on every history |
-| A job ends once faults stop; a pause resumes by itself | Design | `TERMINATION`; `PauseTest` |
-| A repeated submission runs once | HTTP API | Every recorded job is submitted again; `LeaderFaultTest` |
-| Events have no gaps or repeats through a failover | Command line | `STABLE_EVENTS` |
-| No eviction without a fault; a failover rolls nothing back | Design | `NO_FALSE_EVICTION`, with promise 2 |
-| An empty or old coordinator does not vote for a stale one | Design | `CoordinatorRestartTest` |
-| Damage ends in a recovery or names the file | Design | `DamagedFileTest` |
-| Failed and cancelled jobs leave nothing | Design | `JobControlTest` |
-| Adding and draining recompute nothing | Design | `JobControlTest` |
-| Committed files survive a power loss | Storage | Separate machines only |
+"Machines" stands for the recorded runs on separate machines in the last section.
 
-Not checked here: 5 coordinators, S3, TLS, full disks, the 5 s bound on detection, and `file:` storage under a real power loss.
+| Claim | Source | A record refutes it by | Evidence |
+|---|---|---|---|
+| The five promises | faults.md, README | See promise-checks.md | `PromiseChecker`, on every history; the simulator |
+| A job ends once faults stop; a pause resumes by itself | faults.md | Another final state, or none | `TERMINATION`; `PauseTest` |
+| A repeated submission runs once | http-api.md | A second job id | Every recorded job is submitted again |
+| Events have no gaps or repeats through a failover | http-api.md | A second read that differs | `STABLE_EVENTS` |
+| No eviction without a fault; a failover rolls nothing back | faults.md | A `worker_lost` that follows no fault | `NO_FALSE_EVICTION`; machines; `LeaderFaultTest`. One seed refutes it; see the findings |
+| An exit is noticed at once, a pause or cut after 4 s | faults.md | The time from the fault to `worker_lost` | Machines; `FencingTest` for `rejected_frame_count` |
+| A cut link evicts one worker after 21 s | faults.md | The same | Machines |
+| A worker with its old disk is new; a nested recovery keeps its progress | faults.md | Other bytes; a reset without a loss | Machines; `FencingTest`; `WorkerCrashTest` |
+| An empty or old coordinator does not vote for a stale one | faults.md | A lost job, event or superstep | Machines; `CoordinatorRestartTest`; `DamagedDiskTest` |
+| A restarted cluster resumes from the last checkpoint; a machine can be replaced | faults.md, deployment.md | Another `checkpoint_superstep`; a hang | Machines; campaigns |
+| Committed files survive a power loss | storage.md | An output that differs when read again | Machines, on HDFS only |
+| Too few workers, too little memory or no storage pause a job with a reason | faults.md | Another state or reason | `PauseTest`; the simulator, also for the eviction without memory; machines for storage |
+| A damaged log, checkpoint, graph or snapshot ends in a recovery or names the file | faults.md | Other bytes; a reason without the file | `DamagedFileTest`; `DamagedDiskTest` |
+| A program that throws or is not deterministic fails; failed and cancelled jobs leave nothing | faults.md | Another reason; remaining files | `JobControlTest` |
+| A loop in `computeVertex` can be cancelled, and one in `computeMaster` fails after 10 s | faults.md | A hang | `UserJarTest`; one scripted run |
+| Five exits in a row fail a job, but a mass failure does not | faults.md | Another count; a failed job after a power loss | One scripted run; `MassFailureTest`; machines |
+| Adding and draining recompute nothing | deployment.md | Another `compute_count` | Machines; `JobControlTest` |
+| Jars, routing, delivery timing, standby copies and TLS change no output | programming.md, architecture.md | Other bytes | Machines; campaigns |
+| A job's checkpoints and logs last until its end; resource use is flat | operations.md | A growing minimum | The soaks; machines |
+
+Not checked: AWS itself, a power loss of the S3 server or of `file:` storage, HDFS with two NameNodes, and a disk that stays full for more than 16 s.
+The recorded runs have at most 14 workers and 2 million vertices, so they say nothing about the README's figures for scale and stalls.
 
 ## Design choices
 
@@ -249,7 +262,7 @@ No run gave a wrong value.
 |---|---|
 | A storage outage during the write of a high-water mark leaves a 28-byte uncommitted file: 2 of 24 outages. It was below the tolerance, and showed only in the printed minima | Fixed later; see `library-contracts.md` |
 | Seed 4027582 at bee7623, 1 of 100,000, which another author ran: an import failed at its third power loss | Fixed in a5f77bf, with a case in `MassFailureTest` |
-| The mutation `retired-state-matches-checkpoint` failed 22 of 300 seeds before, and 0 of 4,000 at e7b6a02 | A gap in coverage: no seed reaches that branch any more |
+| The mutation `retired-state-matches-checkpoint` failed 22 of 300 seeds before, and 0 of 4,000 at e7b6a02 | No seed reaches that branch any more; `ShardSetTest` now covers it |
 | `suspended-shard-holds-the-barrier` and `suspended-shard-replays-its-log` fail only 2 and 1 of 4,000 seeds | The 1,000 seeds of the test suite may miss a regression |
 
 ### Changed fault tests
@@ -317,3 +330,103 @@ example, `examples/clustering`, HDFS from the Maven jars, and the benchmark and 
 ### After the last fixes
 
 At `93d4bcb`, 100,000 new seeds (from 5,000,000) and a campaign of 52 jobs (seed 5001) passed. An author of the code ran them, so they are not an independent check.
+
+## The check of the final code
+
+A further checker, who wrote no engine code, covered 1dac599 to 262f9cd. The code was frozen at 6db640a. A fix to `RecoveryPlanner` then
+made 262f9cd, so every run but that on S3 was repeated.
+
+### Method
+
+| Cluster | Virtual machines | Storage | Jobs |
+|---|---|---|---|
+| A | 3 coordinators and 12 workers with DataNodes, of 1 core; a NameNode; a client | HDFS | TLS, 150,000 vertices, stretched to 1.5 s |
+| B | 5 coordinators of 1 core and 5 workers of 2; a client with SeaweedFS | S3 | No TLS, 900,000 vertices, unstretched |
+
+- **Process faults** follow a seeded schedule: kills and pauses (also of the current leader), empty and old data directories, drains followed by a new join,
+  clocks that are 5 s to 2 hours wrong, and full disks. After three in ten, another follows within 4 s.
+- **Machine faults** follow a fixed schedule: partitions (also one-way, between two workers only, and from storage), packet loss, power losses
+  of one machine or of most workers or coordinators, a NameNode that hangs or loses power, an S3 server that hangs or is slow, and destroyed and replaced machines.
+- One coordinator and one worker of each cluster are never killed during the hour, and `monitor` samples them. Afterwards every machine but the client's loses
+  power within a second or two of a completion, and every output is read again.
+- Each machine logs its faults, and the intervals in which a peer's datagrams do not arrive. A script matches each `worker_lost` to those logs.
+
+### Findings
+
+No run gave a wrong value or lost an output.
+
+| Finding | State |
+|---|---|
+| Five coordinators with 200 ms per S3 request elected no leader after a restart. A flood of warnings at the first start pointed to it | Fixed; see consensus.md. A leader then appeared after 13 s, and a failover took 2.2 s (34eddc7, once each) |
+| Seed 8015302: a healthy worker is evicted. After four leader changes in 115 ms, its registration reaches the new leader on a connection that it has left. `Membership.attachConnection` then drops the extra timeout that a new leader grants, and the worker stays with the deposed leader | **Not fixed.** It fails at 6db640a too, and costs one needless recovery. The deposed leader must answer for 4 s. The simulator allows 6 s; by reasoning, Ratis steps down after 1 s |
+| A NameNode saved an image at its restart without syncing it. A second power loss two minutes later left that file empty, and the NameNode did not start | Hadoop's behaviour; storage.md has the repair. After it, the waiting job completed and all 635 outputs were whole |
+| A storage server that hangs pauses a job only after 31 s (HDFS) or 91 s (S3); once each, at 34eddc7 | Added to faults.md |
+| A coordinator exits when a write to its full disk fails: 5 exits in 17 such faults at 6db640a. No other process of Lorvik exited by itself | Added to faults.md |
+| SIGTERM left a campaign's processes running in 5 of 5 trials, because the shutdown hook met its own JVM's file lock | Fixed in cedb680: 0 of 5. No test covers it |
+| **The soak at 6db640a exited with 1**: the minimum thread count of `w0` was 24, 19 and 25 | No leak: the maximum was 29 in every third, and only two adjacent samples were 19. In the next soak, the threads that came and went belonged to pools with an idle timeout. The check is unchanged |
+
+### Detection times
+
+These are from 6db640a, and the clocks differ by up to 0.2 s.
+
+| Fault | Time to `worker_lost` |
+|---|---|
+| A kill | A median of 0.1 s on A and less on B; up to 33 s when other faults overlapped |
+| A pause | 3.3 to 4.2 s, in 33 evictions |
+| A cut link during supersteps, with no other fault | 21.7 s, and 21.2 s one-way; 21.6 s at 1dac599 |
+| A cut link among other faults | 22 to 46 s, in 7 evictions |
+
+The 21 s start with the first lost frame, and a loading job sends none. On A, where a cut also separates two DataNodes and so slows the load,
+two cuts of 45 s evicted nobody.
+
+### Changed checks and fault tests
+
+Asking whether each check can fail found two that were too weak:
+
+- `NO_FALSE_EVICTION` accepted any fault of that worker, also a later one. The harness kills every drained worker in the end, so a drain that caused an
+  eviction passed. The fault must now come first.
+- A partition that was lost once could go backwards at any time. The first correction allowed one decrease per loss. It passed on the recorded histories, but was wrong
+  and failed five fault tests: a redo's progress is not replicated, so it vanishes with a failover. Now each loss allows decreases until its recovery completes.
+  Another author reviewed that rule.
+
+These verdicts on other authors' changes are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `MassFailureTest`, `PeerFaultsTest`, `CheckpointFileTest`, `Scenario` and `FaultInjector` use shared helpers and new names | As strict: the same values, draws and assertions |
+| `SuspendedSuperstepTest`, `DamagedDiskTest`, `ReplicatedLogTest` and the storage tests have new cases | Stricter |
+| The test of commits without storage also starts without writes, and counts only failed reads | Stricter |
+
+### Runs
+
+| Commit | Run | Jobs | Process faults | Workers lost (during a recovery) | Moves | Result |
+|---|---|---|---|---|---|---|
+| 1dac599, 34eddc7 | Rehearsals on A and B, with a process fault every 6 to 12 s | 296 | | | | The election above |
+| 6db640a | A, 63 minutes and the power losses | 635 | 232 | 152 (7) | 78 | No violation; the NameNode above |
+| 6db640a | B, 62 minutes and the power losses | 530 | 329 | 163 (10) | 78 | No violation |
+| 6db640a | `soak --minutes 60`, 8 cores | 1,429 | 179 | 62 (1) | 50 | Every history passes; the thread count above |
+| 6db640a | `campaign --runs 230 --seed 7001`, 8 cores | 251 | 857 | 647 (131) | 133 | No violation |
+| 6db640a | 100,000 seeds from 7000000, with 89,858 recoveries | | | | 18,982 | All pass |
+| 262f9cd | 100,000 seeds from 8000000, with 89,932 recoveries | | | | 18,898 | 99,999 pass; the seed above |
+
+Every eviction on separate machines had a fault. On A at 6db640a, 19 were matched to the schedules instead of the logs, because two machines vanished unplanned with their logs,
+or because the eviction came late.
+
+Jobs with at least one recovery, by configuration:
+
+| Run | All | From a jar | Grid routing | With a move | Standby | Text input |
+|---|---|---|---|---|---|---|
+| A (TLS), 6db640a | 67 | 13 | 28 | 19 | 21 | 18 |
+| B, 6db640a | 68 | 14 | 27 | 13 | 21 | 13 |
+
+The minimum of each third:
+
+| Process | Threads | File descriptors | Heap, MB | Anonymous resident memory, MB | Data directory, MB |
+|---|---|---|---|---|---|
+| Coordinator of A, 6db640a | 41, 44, 45 | 133, 136, 134 | 21.9, 28.3, 27.6 | 241, 339, 352 | 0.5, 2.9, 2.9 |
+| Worker of A, 6db640a | 23, 25, 25 | 135, 140, 134 | 18.1, 18.2, 18.2 | 257, 277, 276 | 0, 0, 0 |
+| Coordinator of B, 6db640a | 43, 46, 47 | 131, 138, 137 | 21.8, 26.0, 27.3 | 221, 314, 320 | 0.5, 2.1, 2.8 |
+| Worker of B, 6db640a | 24, 24, 24 | 124, 119, 119 | 19.0, 18.6, 18.6 | 273, 290, 300 | 0, 0, 0 |
+
+Durable storage kept returning to 8 files on A and 12 on B, of 0.2 MB, and no uncommitted or staged file remained. Resident memory still rose by up to
+13 MB between the last thirds, so an hour cannot exclude a leak of that rate.
