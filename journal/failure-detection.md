@@ -52,3 +52,8 @@ That was with the 3 s; the present 21 s are computed.
 `--worker-memory` limits the off-heap bytes in use, not the process. With `file:` storage, workers that used 540 and 550 MiB after a recovery peaked at 634 and 658 MiB resident. With
 HDFS, a worker with 1.27 GB off-heap had 3.3 GB resident, because promoted packets filled its 2 GiB heap, which a larger young generation now prevents. So 5600M, that heap and a
 DataNode could exceed 8 GiB, and probably did on the two machines that vanished. The default of 80% was worse. It now leaves 3 GiB, or half of a smaller machine.
+
+## A registration on an abandoned connection
+
+Seed 8015302 evicted a healthy worker after four leader changes in 115 ms. A new leader grants each worker one additional timeout, and a registration ended that, although
+the worker had already left that connection for a deposed leader. Now only a heartbeat ends it. Keeping it through heartbeats too would delay the detection of a silent worker after every failover.

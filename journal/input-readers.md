@@ -61,12 +61,14 @@ and from 151 to 118 ns there (one run each, only a guide). On the idle machine, 
 
 | Case | Ratio | Reason |
 |---|---|---|
-| URLs | 4.1 | 6.5 times the bytes, so it is faster per byte than plain text |
-| bzip2 | 26, and 8 for a small file | The inverse Burrows-Wheeler transform, at about 30 MB/s |
-| Reading a small Parquet file | 5.4 | 1.7 ms per file: the footer is parsed and the library's threads start twice, for the id type and for the rows. Only an input's first file pays twice. |
-| Writing a small Parquet file of integers | 13 | About 0.25 ms per file for buffers, schema and footer, against 0.02 ms for all of the text |
+| URLs | 4.3 | 6.5 times the bytes, so it is faster per byte than plain text |
+| UTF-16 | 3.5; 2.8 at 2f8778d | Twice the bytes, which are decoded and encoded again before they are parsed |
+| gzip | 3.2; 2.9 at 2f8778d | Inflating. A second thread for it changed 56 ns only to 53, while plain text went from 20 to 17 |
+| bzip2 | 42, and 12 for a small file | The inverse Burrows-Wheeler transform. It took 510 ns at 2f8778d and 650 to 899 at 6db640a; those runs did not alternate, and the cause is not known |
+| Reading a small Parquet file | 11; 5.4 at 2f8778d | 2.5 ms per file: the footer is parsed and the library's threads start twice, for the id type and for the rows. Only an input's first file pays twice. |
+| Writing a small Parquet file of integers | 8 | About 0.25 ms per file for buffers, schema and footer, against 0.03 ms for all of the text |
 
-The reasons for Parquet come from reading the code, not from a profile.
+The reasons for Parquet and UTF-16 come from reading the code, not from a profile.
 
 ## A first row of words
 

@@ -91,3 +91,24 @@ a shared machine. Best of four runs, in ms:
 
 The timed runs use rebalanced ranges, and also try equal ones for `wcc` and `cdlp`. Before each algorithm a short trial chooses between pinned and free processes for both peers, and between three and four
 threads for Gemini's `bfs` and PageRank, and on R-MAT for all its programs. Free processes won most trials. The peers' times were 17 to 48% lower than in the first comparison, so the two sets of ratios are not comparable.
+
+## The same comparison two hours later
+
+The ratios of medians over the faster C++ peer, on the same machine, for web / R-MAT / hub:
+
+| Commit, seeds | PageRank | `cdlp` | `sssp` | `bfs` | `wcc` |
+|---|---|---|---|---|---|
+| 1b1e799, from 911 | 3.5 / 2.2 / 3.5 | 2.01 / 1.96 / 1.94 | 1.8 / 1.4 / 1.9 | 1.6 / 1.7 / 1.5 | 6.0 / 4.7 / 3.0 |
+| 6db640a, from 931 | 3.7 / 1.3 / 3.65 | 2.5 / 2.01 / 2.5 | 1.7 / 1.4 / 2.04 | 1.9 / 1.8 / 1.8 | 6.9 / 6.1 / 3.4 |
+
+No speed work lies between the two, so the higher ratios are no gain. The peers' times were up to 70% longer the second time.
+
+PageRank on R-MAT went from 51 to 100 ms, and we suspected the refactoring, and then the seed. It was neither. The third job of a new cluster, in ms per superstep:
+
+| Alternating runs | First | Second |
+|---|---|---|
+| 1dac599 against 6db640a, seed 932 | 90, 85, 85 | 83, 91, 82 |
+| Seed 912 against 932 at 262f9cd, an hour later | 116, 126 | 125, 130 |
+
+So the machine's state changes this case by a factor of 2.5, and changed Lorvik's time more than the peers'. Other tenants' use of the last-level cache would explain it, since
+[shared imports](shared-imports.md) are read at random. That is not verified. The manual has the later, lower ratio.

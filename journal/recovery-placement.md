@@ -93,3 +93,15 @@ An idle worker is a poor adopter: it took 1 s to reload what a warm one reloads 
 
 A global rollback keeps each shard's topology and inbox, restores only the state, and cancels the interrupted superstep. It still writes a log that
 only a redelivery reads. That does not lengthen its stall much, but it does count against it in a comparison.
+
+## Idle workers among the adopters
+
+At 6db640a, the job with 56 losses on 1,000 processes evicted a 57th worker for lack of memory. It had 28 partitions, where 5 were typical. Our first guess was the move
+just before; the events showed that 23 recoveries had each given it one.
+
+The search tried at most one worker per lost partition, the least busy first. Two paused workers had rejoined, and took two of five positions although their cold
+start excludes them. So two adopters would redo two partitions each, and the even scatter won with one each. That scatter ignores load and, with fewer partitions than workers,
+always ends on the last workers. The model did not object, because it sees only the slowest worker.
+
+The count now excludes idle workers. In the same job at 262f9cd, no worker adopted more than one partition, and only the 56 were evicted. The superstep with 50 kills took 16.4 s
+against 17.7 s, in one run each, so a gain in time is not shown. The comparison of strategies on 32 machines, which restarts its workers at once, predates this.
