@@ -13,7 +13,7 @@ The sections are in time order, and [the check of the final code](#the-check-of-
 | A job ends once faults stop; a pause resumes by itself | faults.md | Another final state, or none | `TERMINATION`; `PauseTest` |
 | A repeated submission runs once | http-api.md | A second job id | Every recorded job is submitted again |
 | Events have no gaps or repeats through a failover | http-api.md | A second read that differs | `STABLE_EVENTS` |
-| No eviction without a fault; a failover rolls nothing back | faults.md | A `worker_lost` that follows no fault | `NO_FALSE_EVICTION`; machines; `LeaderFaultTest`. One seed refutes it; see the findings |
+| No eviction without a fault; a failover rolls nothing back | faults.md | A `worker_lost` that follows no fault | `NO_FALSE_EVICTION`; machines; `LeaderFaultTest`. One seed refuted it before 8666835 |
 | An exit is noticed at once, a pause or cut after 4 s | faults.md | The time from the fault to `worker_lost` | Machines; `FencingTest` for `rejected_frame_count` |
 | A cut link evicts one worker after 21 s | faults.md | The same | Machines |
 | A worker with its old disk is new; a nested recovery keeps its progress | faults.md | Other bytes; a reset without a loss | Machines; `FencingTest`; `WorkerCrashTest` |
@@ -333,8 +333,8 @@ At `93d4bcb`, 100,000 new seeds (from 5,000,000) and a campaign of 52 jobs (seed
 
 ## The check of the final code
 
-A further checker, who wrote no engine code, covered 1dac599 to 262f9cd. The code was frozen at 6db640a. A fix to `RecoveryPlanner` then
-made 262f9cd, so every run but that on S3 was repeated.
+A further checker, who wrote no engine code, covered 1dac599 to 8666835. The code was frozen at 6db640a. A fix to `RecoveryPlanner` then
+made 262f9cd, so every run but that on S3 was repeated. That found one failing seed, whose one-line fix is 8666835. The last commit had shorter runs, and no one-hour soak.
 
 ### Method
 
@@ -358,7 +358,7 @@ No run gave a wrong value or lost an output.
 | Finding | State |
 |---|---|
 | Five coordinators with 200 ms per S3 request elected no leader after a restart. A flood of warnings at the first start pointed to it | Fixed; see consensus.md. A leader then appeared after 13 s, and a failover took 2.2 s (34eddc7, once each) |
-| Seed 8015302: a healthy worker is evicted. After four leader changes in 115 ms, its registration reaches the new leader on a connection that it has left. `Membership.attachConnection` then drops the extra timeout that a new leader grants, and the worker stays with the deposed leader | **Not fixed.** It fails at 6db640a too, and costs one needless recovery. The deposed leader must answer for 4 s. The simulator allows 6 s; by reasoning, Ratis steps down after 1 s |
+| Seed 8015302: a healthy worker is evicted. After four leader changes in 115 ms, its registration reaches the new leader on a connection that it has left. `Membership.attachConnection` then drops the extra timeout that a new leader grants, and the worker stays with the deposed leader | Fixed in 8666835, and replayed in `SimulatorTest`. It failed at 6db640a too, and cost one needless recovery. The deposed leader must answer for 4 s. The simulator allows 6 s; by reasoning, Ratis steps down after 1 s |
 | A NameNode saved an image at its restart without syncing it. A second power loss two minutes later left that file empty, and the NameNode did not start | Hadoop's behaviour; storage.md has the repair. After it, the waiting job completed and all 635 outputs were whole |
 | A storage server that hangs pauses a job only after 31 s (HDFS) or 91 s (S3); once each, at 34eddc7 | Added to faults.md |
 | A coordinator exits when a write to its full disk fails: 5 exits in 17 such faults at 6db640a. No other process of Lorvik exited by itself | Added to faults.md |
@@ -394,7 +394,7 @@ These verdicts on other authors' changes are model-labelled.
 | Change | Verdict |
 |---|---|
 | `MassFailureTest`, `PeerFaultsTest`, `CheckpointFileTest`, `Scenario` and `FaultInjector` use shared helpers and new names | As strict: the same values, draws and assertions |
-| `SuspendedSuperstepTest`, `DamagedDiskTest`, `ReplicatedLogTest` and the storage tests have new cases | Stricter |
+| `SimulatorTest`, `SuspendedSuperstepTest`, `DamagedDiskTest`, `ReplicatedLogTest` and the storage tests have new cases | Stricter |
 | The test of commits without storage also starts without writes, and counts only failed reads | Stricter |
 
 ### Runs
@@ -408,6 +408,8 @@ These verdicts on other authors' changes are model-labelled.
 | 6db640a | `campaign --runs 230 --seed 7001`, 8 cores | 251 | 857 | 647 (131) | 133 | No violation |
 | 6db640a | 100,000 seeds from 7000000, with 89,858 recoveries | | | | 18,982 | All pass |
 | 262f9cd | 100,000 seeds from 8000000, with 89,932 recoveries | | | | 18,898 | 99,999 pass; the seed above |
+| 262f9cd | `campaign --runs 230 --seed 9001`, 8 cores | 246 | 870 | 634 (135) | 136 | No violation |
+| 8666835 | 100,000 seeds each from 8000000 and 9000000, with 178,354 recoveries | | | | 37,901 | All pass |
 
 Every eviction on separate machines had a fault. On A at 6db640a, 19 were matched to the schedules instead of the logs, because two machines vanished unplanned with their logs,
 or because the eviction came late.
