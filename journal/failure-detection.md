@@ -57,3 +57,12 @@ DataNode could exceed 8 GiB, and probably did on the two machines that vanished.
 
 Seed 8015302 evicted a healthy worker after four leader changes in 115 ms. A new leader grants each worker one additional timeout, and a registration ended that, although
 the worker had already left that connection for a deposed leader. Now only a heartbeat ends it. Keeping it through heartbeats too would delay the detection of a silent worker after every failover.
+
+## False evictions on two overloaded cores
+
+**Not fixed.** The whole suite passed on 2 cores at 1dac599, in one run. At c481625, `ManyWorkersTest` failed there, because a fault-free job lost a worker with
+`no heartbeat for 4000 ms`. With `-Dtest=ManyWorkersTest,ClusterLifecycleTest` under `taskset` on 2 cores, 9 of 12 simultaneous runs failed in the same way.
+1dac599 was not run like that, so it is not known whether this is a regression.
+
+The one log that we read shows no activity of that worker until 5.7 s after its eviction. Local workers run under `nice` and `SCHED_BATCH`, so the test's other
+processes may starve them; that is not verified. JUnit also ran up to three classes at once on those 2 cores, where its configuration intends one.
