@@ -377,7 +377,7 @@ These are from 6db640a, and the clocks differ by up to 0.2 s.
 | A cut link among other faults | 22 to 46 s, in 7 evictions |
 
 The 21 s start with the first lost frame, and a loading job sends none. On A, where a cut also separates two DataNodes and so slows the load,
-two cuts of 45 s evicted nobody.
+two cuts of 45 s evicted nobody. At 262f9cd, a third one, among other faults, stalled a running job for 30 s until it healed.
 
 ### Changed checks and fault tests
 
@@ -409,7 +409,11 @@ These verdicts on other authors' changes are model-labelled.
 | 6db640a | 100,000 seeds from 7000000, with 89,858 recoveries | | | | 18,982 | All pass |
 | 262f9cd | 100,000 seeds from 8000000, with 89,932 recoveries | | | | 18,898 | 99,999 pass; the seed above |
 | 262f9cd | `campaign --runs 230 --seed 9001`, 8 cores | 246 | 870 | 634 (135) | 136 | No violation |
+| 262f9cd | A, 60 minutes, without the final power loss | 526 | 272 | 147 (24) | 82 | No violation; all 14 series flat |
+| 262f9cd | `soak --minutes 60 --seed 20001`, 8 cores | 1,422 | 181 | 62 (4) | 48 | No violation; all 35 series flat |
 | 8666835 | 100,000 seeds each from 8000000 and 9000000, with 178,354 recoveries | | | | 37,901 | All pass |
+| 8666835 | `campaign --runs 210 --seed 10001`, 8 cores | 230 | 773 | 537 (111) | 123 | No violation |
+| 8666835 | A, 25 minutes with more leader faults, and the power loss | 185 | 188 | 87 (6) | 31 | No violation; resources not sampled |
 
 Every eviction on separate machines had a fault. On A at 6db640a, 19 were matched to the schedules instead of the logs, because two machines vanished unplanned with their logs,
 or because the eviction came late.
@@ -420,6 +424,8 @@ Jobs with at least one recovery, by configuration:
 |---|---|---|---|---|---|---|
 | A (TLS), 6db640a | 67 | 13 | 28 | 19 | 21 | 18 |
 | B, 6db640a | 68 | 14 | 27 | 13 | 21 | 13 |
+| A (TLS), 262f9cd | 74 | 14 | 28 | 27 | 16 | 21 |
+| A (TLS), 8666835 | 44 | 8 | 20 | 12 | 14 | 14 |
 
 The minimum of each third:
 
@@ -429,6 +435,8 @@ The minimum of each third:
 | Worker of A, 6db640a | 23, 25, 25 | 135, 140, 134 | 18.1, 18.2, 18.2 | 257, 277, 276 | 0, 0, 0 |
 | Coordinator of B, 6db640a | 43, 46, 47 | 131, 138, 137 | 21.8, 26.0, 27.3 | 221, 314, 320 | 0.5, 2.1, 2.8 |
 | Worker of B, 6db640a | 24, 24, 24 | 124, 119, 119 | 19.0, 18.6, 18.6 | 273, 290, 300 | 0, 0, 0 |
+| Coordinator of A, 262f9cd | 41, 45, 45 | 135, 135, 136 | 21.7, 27.2, 27.3 | 240, 314, 319 | 0.3, 2.6, 2.9 |
+| Worker of A, 262f9cd | 23, 27, 26 | 131, 131, 130 | 18.1, 18.1, 18.2 | 228, 270, 278 | 0, 0, 0 |
 
 Durable storage kept returning to 8 files on A and 12 on B, of 0.2 MB, and no uncommitted or staged file remained. Resident memory still rose by up to
 13 MB between the last thirds, so an hour cannot exclude a leak of that rate.
