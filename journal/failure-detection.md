@@ -64,5 +64,5 @@ the worker had already left that connection for a deposed leader. Now only a hea
 `no heartbeat for 4000 ms`. With `-Dtest=ManyWorkersTest,ClusterLifecycleTest` under `taskset` on 2 cores, 9 of 12 simultaneous runs failed in the same way.
 1dac599 was not run like that, so it is not known whether this is a regression.
 
-The one log that we read shows no activity of that worker until 5.7 s after its eviction. Local workers run under `nice` and `SCHED_BATCH`, so the test's other
+The one log that we read shows no activity of that worker until 5.7 s after its eviction. With four or more per core, local workers run under `nice` and `SCHED_BATCH`, so the test's other
 processes may starve them; that is not verified. JUnit also ran up to three classes at once on those 2 cores, where its configuration intends one.
