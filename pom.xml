@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.lorvik</groupId>
   <artifactId>lorvik-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.2.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Lorvik</name>
   <description>A distributed vertex-centric graph engine with confined parallel recovery</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.lorvik</groupId>
     <artifactId>lorvik-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>lorvik-testkit</artifactId>
   <description>Runs a vertex program in a unit test</description>

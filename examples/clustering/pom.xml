@@ -10,7 +10,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <lorvik.version>0.1.0-SNAPSHOT</lorvik.version>
+    <lorvik.version>0.2.0-SNAPSHOT</lorvik.version>
   </properties>
 
   <dependencies>
