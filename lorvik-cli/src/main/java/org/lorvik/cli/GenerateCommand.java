@@ -21,7 +21,8 @@ final class GenerateCommand implements Callable<Integer> {
       paramLabel = "MODEL",
       description =
           "web (mostly local links), rmat (skewed, without locality), hub (web with one very"
-              + " popular vertex) or grid (4 edges per vertex).")
+              + " popular vertex), grid (4 edges per vertex), crawl (large hosts, menus and"
+              + " chains of pages) or road (2 to 3 edges per vertex).")
   private String model = "";
 
   @Option(
@@ -57,6 +58,24 @@ final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--shuffled-ids", description = "Permute the ids, which removes locality.")
   private boolean hasShuffledIds;
 
+  @Option(
+      names = "--ids",
+      paramLabel = "KIND",
+      description =
+          "dense (0 to N-1), hashed (64 bits), or for crawl also prefixed (a host's hash in the"
+              + " high bits) or url. Default: dense.")
+  private String idKind = "dense";
+
+  @Option(names = "--compressed", description = "Compress the text with zstd.")
+  private boolean isCompressed;
+
+  @Option(
+      names = "--files",
+      paramLabel = "N",
+      converter = Converters.PositiveInteger.class,
+      description = "The maximum number of text files. Default: one per two million edges.")
+  private int fileCount;
+
   @Option(names = "--stored-graph", description = "Write a stored graph instead of text.")
   private boolean isStoredGraph;
 
@@ -72,12 +91,16 @@ final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkChoice("MODEL", model, GraphGenerator.MODELS);
+    checkChoice("--ids", idKind, GraphGenerator.ID_KINDS);
     checkUsage(isStoredGraph || partitionCount == 0, "--partitions requires --stored-graph");
     JobRequest request =
         JobRequest.createGenerate(model, vertexCount, edgeCount, outputLocation)
             .setField("generate.seed", seed)
             .setField("generate.weighted", isWeighted)
             .setField("generate.shuffled_ids", hasShuffledIds)
+            .setField("generate.ids", idKind)
+            .setField("generate.compressed", isCompressed)
+            .setField("generate.file_count", fileCount)
             .setField("generate.stored_graph", isStoredGraph)
             .setField("generate.partition_count", partitionCount);
     submitter.submitJob(request, null, 1);

@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.StagePlan;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.generator.GraphGenerator;
+import org.lorvik.formats.generator.PageIds;
 import org.lorvik.formats.output.EdgeListWriter;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.StorageOutput;
@@ -32,15 +33,26 @@ final class GenerateStage implements PreparationStage {
     PreparationState.Builder state =
         PreparationState.newBuilder().setEdgeCount(spec.getEdgeCount());
     if (spec.getStoredGraph()) {
+      if (spec.getIds().equals("url") || spec.getCompressed() || spec.getFileCount() != 0) {
+        throw new JobFailedException(
+            "--ids url, --compressed and --files apply to text, but --stored-graph is set");
+      }
       state.setPhase(
           generator.getDenseVertexCount() > 0
               ? PreparationPhase.SAMPLE_EDGES
               : PreparationPhase.READ_INPUT);
       long smallIdLimit = IdBitmap.chooseIdLimit(context, spec.getEdgeCount());
-      state.setSmallIdLimit(spec.getVertexCount() <= smallIdLimit ? smallIdLimit : 0);
+      state.setSmallIdLimit(
+          getIdKind(spec).equals("dense") && spec.getVertexCount() <= smallIdLimit
+              ? smallIdLimit
+              : 0);
       return TaskBounds.assignTasks(context, state, chunkCount, _ -> 1);
     }
-    int fileCount = Math.clamp(chunkCount / MIN_CHUNKS_PER_FILE, 1, MAX_FILE_COUNT);
+    int fileCount =
+        Math.clamp(
+            spec.getFileCount() > 0 ? spec.getFileCount() : chunkCount / MIN_CHUNKS_PER_FILE,
+            1,
+            Math.min(chunkCount, MAX_FILE_COUNT));
     for (long file = 0; file <= fileCount; file++) {
       state.addTaskBounds((int) (file * chunkCount / fileCount));
     }
@@ -80,13 +92,18 @@ final class GenerateStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     TaskContext context = task.getContext();
     String directory = context.locations().stagingDirectory() + "/" + context.attemptName();
-    String fileName = String.format(Locale.ROOT, "part-%05d", task.getTaskIndex());
+    GenerateSpec spec = context.spec().getGenerate();
+    String fileName =
+        String.format(
+            Locale.ROOT, "part-%05d%s", task.getTaskIndex(), spec.getCompressed() ? ".zst" : "");
     try (StorageOutput output =
         context.storage().createFile(directory + "/" + fileName, Durability.DURABLE)) {
-      EdgeListWriter writer =
-          new EdgeListWriter(output, context.spec().getGenerate().getWeighted());
-      generateChunks(task, writer);
-      writer.flush();
+      EdgeListWriter.writeEdges(
+          output,
+          spec.getCompressed(),
+          spec.getWeighted(),
+          spec.getIds().equals("url") ? PageIds::formatUrl : null,
+          writer -> generateChunks(task, writer));
       output.commit();
     }
     return PreparationResult.newBuilder()
@@ -104,16 +121,21 @@ final class GenerateStage implements PreparationStage {
     return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
   }
 
+  private static String getIdKind(GenerateSpec spec) {
+    return spec.getIds().isEmpty() ? "dense" : spec.getIds();
+  }
+
   static GraphGenerator createGenerator(TaskContext context) {
     GenerateSpec spec = context.spec().getGenerate();
     try {
       return GraphGenerator.create(
-          spec.getModel(),
-          spec.getVertexCount(),
-          spec.getEdgeCount(),
-          spec.getSeed(),
-          spec.getWeighted(),
-          spec.getShuffledIds());
+              spec.getModel(),
+              spec.getVertexCount(),
+              spec.getEdgeCount(),
+              spec.getSeed(),
+              spec.getWeighted(),
+              spec.getShuffledIds())
+          .selectIds(getIdKind(spec));
     } catch (IllegalArgumentException exception) {
       throw new JobFailedException(
           "cannot generate the graph: " + exception.getMessage(), exception);

@@ -2,36 +2,47 @@ package org.lorvik.formats.generator;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.lorvik.formats.EdgeSink;
 
-/** Generates a graph on ids 0 to N-1 that depends only on its options. Thread-safe. */
+/** Generates a graph that depends only on its options. Thread-safe. */
 public final class GraphGenerator {
-  public static final List<String> MODELS = List.of("web", "rmat", "hub", "grid");
+  public static final List<String> MODELS = List.of("web", "rmat", "hub", "grid", "crawl", "road");
+  public static final List<String> ID_KINDS = List.of("dense", "prefixed", "hashed", "url");
 
   private static final long MAX_COUNT = 1L << 48;
-  private static final int WEIGHT_STEP_COUNT = 1_000_000;
+  private static final long MAX_PREFIXED_COUNT = 1L << 40;
 
   private final GraphModel model;
   private final long vertexCount;
   private final long seed;
   private final boolean weighted;
   private final boolean shuffledIds;
-  private final int idBitCount;
-  private final long shuffleMultiplier;
+  private final boolean hasDenseIds;
+  private final LongUnaryOperator idFunction;
 
   private GraphGenerator(
-      GraphModel model, long vertexCount, long seed, boolean weighted, boolean shuffledIds) {
+      GraphModel model,
+      long vertexCount,
+      long seed,
+      boolean weighted,
+      boolean shuffledIds,
+      String idKind) {
     this.model = model;
     this.vertexCount = vertexCount;
     this.seed = seed;
     this.weighted = weighted;
     this.shuffledIds = shuffledIds;
-    this.idBitCount = Long.SIZE - Long.numberOfLeadingZeros(vertexCount - 1);
-    this.shuffleMultiplier = SplitMix.computeHash(seed, -2) | 1;
+    this.hasDenseIds = idKind.equals("dense");
+    LongUnaryOperator permutation =
+        shuffledIds
+            ? new Permutation(vertexCount, SplitMix.computeHash(seed, -2))::mapIndex
+            : LongUnaryOperator.identity();
+    this.idFunction = hasDenseIds ? permutation : selectSparseIds(idKind);
   }
 
   /**
-   * Creates a generator of exactly {@code edgeCount} edges.
+   * Creates a generator of exactly {@code edgeCount} edges, on ids 0 to N-1.
    *
    * @param model one of {@link #MODELS}
    * @param weighted whether weights are uniform in (0, 1] instead of 1; the topology is the same
@@ -53,11 +64,42 @@ public final class GraphGenerator {
           case "rmat" -> new RmatModel(vertexCount, edgeCount);
           case "hub" -> new HubModel(vertexCount, edgeCount, SplitMix.computeHash(mixedSeed, -3));
           case "grid" -> new GridModel(vertexCount, edgeCount);
+          case "crawl" ->
+              new CrawlModel(vertexCount, edgeCount, SplitMix.computeHash(mixedSeed, -3));
+          case "road" -> new RoadModel(vertexCount, edgeCount, SplitMix.computeHash(mixedSeed, -3));
           default ->
               throw new IllegalArgumentException(
                   "the model must be one of " + MODELS + ", but is '" + model + "'");
         };
-    return new GraphGenerator(graphModel, vertexCount, mixedSeed, weighted, shuffledIds);
+    return new GraphGenerator(graphModel, vertexCount, mixedSeed, weighted, shuffledIds, "dense");
+  }
+
+  /**
+   * Returns a generator of the same graph with one of {@link #ID_KINDS}. Vertex 0 keeps its id. For
+   * {@code url} it generates the prefixed ids that {@link PageIds#formatUrl} takes.
+   */
+  public GraphGenerator selectIds(String idKind) {
+    return new GraphGenerator(model, vertexCount, seed, weighted, shuffledIds, idKind);
+  }
+
+  private LongUnaryOperator selectSparseIds(String idKind) {
+    if (!ID_KINDS.contains(idKind)) {
+      throw new IllegalArgumentException(
+          "the ids must be one of " + ID_KINDS + ", but are '" + idKind + "'");
+    }
+    if (shuffledIds) {
+      throw new IllegalArgumentException(
+          "only dense ids can be shuffled, but the ids are " + idKind);
+    }
+    if (idKind.equals("hashed")) {
+      return SplitMix::mixBits;
+    }
+    if (model instanceof CrawlModel crawl && vertexCount <= MAX_PREFIXED_COUNT) {
+      return crawl::getPrefixedId;
+    }
+    throw new IllegalArgumentException(
+        "%s ids require the model crawl and at most %d vertices"
+            .formatted(idKind, MAX_PREFIXED_COUNT));
   }
 
   private static void checkCount(String name, long count) {
@@ -75,7 +117,7 @@ public final class GraphGenerator {
   /** Returns n if the vertices are known to be exactly the ids 0 to n-1, and otherwise 0. */
   public long getDenseVertexCount() {
     long count = model.getFirstSource(getChunkCount());
-    return shuffledIds && count != vertexCount ? 0 : count;
+    return !hasDenseIds || (shuffledIds && count != vertexCount) ? 0 : count;
   }
 
   /**
@@ -83,7 +125,7 @@ public final class GraphGenerator {
    * chunk's starts. Every range is empty if the sources have no locality.
    */
   public long getFirstSource(int chunkIndex) {
-    return shuffledIds ? 0 : model.getFirstSource(chunkIndex);
+    return shuffledIds || !hasDenseIds ? 0 : model.getFirstSource(chunkIndex);
   }
 
   /** Passes the edges of one chunk to {@code sink}. */
@@ -95,22 +137,8 @@ public final class GraphGenerator {
         new SplitMix(SplitMix.computeHash(seed, 2L * chunkIndex)),
         (source, target) ->
             sink.addEdge(
-                shuffledIds ? shuffleId(source) : source,
-                shuffledIds ? shuffleId(target) : target,
-                weighted ? (weights.nextLong(WEIGHT_STEP_COUNT) + 1.0) / WEIGHT_STEP_COUNT : 1));
-  }
-
-  /** Repeats a bijection on {@code idBitCount} bits until the result is below the vertex count. */
-  private long shuffleId(long id) {
-    long mask = (1L << idBitCount) - 1;
-    int shift = idBitCount / 2 + 1;
-    long value = id;
-    do {
-      value = value * 0x9E3779B97F4A7C15L & mask;
-      value = (value ^ value >>> shift) * shuffleMultiplier & mask;
-      value = (value ^ value >>> shift) * 0xBF58476D1CE4E5B9L & mask;
-      value ^= value >>> shift;
-    } while (value >= vertexCount);
-    return value;
+                idFunction.applyAsLong(source),
+                idFunction.applyAsLong(target),
+                weighted ? model.drawWeight(source, target, weights) : 1));
   }
 }

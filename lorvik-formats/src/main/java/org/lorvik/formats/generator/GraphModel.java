@@ -16,6 +16,21 @@ interface GraphModel {
 
   void generateChunk(int chunkIndex, SplitMix random, EdgeConsumer consumer);
 
+  /** Returns an edge's weight, by default uniform in (0, 1] with six decimals. */
+  default double drawWeight(long source, long target, SplitMix random) {
+    return (random.nextLong(1_000_000) + 1.0) / 1_000_000;
+  }
+
+  /** Returns the part of {@code total} that the chunks before {@code chunkIndex} have. */
+  default long getChunkStart(long total, int chunkIndex) {
+    int chunkCount = getChunkCount();
+    return total / chunkCount * chunkIndex + total % chunkCount * chunkIndex / chunkCount;
+  }
+
+  default long getChunkShare(long total, int chunkIndex) {
+    return getChunkStart(total, chunkIndex + 1) - getChunkStart(total, chunkIndex);
+  }
+
   /** Receives unweighted edges. */
   interface EdgeConsumer {
     void addEdge(long source, long target);

@@ -32,6 +32,12 @@ public final class SplitMix {
     return ((bits >>> 11) + 1) * 0x1p-53;
   }
 
+  /** Draws a rank from 0, with a probability proportional to about 1 / (rank + 1). */
+  static long drawZipfRank(long bits, int octaveCount) {
+    int octave = (int) (((bits & 0xFFFF) * octaveCount) >>> 16);
+    return ((bits | Long.MIN_VALUE) >>> (63 - octave)) - 1;
+  }
+
   long nextLong() {
     state += INCREMENT;
     return mixBits(state);

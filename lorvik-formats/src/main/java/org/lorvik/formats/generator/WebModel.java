@@ -50,10 +50,6 @@ final class WebModel implements GraphModel {
     return getChunkStart(pageCount, chunkIndex);
   }
 
-  private long getChunkStart(long total, int chunkIndex) {
-    return total / chunkCount * chunkIndex + total % chunkCount * chunkIndex / chunkCount;
-  }
-
   private boolean isDangling(long page) {
     return page != 0 && (SplitMix.computeHash(seed, page) & 0xFFFF) < 655 * DANGLING_PERCENT;
   }
@@ -62,12 +58,6 @@ final class WebModel implements GraphModel {
   private long getLinkWeight(long page) {
     double fraction = SplitMix.toFraction(SplitMix.computeHash(seed, page));
     return isDangling(page) ? 0 : (long) Math.min(MAX_LINK_WEIGHT, 160 / Math.sqrt(fraction) - 140);
-  }
-
-  /** Draws a rank from 0, with a probability proportional to about 1 / (rank + 1). */
-  private static long drawZipfRank(long bits, int octaveCount) {
-    int octave = (int) (((bits & 0xFFFF) * octaveCount) >>> 16);
-    return ((bits | Long.MIN_VALUE) >>> (63 - octave)) - 1;
   }
 
   private final class Chunk {
@@ -90,11 +80,9 @@ final class WebModel implements GraphModel {
     void generateHosts() {
       long start = getChunkStart(pageCount, chunkIndex);
       long end = getChunkStart(pageCount, chunkIndex + 1);
-      long remainingLinks =
-          getChunkStart(linkCount, chunkIndex + 1) - getChunkStart(linkCount, chunkIndex);
-      long remainingWeight = 0;
+      Apportionment links = new Apportionment(getChunkShare(linkCount, chunkIndex));
       for (long page = start; page < end; page++) {
-        remainingWeight += getLinkWeight(page);
+        links.addWeight(getLinkWeight(page));
       }
       hostStart = start;
       for (long page = start; page < end; page++) {
@@ -106,13 +94,7 @@ final class WebModel implements GraphModel {
         if (page > 0) {
           consumer.addEdge(drawDiscoverer(page), page);
         }
-        long weight = getLinkWeight(page);
-        long degree =
-            weight == remainingWeight
-                ? remainingLinks
-                : Math.round((double) remainingLinks * weight / remainingWeight);
-        remainingWeight -= weight;
-        remainingLinks -= degree;
+        long degree = links.takeShare(getLinkWeight(page));
         for (long index = 0; index < degree; index++) {
           consumer.addEdge(page, drawTarget(page));
         }
@@ -134,7 +116,8 @@ final class WebModel implements GraphModel {
       long bits = random.nextLong();
       if ((bits >>> 16 & 0xFFF) < (int) (INTERNAL_LINK_FRACTION * 0x1000)) {
         // Half of the links go to the host's first pages, and half to the source's neighbours.
-        long rank = drawZipfRank(bits, Integer.SIZE - Integer.numberOfLeadingZeros(hostSize) - 1);
+        long rank =
+            SplitMix.drawZipfRank(bits, Integer.SIZE - Integer.numberOfLeadingZeros(hostSize) - 1);
         long signMask = -(bits >>> 28 & 1);
         long neighborIndex = page - hostStart + ((rank + 1) ^ signMask) - signMask;
         long index = rank ^ ((rank ^ neighborIndex) & -(bits >>> 29 & 1));
@@ -148,7 +131,7 @@ final class WebModel implements GraphModel {
       }
       long targetBits = random.nextLong();
       if (SplitMix.toFraction(random.nextLong()) < hubLinkFraction) {
-        targetBits = SplitMix.computeHash(~seed, drawZipfRank(targetBits, hubOctaveCount));
+        targetBits = SplitMix.computeHash(~seed, SplitMix.drawZipfRank(targetBits, hubOctaveCount));
       }
       return SplitMix.scaleBits(targetBits, pageCount);
     }

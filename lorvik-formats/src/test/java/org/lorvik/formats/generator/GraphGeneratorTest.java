@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -85,6 +86,49 @@ class GraphGeneratorTest {
     if (isWeb) {
       assertThat(edges.countReachableVertices()).isEqualTo(Math.min(vertexCount, edgeCount + 1));
     }
+  }
+
+  @Property(tries = 100, seed = "2")
+  void crawlHasTheSameConnectedGraphWithEveryIdKind(
+      @ForAll @IntRange(min = 1, max = 3000) int vertexCount,
+      @ForAll @IntRange(min = 1, max = 20_000) int edgeCount,
+      @ForAll long seed) {
+    GraphGenerator generator =
+        GraphGenerator.create("crawl", vertexCount, edgeCount, seed, false, false);
+    Edges dense = Edges.generateAllChunks(generator);
+    assertThat(dense.sources).hasSize(edgeCount);
+    assertThat(dense.countReachableVertices()).isEqualTo(Math.min(vertexCount, edgeCount + 1));
+    for (String idKind : List.of("prefixed", "hashed")) {
+      Edges sparse = Edges.generateAllChunks(generator.selectIds(idKind));
+      long[] ids = new long[Math.min(vertexCount, edgeCount + 1)];
+      IntStream.range(0, edgeCount)
+          .forEach(edge -> ids[(int) dense.targets[edge]] = sparse.targets[edge]);
+      assertThat(ids).startsWith(0).doesNotHaveDuplicates();
+      assertThat(sparse.sources)
+          .isEqualTo(Arrays.stream(dense.sources).map(index -> ids[(int) index]).toArray());
+    }
+  }
+
+  @Property(seed = "3")
+  void urlsSortLikeTheirIds(
+      @ForAll long id, @ForAll long difference, @ForAll @IntRange(max = 63) int shift) {
+    long otherId = id ^ difference >>> shift;
+    assertThat(PageIds.parseUrl(PageIds.formatUrl(id))).isEqualTo(id);
+    assertThat(Integer.signum(PageIds.formatUrl(id).compareTo(PageIds.formatUrl(otherId))))
+        .isEqualTo(Long.compare(id, otherId));
+  }
+
+  @Property(tries = 50, seed = "4")
+  void roadNetworkIsConnectedAndHasTheExactEdgeCount(
+      @ForAll @IntRange(min = 4, max = 30_000) int vertexCount,
+      @ForAll @IntRange(max = 50) int crossRoadPercent,
+      @ForAll long seed) {
+    int edgeCount = 2 * (vertexCount + vertexCount * crossRoadPercent / 100);
+    Edges edges =
+        Edges.generateAllChunks(
+            GraphGenerator.create("road", vertexCount, edgeCount, seed, true, false));
+    assertThat(edges.sources).hasSize(edgeCount);
+    assertThat(edges.countReachableVertices()).isEqualTo(vertexCount);
   }
 
   @Test
