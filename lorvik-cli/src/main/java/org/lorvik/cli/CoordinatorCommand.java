@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.cli.cluster.JavaCommands;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.http.HttpApiServer;
 import org.lorvik.engine.process.ClusterAddresses;
@@ -74,7 +75,8 @@ final class CoordinatorCommand implements Callable<Integer> {
             dataDirectory.toAbsolutePath(),
             storage,
             file.secret(),
-            heartbeatTimeoutMillis);
+            heartbeatTimeoutMillis,
+            JavaCommands.createMasterCommand());
     try (CoordinatorProcess process = CoordinatorProcess.startCoordinator(options);
         var _ =
             HttpApiServer.startServer(

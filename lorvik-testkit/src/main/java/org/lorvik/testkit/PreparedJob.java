@@ -58,7 +58,6 @@ record PreparedJob(Storage storage, RunSpec run, ProgramClass programClass, Prep
 
   private ProgramClass.Instance createMaster() {
     ProgramClass.Instance master = programClass.createInstance();
-    master.schema().resolveVertices(graph.getGraphDescriptor());
     return master;
   }
 

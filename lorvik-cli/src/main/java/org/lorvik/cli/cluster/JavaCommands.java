@@ -19,6 +19,7 @@ public final class JavaCommands {
   private static final String WORKER_MAIN_CLASS = "org.lorvik.engine.process.WorkerMain";
 
   private static final long MIN_WORKER_HEAP_BYTES = 512L << 20;
+  private static final long MAX_MASTER_HEAP_BYTES = 1L << 30;
 
   /** Below this memory limit, 2 MiB pages would waste a noticeable part of a worker's share. */
   private static final long HUGE_PAGE_MIN_MEMORY_BYTES = 1L << 30;
@@ -40,6 +41,17 @@ public final class JavaCommands {
     List<String> command = createBaseCommand();
     command.addAll(List.of("-XX:TieredStopAtLevel=1", MAIN_CLASS));
     command.addAll(arguments);
+    return command;
+  }
+
+  /** Returns the command, without a main class, of the JVM that runs a jar's master computation. */
+  public static List<String> createMasterCommand() {
+    List<String> command = createBaseCommand();
+    command.add(
+        "-Xmx" + (Math.min(MAX_MASTER_HEAP_BYTES, Runtime.getRuntime().maxMemory()) >> 20) + "m");
+    // The process reports an OutOfMemoryError as the job's failure.
+    command.add("-XX:-ExitOnOutOfMemoryError");
+    command.addAll(getExtraOptions("LORVIK_MASTER_JAVA_OPTIONS"));
     return command;
   }
 

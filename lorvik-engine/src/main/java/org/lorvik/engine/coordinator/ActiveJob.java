@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
@@ -119,7 +120,8 @@ final class ActiveJob {
   }
 
   void failJob(String reason) {
-    decideOutcome(JobState.FAILED, reason, OutputManifest.getDefaultInstance());
+    decideOutcome(
+        JobState.FAILED, Failures.truncateReason(reason), OutputManifest.getDefaultInstance());
   }
 
   /** Proposes how the job ends. The first call wins. */

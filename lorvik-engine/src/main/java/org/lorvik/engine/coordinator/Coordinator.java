@@ -76,7 +76,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   @Override
   public void onLeadershipLost() {
     if (leader != null) {
-      leader.context.endLeadership();
+      leader.endLeadership();
       leader = null;
     }
     nextEvent = null;

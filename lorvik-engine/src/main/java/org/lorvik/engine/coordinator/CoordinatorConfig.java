@@ -1,9 +1,13 @@
 package org.lorvik.engine.coordinator;
 
+import org.lorvik.engine.program.JobMaster;
+
 /**
  * A coordinator's fixed settings.
  *
  * @param storageLocation holds the cluster's checkpoints and temporary files
  * @param heartbeatTimeoutMillis the silence after which a worker is evicted
+ * @param masterFactory decides where a job's program runs
  */
-public record CoordinatorConfig(String storageLocation, long heartbeatTimeoutMillis) {}
+public record CoordinatorConfig(
+    String storageLocation, long heartbeatTimeoutMillis, JobMaster.Factory masterFactory) {}

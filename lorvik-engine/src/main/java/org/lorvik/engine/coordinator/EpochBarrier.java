@@ -155,7 +155,9 @@ final class EpochBarrier {
     if (!isSynced) {
       finishSync();
     }
-    completeSupersteps();
+    if (!completeSupersteps()) {
+      return;
+    }
     if (isRecovering && loadingOwners.isEmpty() && progress.getMinSuperstep() >= recoveryTarget) {
       completeRecovery();
     }
@@ -201,20 +203,22 @@ final class EpochBarrier {
     recoveryTarget = Math.max(progress.getMaxSuperstep(), records.getCount() - 1);
   }
 
-  private void completeSupersteps() {
+  /** Returns false while the master computes the record of a reported superstep. */
+  private boolean completeSupersteps() {
     while (progress.isNextSuperstepReported()) {
-      long digest = progress.completeNextSuperstep();
-      int superstep = progress.getMinSuperstep();
-      if (superstep < records.getCount()) {
-        records.verifyDigest(superstep, digest);
-      } else {
-        records.createRecord(progress.getLastReports(), digest);
+      int superstep = progress.getMinSuperstep() + 1;
+      if (superstep == records.getCount()) {
+        if (!records.tryAppendRecord(progress.getLastReports())) {
+          return false;
+        }
         if (isNormalSuperstep(superstep)) {
           job.speeds.addSuperstepTime(records.getRecord(superstep).getMetrics().getDurationMs());
         }
       }
+      records.verifyDigest(superstep, progress.completeNextSuperstep());
     }
     nextSuperstep = Math.max(nextSuperstep, progress.getMinSuperstep() + 1);
+    return true;
   }
 
   private void completeRecovery() {

@@ -6,7 +6,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.JobFailedException;
-import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobEvent;
@@ -31,9 +31,9 @@ final class EpochDriver {
   private String damagedCheckpoint = "";
   private String recoveryReason = "";
 
-  EpochDriver(ActiveJob job, ProgramClass.Instance program) {
+  EpochDriver(ActiveJob job, JobMaster master) {
     this.job = job;
-    this.records = new RecordSequence(job, program);
+    this.records = new RecordSequence(job, master);
     this.moves = new MoveScheduler(job);
   }
 

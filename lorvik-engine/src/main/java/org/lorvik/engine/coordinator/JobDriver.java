@@ -1,18 +1,17 @@
 package org.lorvik.engine.coordinator;
 
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobState;
-import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
-import org.lorvik.storage.Storage;
 
 /** Takes the active job through its phases: stages, supersteps, and publication or cleanup. */
 final class JobDriver {
   private final ActiveJob job;
   private final JobFinisher finisher;
+  private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
 
@@ -40,6 +39,7 @@ final class JobDriver {
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
     if (job.data.hasOutcome()) {
+      closeMaster();
       finisher.advanceCleanup();
     } else if (!job.isOutcomeProposed() && stages != null) {
       int liveCount = job.membership.getLiveCount();
@@ -68,14 +68,25 @@ final class JobDriver {
     }
   }
 
+  /** Ends the program's code. Called when the leadership ends, or the job's outcome is decided. */
+  void closeMaster() {
+    if (master != null) {
+      master.close();
+    }
+  }
+
   private void loadProgram() {
-    ProgramSpec spec = job.getRun().getProgram();
-    Storage storage = job.context.storage;
+    JobMaster newMaster =
+        job.context
+            .config
+            .masterFactory()
+            .createMaster(job.getRun().getProgram(), job.context.storage);
+    master = newMaster;
     job.context.runWithRetries(
-        () -> ProgramClass.load(spec, storage).createInstance(),
-        instance -> {
-          stages = new StageDriver(job, instance.schema().getRequirements());
-          epochs = new EpochDriver(job, instance);
+        newMaster::loadProgram,
+        requirements -> {
+          stages = new StageDriver(job, requirements);
+          epochs = new EpochDriver(job, newMaster);
         },
         (failure, isRetried) -> {
           if (!isRetried) {

@@ -28,6 +28,13 @@ final class Leader {
     new StorageSweeper(context, membership).scheduleSweep();
   }
 
+  void endLeadership() {
+    context.endLeadership();
+    if (driver != null) {
+      driver.closeMaster();
+    }
+  }
+
   /** Returns the driver of {@code job}, if that is the active job. */
   @Nullable JobDriver findDriver(ReplicatedJob job) {
     return driver != null && driver.getJob().replicated.equals(job) && !job.hasEnded()
@@ -67,6 +74,7 @@ final class Leader {
       membership
           .getLiveWorkers()
           .forEach(worker -> membership.sendMessage(worker.getIncarnation(), message));
+      driver.closeMaster();
       driver = null;
     }
     if (job != null && !context.state.getClusterName().isEmpty()) {

@@ -68,6 +68,15 @@ final class LeaderContext {
     scheduler.scheduleCallback(delayMillis, guardCallback(callback));
   }
 
+  <T> void submitWork(
+      Scheduler.Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    scheduler.submitWork(
+        lane,
+        work,
+        result -> guardCallback(() -> onSuccess.accept(result)).run(),
+        throwable -> guardCallback(() -> onFailure.accept(throwable)).run());
+  }
+
   /**
    * Runs storage work in the background and retries it as {@link Failures#shouldRetry} says.
    *
@@ -108,10 +117,6 @@ final class LeaderContext {
                 () -> runAttempt(work, onSuccess, onFailure, attemptCount + 1));
           }
         };
-    scheduler.submitWork(
-        Scheduler.Lane.CONCURRENT,
-        work,
-        result -> guardCallback(() -> onSuccess.accept(result)).run(),
-        throwable -> guardCallback(() -> retry.accept(throwable)).run());
+    submitWork(Scheduler.Lane.CONCURRENT, work, onSuccess, retry);
   }
 }

@@ -3,12 +3,15 @@ package org.lorvik.engine.coordinator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
-import org.lorvik.engine.program.ProgramClass;
-import org.lorvik.engine.program.RecordBuilder;
+import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.protocol.Scheduler;
 
 /**
  * A job's superstep records, committed or proposed. The next superstep does not wait for a commit:
@@ -16,13 +19,16 @@ import org.lorvik.engine.proto.SuperstepRecord;
  */
 final class RecordSequence {
   private final ActiveJob job;
-  private final ProgramClass.Instance program;
+  private final JobMaster master;
   private final List<SuperstepRecord> records;
   private long lastRecordNanos;
+  // The master's call and result outlast an epoch, so that it runs once per superstep.
+  private boolean isMasterCalled;
+  private @Nullable SuperstepRecord nextRecord;
 
-  RecordSequence(ActiveJob job, ProgramClass.Instance program) {
+  RecordSequence(ActiveJob job, JobMaster master) {
     this.job = job;
-    this.program = program;
+    this.master = master;
     this.records = new ArrayList<>(job.data.getRecordsList());
     this.lastRecordNanos = job.context.scheduler.getMonotonicNanos();
   }
@@ -53,15 +59,22 @@ final class RecordSequence {
     }
   }
 
-  /** Makes the next record from every shard's report, given in partition order. */
-  void createRecord(List<ShardReport> reports, long digest) {
+  /**
+   * Appends the next record if the master has made it. Otherwise starts the master, if necessary,
+   * and returns false.
+   *
+   * @param reports every shard's report, in partition order
+   */
+  boolean tryAppendRecord(List<ShardReport> reports) {
+    if (nextRecord == null) {
+      if (!isMasterCalled) {
+        callMaster(reports);
+      }
+      return false;
+    }
     long now = job.context.scheduler.getMonotonicNanos();
-    program.schema().resolveVertices(job.data.getGraph().getGraphDescriptor());
-    SuperstepRecord.Builder record =
-        RecordBuilder.buildRecord(
-            program, job.data.getGraph(), records.isEmpty() ? null : records.getLast(), reports);
+    SuperstepRecord.Builder record = nextRecord.toBuilder();
     record
-        .setDigest(digest)
         .getMetricsBuilder()
         .setSuperstep(records.size())
         .setTimeMs(job.context.scheduler.getWallClockMillis())
@@ -72,6 +85,7 @@ final class RecordSequence {
     job.moveCosts.addSuperstepTime(record.getMetrics().getDurationMs());
     lastRecordNanos = now;
     appendRecord(record.build());
+    return true;
   }
 
   /** Fails the job if a redo sent other messages than the first execution. */
@@ -92,7 +106,26 @@ final class RecordSequence {
     }
   }
 
+  private void callMaster(List<ShardReport> reports) {
+    isMasterCalled = true;
+    PreparedGraph graph = job.data.getGraph();
+    SuperstepRecord previous = getCount() == 0 ? null : getRecord(getCount() - 1);
+    long digest = reports.stream().mapToLong(ShardReport::getDigest).sum();
+    job.context.submitWork(
+        Scheduler.Lane.COMPUTE,
+        () -> master.buildRecord(graph, previous, reports),
+        record -> {
+          // An earlier leader's record may have been adopted meanwhile.
+          if (record.getSuperstep() == getCount()) {
+            nextRecord = record.toBuilder().setDigest(digest).build();
+          }
+        },
+        throwable -> job.failJob(Failures.classifyFailure(throwable).getMessage()));
+  }
+
   private void appendRecord(SuperstepRecord record) {
+    isMasterCalled = false;
+    nextRecord = null;
     records.add(record);
     job.proposeCommand(Command.newBuilder().setAppendRecord(record), () -> {});
   }

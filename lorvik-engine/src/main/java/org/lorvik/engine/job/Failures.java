@@ -19,6 +19,7 @@ public final class Failures {
   public static final int DAMAGE_ATTEMPT_COUNT = 3;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+  private static final int MAX_REASON_LENGTH = 32_000;
 
   private Failures() {}
 
@@ -58,6 +59,17 @@ public final class Failures {
       case DAMAGED_FILE, DAMAGED_CHECKPOINT -> attemptCount < DAMAGE_ATTEMPT_COUNT;
       default -> false;
     };
+  }
+
+  /** Shortens a reason that a program may have made arbitrarily long. Keeps its start and end. */
+  public static String truncateReason(String reason) {
+    String separator = "\n[...]\n";
+    int keptLength = (MAX_REASON_LENGTH - separator.length()) / 2;
+    return reason.length() <= MAX_REASON_LENGTH
+        ? reason
+        : reason.substring(0, keptLength)
+            + separator
+            + reason.substring(reason.length() - keptLength);
   }
 
   public static long getRetryDelayMillis(int attemptCount) {

@@ -1,6 +1,7 @@
 package org.lorvik.engine.process;
 
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * The configuration of a coordinator process.
@@ -8,6 +9,7 @@ import java.nio.file.Path;
  * @param id this member's id in {@code addresses}
  * @param dataDirectory a local directory for the Raft log and snapshots
  * @param storageLocation the cluster's durable storage, which every process can reach
+ * @param masterJavaCommand starts the JVM of a jar's master computation, given a main class
  */
 public record CoordinatorOptions(
     String id,
@@ -16,7 +18,8 @@ public record CoordinatorOptions(
     Path dataDirectory,
     String storageLocation,
     String secret,
-    long heartbeatTimeoutMillis) {
+    long heartbeatTimeoutMillis,
+    List<String> masterJavaCommand) {
   public static final long DEFAULT_HEARTBEAT_TIMEOUT_MILLIS = 4000;
 
   /** Omits the secret. */

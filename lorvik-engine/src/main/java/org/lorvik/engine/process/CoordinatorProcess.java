@@ -16,6 +16,10 @@ import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.coordinator.CoordinatorConfig;
 import org.lorvik.engine.coordinator.CoordinatorNetwork;
 import org.lorvik.engine.coordinator.CoordinatorService;
+import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.program.ChildProcessMaster;
+import org.lorvik.engine.program.InProcessMaster;
+import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -68,7 +72,10 @@ public final class CoordinatorProcess implements AutoCloseable {
               eventThread);
       Coordinator stateMachine =
           new Coordinator(
-              new CoordinatorConfig(options.storageLocation(), options.heartbeatTimeoutMillis()),
+              new CoordinatorConfig(
+                  options.storageLocation(),
+                  options.heartbeatTimeoutMillis(),
+                  createMasterFactory(options)),
               eventThread,
               new Network(log, workers),
               storage);
@@ -99,6 +106,13 @@ public final class CoordinatorProcess implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  private static JobMaster.Factory createMasterFactory(CoordinatorOptions options) {
+    return (spec, storage) ->
+        spec.getJarLocation().isEmpty()
+            ? new InProcessMaster(spec, storage)
+            : new ChildProcessMaster(options.masterJavaCommand(), spec, storage);
   }
 
   private static ConsensusOptions createConsensusOptions(

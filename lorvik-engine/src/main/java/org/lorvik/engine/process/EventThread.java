@@ -15,6 +15,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.protocol.Scheduler.Lane;
 import org.slf4j.LoggerFactory;
 
 /** The real clock and threads of one state machine. Tasks submitted after closing are dropped. */
@@ -100,7 +101,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   @Override
   public <T> void submitWork(
       Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    // Only a worker uses the serial lanes, and its events never block.
+    // Events never block, so a serial lane runs its own completions and saves a thread switch.
     Executor completions = lane == Lane.CONCURRENT ? this : this::executeOnCaller;
     requireNonNull(executorsByLane.get(lane))
         .execute(

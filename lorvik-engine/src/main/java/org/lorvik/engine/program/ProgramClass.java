@@ -19,7 +19,7 @@ public final class ProgramClass {
   /** One instance, for use by one thread, and what its constructor declared. */
   public record Instance(VertexProgram program, ProgramSchema schema) {}
 
-  private static final int MAX_CONSTRUCTOR_SECONDS = 300;
+  static final int MAX_CONSTRUCTOR_SECONDS = 300;
 
   private final ProgramSpec spec;
   private final Constructor<? extends VertexProgram> constructor;
@@ -31,10 +31,14 @@ public final class ProgramClass {
 
   /** Loads the class from the job's jar, or from the engine's class path if it has none. */
   public static ProgramClass load(ProgramSpec spec, Storage storage) throws IOException {
-    ClassLoader loader =
+    return load(
+        spec,
         spec.getJarLocation().isEmpty()
             ? ProgramClass.class.getClassLoader()
-            : new JarClassLoader(storage.readFile(spec.getJarLocation()));
+            : new JarClassLoader(storage.readFile(spec.getJarLocation())));
+  }
+
+  static ProgramClass load(ProgramSpec spec, ClassLoader loader) {
     String name = spec.getClassName();
     try {
       return new ProgramClass(
@@ -72,9 +76,9 @@ public final class ProgramClass {
       if (exception.getCause() instanceof IllegalArgumentException cause) {
         throw new JobFailedException(String.valueOf(cause.getMessage()), cause);
       }
-      throw describeFailure("the constructor of " + name, exception.getTargetException());
-    } catch (ReflectiveOperationException | LinkageError | CancellationException exception) {
-      throw describeFailure("the constructor of " + name, exception);
+      throw describeFailure(describeConstructor(spec), exception.getTargetException());
+    } catch (ReflectiveOperationException | Error | CancellationException exception) {
+      throw describeFailure(describeConstructor(spec), exception);
     }
     schema.sealDeclarations();
     if (schema.getPropertyCount() == 0) {
@@ -85,6 +89,10 @@ public final class ProgramClass {
           "program " + name + " does not use the parameters " + parameters.getUnreadNames());
     }
     return new Instance(program, schema);
+  }
+
+  static String describeConstructor(ProgramSpec spec) {
+    return "the constructor of " + spec.getClassName();
   }
 
   /** Returns the failure of a job whose code threw {@code cause}, with the stack trace. */

@@ -7,14 +7,17 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.api.DoubleGlobal;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.Master;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 
 /** Derives a superstep's record from the shards' reports, independently of the placement. */
 public final class RecordBuilder extends SuperstepValues implements Master {
-  /** The master runs on the leader's event thread, which answers no request meanwhile. */
-  private static final int MAX_MASTER_SECONDS = 10;
+  static final int MAX_MASTER_SECONDS = 10;
+
+  // A record goes to the Raft log and to every worker in every superstep.
+  private static final int MAX_RECORD_BYTES = 256 << 10;
 
   // A point-to-point message costs about as much as this many gathered edges.
   private static final int SPARSE_COST_FACTOR = 16;
@@ -42,6 +45,7 @@ public final class RecordBuilder extends SuperstepValues implements Master {
       PreparedGraph graph,
       @Nullable SuperstepRecord previous,
       List<ShardReport> reports) {
+    instance.schema().resolveVertices(graph.getGraphDescriptor());
     RecordBuilder builder = new RecordBuilder(instance, graph, previous);
     if (previous != null) {
       builder.record.putAllSummary(previous.getSummaryMap());
@@ -49,13 +53,17 @@ public final class RecordBuilder extends SuperstepValues implements Master {
     builder.reduceAggregates(reports);
     builder.chooseEncodings(
         previous == null ? SuperstepRecord.getDefaultInstance() : previous, reports);
-    builder.runMaster();
+    builder.runMaster(previous);
     if (!builder.record.getActivatesAllVertices()
         && reports.stream()
             .noneMatch(report -> report.getHasActiveVertex() || report.getHasOutbox())) {
       builder.haltJob();
     }
     return builder.record.setSuperstep(builder.getSuperstep());
+  }
+
+  static String describeCall(@Nullable SuperstepRecord previous) {
+    return "computeMaster in superstep " + (previous == null ? 0 : previous.getSuperstep() + 1);
   }
 
   @Override
@@ -141,14 +149,20 @@ public final class RecordBuilder extends SuperstepValues implements Master {
     return values.size() == 1;
   }
 
-  private void runMaster() {
+  private void runMaster(@Nullable SuperstepRecord previous) {
     try (var _ = ProgramWatchdog.limitDuration(instance.program().getClass(), MAX_MASTER_SECONDS)) {
       instance.program().computeMaster(this);
     } catch (Throwable throwable) {
-      throw ProgramClass.describeFailure("computeMaster in superstep " + getSuperstep(), throwable);
+      throw ProgramClass.describeFailure(describeCall(previous), throwable);
     }
     for (long bits : globals) {
       record.addGlobals(bits);
+    }
+    int recordBytes = record.build().getSerializedSize();
+    if (recordBytes < 0 || recordBytes > MAX_RECORD_BYTES) {
+      throw new JobFailedException(
+          "the summary, aggregates and globals of superstep %d exceed their limit of %d bytes"
+              .formatted(getSuperstep(), MAX_RECORD_BYTES));
     }
   }
 }

@@ -73,7 +73,7 @@ class ProcessTest {
     var addresses = new ClusterAddresses(List.of(address), usesTls);
     return CoordinatorProcess.startCoordinator(
         new CoordinatorOptions(
-            "c0", addresses, HOST, root.resolve("c0"), "file:" + root, SECRET, 4000));
+            "c0", addresses, HOST, root.resolve("c0"), "file:" + root, SECRET, 4000, List.of()));
   }
 
   private WorkerOptions createWorkerOptions(boolean usesTls) {

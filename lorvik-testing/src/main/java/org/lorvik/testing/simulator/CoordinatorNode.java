@@ -5,6 +5,7 @@ import java.util.Map;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.coordinator.CoordinatorConfig;
 import org.lorvik.engine.coordinator.CoordinatorNetwork;
+import org.lorvik.engine.program.InProcessMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -12,7 +13,8 @@ import org.lorvik.engine.proto.WorkerMessage;
 
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {
-  static final CoordinatorConfig CONFIG = new CoordinatorConfig("mem:/cluster", 4000);
+  static final CoordinatorConfig CONFIG =
+      new CoordinatorConfig("mem:/cluster", 4000, InProcessMaster::new);
 
   final int host;
   final SimulatedProcess process;
