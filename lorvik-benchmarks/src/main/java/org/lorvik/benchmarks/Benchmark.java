@@ -11,12 +11,13 @@ import java.util.Map;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.benchmarks.check.AnswerChecker;
 import org.lorvik.benchmarks.check.EdgeSource;
+import org.lorvik.benchmarks.check.StoredOutput;
 import org.lorvik.benchmarks.check.WrongAnswerException;
 import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikException;
 import org.lorvik.storage.Locations;
-import org.lorvik.testing.cluster.JobOutput;
+import org.lorvik.storage.RoutingStorage;
 
 /** Runs each algorithm's failure-free jobs and crash jobs, and checks their outputs. */
 final class Benchmark {
@@ -34,7 +35,7 @@ final class Benchmark {
   private final BenchmarkCluster cluster;
   private final Path graph;
   private final Report report;
-  private final JobOutput output;
+  private final StoredOutput output;
   private final AnswerChecker checker;
   private String expectedHash = "";
 
@@ -43,7 +44,9 @@ final class Benchmark {
     this.cluster = cluster;
     this.graph = graph;
     this.report = report;
-    this.output = new JobOutput(cluster.scratchDirectory.resolve("output"));
+    this.output =
+        new StoredOutput(
+            new RoutingStorage(), "file:" + cluster.scratchDirectory.resolve("output"));
     EdgeSource edges =
         options.input == null
             ? EdgeSource.fromGenerator(options.createGenerator())
@@ -172,7 +175,7 @@ final class Benchmark {
       throw new WrongAnswerException(
           "the output has SHA-256 " + hash + ", but the first job's has " + expectedHash);
     }
-    BenchmarkCluster.deleteDirectory(output.directory());
+    output.storage().deleteRecursively(output.location());
   }
 
   private JobRequest createRequest(String algorithm) throws IOException, InterruptedException {
@@ -191,7 +194,7 @@ final class Benchmark {
                 (program == null ? Algorithms.findProgramClass(algorithm).orElseThrow() : program)
                     .getName(),
                 graph.toString(),
-                output.directory().toString())
+                output.location())
             .setParameters(parameters);
     if (program != null) {
       Path jar =

@@ -54,6 +54,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
   /** Returns 0 for success, 1 for a wrong answer or another failure, and 2 for bad usage. */
   static int runCommand(PrintWriter output, String... arguments) {
     return new CommandLine(new BenchmarkCommand(output))
+        .addSubcommand(new ScoreboardCommand(new Report(output)))
+        .addSubcommand(new GoodputCommand(new Report(output)))
+        .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .execute(arguments);
   }
@@ -75,11 +78,19 @@ public final class BenchmarkCommand implements Callable<Integer> {
       report.printSummary();
     } catch (LorvikException | InvalidInputException | IOException | AssertionError failure) {
       // The harness reports a failed command as an AssertionError.
-      System.err.println(
-          "lorvik-benchmark: " + (failure instanceof IOException ? failure : failure.getMessage()));
-      return 1;
+      return reportFailure(failure);
     }
     return 0;
+  }
+
+  private static int reportFailure(Throwable failure) {
+    boolean hasCompleteMessage =
+        failure instanceof LorvikException
+            || failure instanceof InvalidInputException
+            || failure instanceof AssertionError;
+    System.err.println(
+        "lorvik-benchmark: " + (hasCompleteMessage ? failure.getMessage() : failure));
+    return 1;
   }
 
   private void runJobs() throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
+import org.lorvik.benchmarks.check.AnswerChecker;
 import org.lorvik.client.JobRequest;
 import org.lorvik.formats.generator.GraphGenerator;
 import picocli.CommandLine.Option;
@@ -16,7 +17,7 @@ final class BenchmarkOptions {
   /** Supersteps between the crash and the next checkpoint, which cover the latency of the kill. */
   private static final int CRASH_MARGIN = 3;
 
-  @Option(names = "--model", description = "web, rmat, hub or grid.")
+  @Option(names = "--model", description = "web, rmat, hub, grid, crawl or road.")
   String model = "web";
 
   @Option(names = "--vertices", description = "The generated graph's vertex count.")
@@ -127,7 +128,7 @@ final class BenchmarkOptions {
   @Option(
       names = "--reference-edge-limit",
       description = "Above this edge count, pagerank and cdlp get a cheaper check.")
-  long referenceEdgeLimit = 500_000_000;
+  long referenceEdgeLimit = AnswerChecker.DEFAULT_REFERENCE_EDGE_LIMIT;
 
   @Option(
       names = "--directory",

@@ -99,9 +99,13 @@ final class CrashSeries {
   Metrics computeSummary() {
     Metrics summary = new Metrics().putValue("crashes", stalls.size());
     MEDIAN_METRICS.forEach(
-        metric -> summary.putNumber("median_" + metric, computeQuantile(getSamples(metric), 0.5)));
+        metric ->
+            summary.putNumber(
+                "median_" + metric, computeQuantile(Metrics.collectSamples(samples, metric), 0.5)));
     WORST_METRICS.forEach(
-        metric -> summary.putNumber("worst_" + metric, computeQuantile(getSamples(metric), 1)));
+        metric ->
+            summary.putNumber(
+                "worst_" + metric, computeQuantile(Metrics.collectSamples(samples, metric), 1)));
     return summary;
   }
 
@@ -114,12 +118,5 @@ final class CrashSeries {
   private void addSample(String sampleName, Metrics metrics) {
     samples.add(metrics);
     report.addJob(sampleName, metrics);
-  }
-
-  private double[] getSamples(String metric) {
-    return samples.stream()
-        .mapToDouble(sample -> sample.getNumber(metric))
-        .filter(Double::isFinite)
-        .toArray();
   }
 }

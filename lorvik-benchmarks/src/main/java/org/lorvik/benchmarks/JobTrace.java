@@ -109,6 +109,8 @@ final class JobTrace {
         .putNumber("median_ms", computeQuantile(durations, 0.5))
         .putNumber("p99_ms", computeQuantile(durations, 0.99))
         .putNumber("worst_ms", computeQuantile(durations, 1))
+        .putValue("lost_workers", listEvents("worker_lost").size())
+        .putValue("moves", listEvents("partitions_moved").size())
         .putValue("logged_bytes", sumField(SUPERSTEP_COMPLETED, "log_bytes"))
         .putValue("sent_bytes", sumField(SUPERSTEP_COMPLETED, "network_bytes"))
         .putValue("checkpointed_bytes", sumField("checkpoint_committed", "bytes"));

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Named values in insertion order. */
@@ -35,6 +36,14 @@ final class Metrics {
   /** Returns the value of a metric that {@link #putNumber} added, or NaN. */
   double getNumber(String name) {
     return values.get(name) instanceof Number number ? number.doubleValue() : Double.NaN;
+  }
+
+  /** Returns the values that {@code name} has in {@code samples}. */
+  static double[] collectSamples(List<Metrics> samples, String name) {
+    return samples.stream()
+        .mapToDouble(sample -> sample.getNumber(name))
+        .filter(Double::isFinite)
+        .toArray();
   }
 
   static double computeMean(double[] samples) {

@@ -7,15 +7,17 @@ import java.util.stream.IntStream;
 import org.lorvik.client.JobEvent;
 
 /**
- * The longest time between two completed supersteps around a recovery or a move.
+ * The time by which the supersteps around a recovery or a move exceed normal ones.
  *
  * @param causes the events from the first {@code worker_lost} to {@code recovery_completed}, or one
  *     {@code partitions_moved}
- * @param superstep the superstep that ends the gap
+ * @param superstep the longest of those supersteps
  * @param normalMillis the median of the five nearest supersteps in the failure-free job
+ * @param lastSuperstep the last superstep that the causes may delay
  */
-record Stall(JobTrace trace, JobTrace causes, int superstep, double normalMillis) {
-  /** The gap is sought up to this many supersteps after the last cause. */
+record Stall(
+    JobTrace trace, JobTrace causes, int superstep, double normalMillis, int lastSuperstep) {
+  /** A stall lasts up to this many supersteps after the last cause. */
   static final int WINDOW = 3;
 
   /** A loss during a recovery belongs to the same stall. Losses outside supersteps are left out. */
@@ -68,9 +70,8 @@ record Stall(JobTrace trace, JobTrace causes, int superstep, double normalMillis
 
   private static void addStall(
       List<Stall> stalls, JobTrace trace, List<JobEvent> causes, JobTrace failureFree) {
-    IntStream.rangeClosed(
-            trace.findSuperstepBefore(causes.getFirst()) + 1,
-            findWindowEnd(trace, causes.getLast()))
+    int lastSuperstep = findWindowEnd(trace, causes.getLast());
+    IntStream.rangeClosed(trace.findSuperstepBefore(causes.getFirst()) + 1, lastSuperstep)
         .mapToObj(
             superstep ->
                 new Stall(
@@ -78,7 +79,8 @@ record Stall(JobTrace trace, JobTrace causes, int superstep, double normalMillis
                     new JobTrace(causes),
                     superstep,
                     Metrics.computeQuantile(
-                        failureFree.getDurations(superstep - 2, superstep + 2), 0.5)))
+                        failureFree.getDurations(superstep - 2, superstep + 2), 0.5),
+                    lastSuperstep))
         .max(Comparator.comparingLong(Stall::getGapMillis))
         .ifPresent(stalls::add);
   }
@@ -88,7 +90,10 @@ record Stall(JobTrace trace, JobTrace causes, int superstep, double normalMillis
   }
 
   double getMillis() {
-    return getGapMillis() - normalMillis;
+    int completedSuperstep = trace.findSuperstepBefore(causes.events.getFirst());
+    return trace.getCompletionMillis(lastSuperstep)
+        - getStartMillis()
+        - normalMillis * (lastSuperstep - completedSuperstep);
   }
 
   JobEvent getCompletion() {

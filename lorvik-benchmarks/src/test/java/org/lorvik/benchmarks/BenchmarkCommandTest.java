@@ -75,8 +75,8 @@ class BenchmarkCommandTest {
         .contains("lost_workers=2, crash_offset=3,")
         .contains(
             "planned.crashes 1\n",
-            "planned.worst_stall_ms 800\n",
-            "planned.worst_stall_supersteps 8\n",
+            "planned.worst_stall_ms 850\n",
+            "planned.worst_stall_supersteps 8.5\n",
             "planned.median_detection_ms 40\n",
             "planned.median_predicted_ms 650\n",
             "planned.median_actual_ms 700\n",
@@ -84,7 +84,7 @@ class BenchmarkCommandTest {
             "planned.median_degraded_ratio 1.25\n",
             "planned.median_restored_ratio 1\n",
             "planned.median_move_stall_ms 250\n");
-    assertThat(plot).content().contains("planned: stall 800 ms").endsWith("</svg>\n");
+    assertThat(plot).content().contains("planned: stall 850 ms").endsWith("</svg>\n");
 
     Files.writeString(faulty, "superstep 1\n");
     assertThat(runCommand("--events %s %s".formatted(failureFree, faulty))).isEqualTo(1);
@@ -114,6 +114,31 @@ class BenchmarkCommandTest {
     assertThat(output.toString())
         .contains("planned.worst_stall_ms 200\n")
         .containsOnlyOnce("move_stall_ms=800");
+  }
+
+  @Test
+  void checksAScoreboardRowWithUrls(@TempDir Path directory) {
+    assertThat(
+            runCommand(
+                "scoreboard --edges 20000 --workers 1 --rows url.wcc --directory " + directory))
+        .isZero();
+    assertThat(output.toString())
+        .contains("check=reference")
+        .containsPattern("\ntotal.current.job_s [0-9.]+\n");
+  }
+
+  @Test
+  void computesGoodputAgainstTheMedianUnloggedJob(@TempDir Path directory) throws IOException {
+    for (int duration : new int[] {90, 100, 400}) {
+      writeEvents(
+          directory.resolve("current.unlogged." + duration + ".json"), _ -> duration, Map.of());
+    }
+    writeEvents(directory.resolve("current.default.1.json"), _ -> 110, Map.of());
+    writeEvents(directory.resolve("current.faulted.1.json"), _ -> 125, Map.of());
+
+    assertThat(runCommand("goodput --directory " + directory)).isZero();
+    assertThat(output.toString())
+        .contains("current.default.overhead_percent 10\n", "current.faulted.goodput_percent 80\n");
   }
 
   /** Writes supersteps 0 to 20, each followed by its entry of {@code otherEvents}. */

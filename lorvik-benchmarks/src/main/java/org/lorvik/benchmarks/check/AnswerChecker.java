@@ -2,7 +2,7 @@ package org.lorvik.benchmarks.check;
 
 import java.io.IOException;
 import java.util.Arrays;
-import org.lorvik.testing.cluster.JobOutput;
+import org.lorvik.formats.generator.PageIds;
 
 /**
  * Selects and runs the strongest check that the graph's size allows.
@@ -11,8 +11,16 @@ import org.lorvik.testing.cluster.JobOutput;
  */
 public record AnswerChecker(
     EdgeSource edges, int iterationCount, long sourceId, long referenceEdgeLimit) {
+  public static final long DEFAULT_REFERENCE_EDGE_LIMIT = 500_000_000;
+
+  /** Parses an integer, or returns the prefixed id of a generated URL. */
+  public static long parseId(String text) {
+    return text.startsWith("https:") ? PageIds.parseUrl(text) : Long.parseLong(text);
+  }
+
   /** Returns the name of the check that passed, or throws {@link WrongAnswerException}. */
-  public String checkOutput(String algorithm, JobOutput output, long edgeCount) throws IOException {
+  public String checkOutput(String algorithm, StoredOutput output, long edgeCount)
+      throws IOException {
     ResultGraph graph =
         new ResultGraph(output, algorithm.equals("pagerank") || algorithm.equals("sssp"), edges);
     boolean allowsReference = edgeCount <= referenceEdgeLimit;

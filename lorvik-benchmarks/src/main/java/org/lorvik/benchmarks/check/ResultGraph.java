@@ -1,18 +1,16 @@
 package org.lorvik.benchmarks.check;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.lorvik.formats.EdgeSink;
-import org.lorvik.testing.cluster.JobOutput;
+import org.lorvik.formats.generator.SplitMix;
 
 /** A job's output joined with the graph's edges. A vertex's index is its line in the output. */
 final class ResultGraph {
@@ -23,8 +21,8 @@ final class ResultGraph {
 
   private final EdgeSource edges;
 
-  /** The index by offset from the first id, or empty if the ids are too sparse for a table. */
-  private final int[] indexTable;
+  /** An open-addressing hash table of the indexes plus 1. */
+  private final AtomicIntegerArray indexTable;
 
   /** Receives edges between vertex indexes, from several threads at once. */
   interface EdgeVisitor {
@@ -33,11 +31,8 @@ final class ResultGraph {
 
   private record PartFile(long[] ids, long[] values) {}
 
-  ResultGraph(JobOutput output, boolean hasDoubleValues, EdgeSource edges) throws IOException {
-    List<PartFile> parts =
-        output.listPartFiles().parallelStream()
-            .map(file -> readPartFile(file, hasDoubleValues))
-            .toList();
+  ResultGraph(StoredOutput output, boolean hasDoubleValues, EdgeSource edges) throws IOException {
+    List<PartFile> parts = output.mapPartFiles(content -> parsePartFile(content, hasDoubleValues));
     this.ids = parts.stream().flatMapToLong(part -> Arrays.stream(part.ids())).toArray();
     this.values = parts.stream().flatMapToLong(part -> Arrays.stream(part.values())).toArray();
     this.edges = edges;
@@ -46,32 +41,37 @@ final class ResultGraph {
     }
     checkVertices(
         index -> index == 0 || ids[index - 1] < ids[index], _ -> "is not in ascending id order");
-    long idSpan = ids[ids.length - 1] - ids[0];
-    boolean isDense = idSpan >= 0 && idSpan < Math.min(8L * ids.length, 1 << 30);
-    this.indexTable = new int[isDense ? (int) idSpan + 1 : 0];
-    if (isDense) {
-      streamIndexes().forEach(index -> indexTable[(int) (ids[index] - ids[0])] = index);
-    }
+    this.indexTable = new AtomicIntegerArray(Math.multiplyExact(ids.length, 2));
+    streamIndexes()
+        .forEach(
+            index -> {
+              int slot = getFirstSlot(ids[index]);
+              while (!indexTable.compareAndSet(slot, 0, index + 1)) {
+                slot = (slot + 1) % indexTable.length();
+              }
+            });
   }
 
-  private static PartFile readPartFile(Path file, boolean hasDoubleValues) {
+  private static PartFile parsePartFile(byte[] content, boolean hasDoubleValues) {
     LongStream.Builder ids = LongStream.builder();
     LongStream.Builder values = LongStream.builder();
-    try (Stream<String> lines = Files.lines(file)) {
-      lines.forEach(
-          line -> {
-            int separator = line.indexOf('\t');
-            ids.add(Long.parseLong(line, 0, separator, 10));
-            String value = line.substring(separator + 1);
-            values.add(
-                hasDoubleValues
-                    ? Double.doubleToLongBits(Double.parseDouble(value))
-                    : Long.parseLong(value));
-          });
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    new String(content, StandardCharsets.UTF_8)
+        .lines()
+        .forEach(
+            line -> {
+              int separator = line.indexOf('\t');
+              ids.add(AnswerChecker.parseId(line.substring(0, separator)));
+              String value = line.substring(separator + 1);
+              values.add(
+                  hasDoubleValues
+                      ? Double.doubleToLongBits(Double.parseDouble(value))
+                      : AnswerChecker.parseId(value));
+            });
     return new PartFile(ids.build().toArray(), values.build().toArray());
+  }
+
+  private int getFirstSlot(long id) {
+    return (int) Math.unsignedMultiplyHigh(SplitMix.mixBits(id), indexTable.length());
   }
 
   double getDouble(int index) {
@@ -85,15 +85,15 @@ final class ResultGraph {
 
   /** Returns the index of {@code id}, and throws if the output lacks it. */
   int findIndex(long id) {
-    long offset = id - ids[0];
-    int index =
-        offset >= 0 && offset < indexTable.length
-            ? indexTable[(int) offset]
-            : Arrays.binarySearch(ids, id);
-    if (index < 0 || ids[index] != id) {
-      throw new WrongAnswerException("vertex " + id + " is missing from the output");
+    for (int slot = getFirstSlot(id); ; slot = (slot + 1) % indexTable.length()) {
+      int index = indexTable.getPlain(slot) - 1;
+      if (index < 0) {
+        throw new WrongAnswerException("vertex " + id + " is missing from the output");
+      }
+      if (ids[index] == id) {
+        return index;
+      }
     }
-    return index;
   }
 
   /** Visits every edge, and requires the output to have exactly the graph's vertices. */

@@ -63,7 +63,8 @@ public final class SlicedCheckCommand implements Callable<Integer> {
           "--slice-count must be positive, and --slice from 0 to --slice-count - 1");
     }
     try (RoutingStorage storage = new RoutingStorage()) {
-      List<FileStatus> files = listPartFiles(storage, Locations.normalizeLocation(outputLocation));
+      List<FileStatus> files =
+          new StoredOutput(storage, Locations.normalizeLocation(outputLocation)).listPartFiles();
       StoredGraph graph =
           graphLocation == null
               ? null
@@ -104,16 +105,6 @@ public final class SlicedCheckCommand implements Callable<Integer> {
 
   private String getSliceLocation(int index) {
     return Locations.normalizeLocation(sliceDirectory) + "/slice-" + index + "-of-" + sliceCount;
-  }
-
-  private static List<FileStatus> listPartFiles(Storage storage, String location)
-      throws IOException {
-    if (storage.getStatus(location + "/_SUCCESS").isEmpty()) {
-      throw new WrongAnswerException(location + " has no _SUCCESS");
-    }
-    return storage.listDirectory(location).stream()
-        .filter(file -> file.getName().startsWith("part-"))
-        .toList();
   }
 
   private static StoredGraph openGraph(Storage storage, String location) throws IOException {

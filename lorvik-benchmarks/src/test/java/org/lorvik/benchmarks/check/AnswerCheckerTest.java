@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lorvik.testing.cluster.JobOutput;
+import org.lorvik.storage.RoutingStorage;
 
 class AnswerCheckerTest {
   private static final EdgeSource EDGES =
@@ -49,12 +49,12 @@ class AnswerCheckerTest {
         .isInstanceOf(WrongAnswerException.class);
   }
 
-  private JobOutput writeOutput(String valueList) throws IOException {
+  private StoredOutput writeOutput(String valueList) throws IOException {
     String[] values = valueList.split(" ");
     Files.write(
         directory.resolve("part-00000"),
         IntStream.range(0, values.length).mapToObj(id -> id + "\t" + values[id]).toList());
     Files.writeString(directory.resolve("_SUCCESS"), "");
-    return new JobOutput(directory);
+    return new StoredOutput(new RoutingStorage(), "file:" + directory);
   }
 }
