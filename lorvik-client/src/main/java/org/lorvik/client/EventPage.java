@@ -8,5 +8,11 @@ import java.util.List;
  *
  * @param nextIndex the index to request next
  * @param ended whether the job has ended and no event follows these
+ * @param hasMore whether further events already exist
  */
-public record EventPage(List<JsonObject> events, int nextIndex, boolean ended) {}
+public record EventPage(List<JsonObject> events, int nextIndex, boolean ended, boolean hasMore) {
+  /** Creates a page without further events. */
+  public EventPage(List<JsonObject> events, int nextIndex, boolean ended) {
+    this(events, nextIndex, ended, false);
+  }
+}

@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.lorvik.client.LeaderConnection.Request;
@@ -84,7 +85,13 @@ public final class LorvikClient {
 
   /** Returns the events that the job has had so far. */
   public List<JobEvent> getEvents(String jobId) throws InterruptedException {
-    return getEventPage(jobId, 0, Duration.ZERO).events().stream().map(JobEvent::new).toList();
+    List<JobEvent> events = new ArrayList<>();
+    EventPage page;
+    do {
+      page = getEventPage(jobId, events.size(), Duration.ZERO);
+      page.events().forEach(json -> events.add(new JobEvent(json)));
+    } while (page.hasMore());
+    return List.copyOf(events);
   }
 
   /** Passes each of the job's events once and in order, from its start until it ends. */

@@ -3,7 +3,6 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
@@ -28,9 +27,9 @@ public interface ClientRequests {
   Optional<JobStatus> getJobStatus(String jobId);
 
   /** Returns the job's events from {@code firstIndex}. An event's index is the same everywhere. */
-  List<JobEvent> getJobEvents(String jobId, int firstIndex);
+  EventRange getJobEvents(String jobId, int firstIndex);
 
-  /** Returns a future that completes when any job next gets an event. */
+  /** Returns a shared future that completes when any job next gets an event. */
   CompletableFuture<Void> awaitNextEvent();
 
   /** Returns the live workers and the last incarnation of each lost one. */

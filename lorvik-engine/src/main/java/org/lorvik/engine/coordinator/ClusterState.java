@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,13 +15,14 @@ import org.lorvik.engine.proto.WorkerInfo;
 /** The replicated state. It changes only by commands, and the same way on every member. */
 final class ClusterState {
   private static final int MAX_RETAINED_JOB_COUNT = 200;
-  private static final int MAX_LOST_WORKER_COUNT = 1000;
+  static final int MAX_LOST_WORKER_COUNT = 1000;
 
   private String clusterName;
   private final Map<Long, WorkerInfo> workers = new LinkedHashMap<>();
   private final LinkedHashMap<String, WorkerInfo> lostWorkers = new LinkedHashMap<>();
   private final Set<Long> drainingIncarnations = new LinkedHashSet<>();
   private final Map<String, ReplicatedJob> jobs = new LinkedHashMap<>();
+  private final List<ReplicatedJob> unfinishedJobs = new ArrayList<>();
   private @Nullable ReplicatedJob activeJob;
   private long lastJobNumber;
   private long lastEpoch;
@@ -31,6 +33,7 @@ final class ClusterState {
     snapshot.getLostWorkersList().forEach(worker -> lostWorkers.put(worker.getId(), worker));
     drainingIncarnations.addAll(snapshot.getDrainingIncarnationsList());
     snapshot.getJobsList().forEach(job -> jobs.put(job.getId(), new ReplicatedJob(job)));
+    jobs.values().stream().filter(job -> !job.hasEnded()).forEach(unfinishedJobs::add);
     lastJobNumber = snapshot.getLastJobNumber();
     lastEpoch = snapshot.getLastEpoch();
     selectActiveJob();
@@ -86,6 +89,19 @@ final class ClusterState {
     return activeJob;
   }
 
+  long getLastJobNumber() {
+    return lastJobNumber;
+  }
+
+  long getEndedJobCount() {
+    return lastJobNumber - unfinishedJobs.size();
+  }
+
+  /** Returns the number of ended jobs that are no longer retained. */
+  long getForgottenJobCount() {
+    return lastJobNumber - jobs.size();
+  }
+
   long getLastEndedJobNumber() {
     return activeJob == null ? lastJobNumber : activeJob.getData().getNumber() - 1;
   }
@@ -131,12 +147,18 @@ final class ClusterState {
     lastJobNumber++;
     // The suffix keeps the jobs of different clusters apart in a shared output location.
     String id = "job-" + lastJobNumber + "-" + Integer.toHexString(clusterName.hashCode() >>> 16);
-    jobs.put(id, ReplicatedJob.createJob(lastJobNumber, id, command));
+    ReplicatedJob job = ReplicatedJob.createJob(lastJobNumber, id, command);
+    jobs.put(id, job);
+    unfinishedJobs.add(job);
     selectActiveJob();
   }
 
   private void changeJob(Command command) {
     ReplicatedJob job = jobs.get(command.getJobId());
+    if (job != null && command.hasArchiveEvents()) {
+      job.getHistory().dropEventsBefore(command.getArchiveEvents());
+      return;
+    }
     if (job == null || job.hasEnded()) {
       return;
     }
@@ -149,6 +171,8 @@ final class ClusterState {
       job.finishJob(command.getDecideOutcome().getFinalState(), command.getTimeMs());
     }
     if (job.hasEnded()) {
+      unfinishedJobs.remove(job);
+      job.setEndNumber(getEndedJobCount());
       List<ReplicatedJob> endedJobs =
           jobs.values().stream().filter(ReplicatedJob::hasEnded).toList();
       if (endedJobs.size() > MAX_RETAINED_JOB_COUNT) {
@@ -159,6 +183,6 @@ final class ClusterState {
   }
 
   private void selectActiveJob() {
-    activeJob = jobs.values().stream().filter(job -> !job.hasEnded()).findFirst().orElse(null);
+    activeJob = unfinishedJobs.isEmpty() ? null : unfinishedJobs.getFirst();
   }
 }

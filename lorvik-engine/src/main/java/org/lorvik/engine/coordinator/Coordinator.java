@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
-import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
@@ -43,10 +42,10 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   public void applyCommand(Command command) {
     ReplicatedJob job =
         command.hasRemoveWorker() ? state.getActiveJob() : state.findJob(command.getJobId());
-    int eventCount = job == null ? 0 : job.getData().getEventsCount();
+    int eventCount = job == null ? 0 : job.getHistory().getEventCount();
     state.applyCommand(command);
     if (leader != null && job != null) {
-      JobEventLogger.logEvents(job.getData(), eventCount);
+      JobEventLogger.logEvents(job.getData(), job.getHistory().getRecentEvents(eventCount));
     }
     CompletableFuture<Void> waiting = nextEvent;
     if (waiting != null) {
@@ -171,10 +170,9 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   }
 
   @Override
-  public List<JobEvent> getJobEvents(String jobId, int firstIndex) {
+  public EventRange getJobEvents(String jobId, int firstIndex) {
     ReplicatedJob job = state.findJob(jobId);
-    List<JobEvent> events = job == null ? List.of() : job.getData().getEventsList();
-    return List.copyOf(events.subList(Math.clamp(firstIndex, 0, events.size()), events.size()));
+    return job == null ? _ -> List.of() : getLeader().archive.getEvents(job, firstIndex);
   }
 
   @Override
@@ -182,7 +180,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
     if (nextEvent == null) {
       nextEvent = openRequest();
     }
-    return nextEvent.copy();
+    return nextEvent;
   }
 
   @Override

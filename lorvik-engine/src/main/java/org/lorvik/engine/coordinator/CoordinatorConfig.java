@@ -8,6 +8,13 @@ import org.lorvik.engine.program.JobMaster;
  * @param storageLocation holds the cluster's checkpoints and temporary files
  * @param heartbeatTimeoutMillis the silence after which a worker is evicted
  * @param masterFactory decides where a job's program runs
+ * @param historySegmentLength the events or records per archived file
  */
 public record CoordinatorConfig(
-    String storageLocation, long heartbeatTimeoutMillis, JobMaster.Factory masterFactory) {}
+    String storageLocation,
+    long heartbeatTimeoutMillis,
+    JobMaster.Factory masterFactory,
+    int historySegmentLength) {
+  /** Part of the stored format. Only simulations use another length. */
+  public static final int HISTORY_SEGMENT_LENGTH = 1024;
+}

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
@@ -96,7 +97,7 @@ final class EpochBarrier {
     if (storageErrors.isEmpty() || !needsStorage) {
       return isHeld && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
-          : "";
+          : records.getReadError();
     }
     String error = storageErrors.values().iterator().next();
     return (isHeld ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
@@ -203,7 +204,7 @@ final class EpochBarrier {
     recoveryTarget = Math.max(progress.getMaxSuperstep(), records.getCount() - 1);
   }
 
-  /** Returns false while the master computes the record of a reported superstep. */
+  /** Returns false while the record of a reported superstep is being computed or read. */
   private boolean completeSupersteps() {
     while (progress.isNextSuperstepReported()) {
       int superstep = progress.getMinSuperstep() + 1;
@@ -212,10 +213,14 @@ final class EpochBarrier {
           return false;
         }
         if (isNormalSuperstep(superstep)) {
-          job.speeds.addSuperstepTime(records.getRecord(superstep).getMetrics().getDurationMs());
+          job.speeds.addSuperstepTime(records.getLastRecord().getMetrics().getDurationMs());
         }
       }
-      records.verifyDigest(superstep, progress.completeNextSuperstep());
+      SuperstepRecord record = records.findRecord(superstep);
+      if (record == null) {
+        return false;
+      }
+      RecordSequence.verifyDigest(record, progress.completeNextSuperstep());
     }
     nextSuperstep = Math.max(nextSuperstep, progress.getMinSuperstep() + 1);
     return true;
@@ -248,19 +253,23 @@ final class EpochBarrier {
       }
     }
     while (nextSuperstep <= Math.min(lastSuperstep, minSuperstep + MAX_PENDING_SUPERSTEP_COUNT)) {
-      startSuperstep(nextSuperstep++);
+      SuperstepRecord previous = nextSuperstep == 0 ? null : records.findRecord(nextSuperstep - 1);
+      if (previous == null && nextSuperstep > 0) {
+        return;
+      }
+      startSuperstep(nextSuperstep++, previous);
     }
   }
 
-  private void startSuperstep(int superstep) {
+  private void startSuperstep(int superstep, @Nullable SuperstepRecord previous) {
     RunSuperstep.Builder run =
         RunSuperstep.newBuilder()
             .setSuperstep(superstep)
             .setTargetShards(progress.selectTargets(superstep))
             .setCommittedSuperstep(job.replicated.getCommittedSuperstep());
-    if (superstep > 0) {
-      run.setPrevious(records.getRecord(superstep - 1));
-      if (run.getPrevious().getDenseChannels() == 0) {
+    if (previous != null) {
+      run.setPrevious(previous);
+      if (previous.getDenseChannels() == 0) {
         run.setSilentShards(progress.selectSilentShards(superstep - 1));
       }
     }

@@ -9,7 +9,6 @@ import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
-import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -159,7 +158,7 @@ final class EpochDriver {
   }
 
   private boolean hasLostWorker() {
-    return job.data.getEventsList().stream().anyMatch(JobEvent::hasWorkerLost);
+    return job.data.getEventTotals().getLostWorkerCount() > 0;
   }
 
   private void proposeEpoch(StartEpoch.Builder start) {

@@ -13,9 +13,8 @@ final class JobEventLogger {
 
   private JobEventLogger() {}
 
-  static void logEvents(JobDataOrBuilder job, int firstIndex) {
-    for (int index = firstIndex; index < job.getEventsCount(); index++) {
-      JobEvent event = job.getEvents(index);
+  static void logEvents(JobDataOrBuilder job, List<JobEvent> events) {
+    for (JobEvent event : events) {
       boolean isFrequent = event.hasSuperstepCompleted() || event.hasCheckpointCommitted();
       (isFrequent ? LOGGER.atDebug() : LOGGER.atInfo())
           .log(

@@ -11,6 +11,7 @@ import org.lorvik.storage.Storage;
 final class Leader {
   final LeaderContext context;
   final Membership membership;
+  final HistoryArchive archive;
   private final Registrar registrar;
   private @Nullable JobDriver driver;
 
@@ -22,8 +23,9 @@ final class Leader {
       Storage storage,
       long term) {
     this.context =
-        new LeaderContext(config, state, scheduler, network, storage, term, this::advanceJobs);
+        new LeaderContext(config, state, scheduler, network, storage, term, this::handleChange);
     this.membership = new Membership(context);
+    this.archive = new HistoryArchive(context);
     this.registrar = new Registrar(context, membership);
     new StorageSweeper(context, membership).scheduleSweep();
   }
@@ -63,6 +65,11 @@ final class Leader {
   void handleClosedConnection(long connectionId) {
     registrar.forgetConnection(connectionId);
     membership.detachConnection(connectionId);
+    advanceJobs();
+  }
+
+  private void handleChange() {
+    archive.advanceArchive();
     advanceJobs();
   }
 

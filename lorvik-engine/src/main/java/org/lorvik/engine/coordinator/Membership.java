@@ -1,12 +1,12 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -48,7 +48,7 @@ final class Membership {
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
   private final Map<String, Long> quarantineEndMillis = new HashMap<>();
-  private final Set<Long> exitedIncarnations = new HashSet<>();
+  private final SequencedSet<Long> exitedIncarnations = new LinkedHashSet<>();
   private long version;
   private long lastJoinMillis;
   private long lastExitMillis = Long.MIN_VALUE;
@@ -91,7 +91,7 @@ final class Membership {
     return members.containsKey(incarnation);
   }
 
-  /** Returns whether this leader evicted the worker because its process had ended. */
+  /** Returns whether this leader recently evicted the worker because its process had ended. */
   boolean hasExited(long incarnation) {
     return exitedIncarnations.contains(incarnation);
   }
@@ -214,6 +214,9 @@ final class Membership {
     }
     if (hasExited) {
       exitedIncarnations.add(incarnation);
+      if (exitedIncarnations.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
+        exitedIncarnations.removeFirst();
+      }
       lastExitMillis = context.getNowMillis();
     }
     LOGGER.warn("evicting worker {}: {}", member.info.getId(), cause);

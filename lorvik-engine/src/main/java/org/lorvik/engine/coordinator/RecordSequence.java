@@ -1,8 +1,9 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
@@ -20,7 +21,9 @@ import org.lorvik.engine.protocol.Scheduler;
 final class RecordSequence {
   private final ActiveJob job;
   private final JobMaster master;
-  private final List<SuperstepRecord> records;
+  private final JobHistory history;
+  private final ArchivedRecords archivedRecords;
+  private final NavigableMap<Integer, SuperstepRecord> proposedRecords = new TreeMap<>();
   private long lastRecordNanos;
   // The master's call and result outlast an epoch, so that it runs once per superstep.
   private boolean isMasterCalled;
@@ -29,33 +32,46 @@ final class RecordSequence {
   RecordSequence(ActiveJob job, JobMaster master) {
     this.job = job;
     this.master = master;
-    this.records = new ArrayList<>(job.data.getRecordsList());
+    this.history = job.replicated.getHistory();
+    this.archivedRecords = new ArchivedRecords(job);
     this.lastRecordNanos = job.context.scheduler.getMonotonicNanos();
   }
 
   int getCount() {
-    return records.size();
+    return proposedRecords.isEmpty() ? history.getRecordCount() : proposedRecords.lastKey() + 1;
   }
 
-  SuperstepRecord getRecord(int superstep) {
-    return records.get(superstep);
+  /** Returns null while the record is being read from storage. */
+  @Nullable SuperstepRecord findRecord(int superstep) {
+    return superstep < job.data.getArchivedRecordCount()
+        ? archivedRecords.findRecord(superstep)
+        : getRecentRecord(superstep);
+  }
+
+  SuperstepRecord getLastRecord() {
+    return getRecentRecord(getCount() - 1);
+  }
+
+  /** Returns why {@link #findRecord} keeps returning null, or "". */
+  String getReadError() {
+    return archivedRecords.getReadError();
   }
 
   boolean hasHalted() {
-    return !records.isEmpty() && records.getLast().getHalted();
+    return getCount() > 0 && getLastRecord().getHalted();
   }
 
   /** Keeps the loading time out of superstep 0's duration. */
   void markLoaded() {
-    if (records.isEmpty()) {
+    if (getCount() == 0) {
       lastRecordNanos = job.context.scheduler.getMonotonicNanos();
     }
   }
 
   /** Adopts the records that an earlier leader made but did not commit. */
   void adoptRecords(Map<Integer, SuperstepRecord> recordsBySuperstep) {
-    while (recordsBySuperstep.containsKey(records.size())) {
-      appendRecord(recordsBySuperstep.get(records.size()));
+    while (recordsBySuperstep.containsKey(getCount())) {
+      appendRecord(recordsBySuperstep.get(getCount()));
     }
   }
 
@@ -76,7 +92,7 @@ final class RecordSequence {
     SuperstepRecord.Builder record = nextRecord.toBuilder();
     record
         .getMetricsBuilder()
-        .setSuperstep(records.size())
+        .setSuperstep(getCount())
         .setTimeMs(job.context.scheduler.getWallClockMillis())
         .setDurationMs((now - lastRecordNanos) / 1e6)
         .setActiveVertexCount(reports.stream().mapToLong(ShardReport::getComputedVertexCount).sum())
@@ -89,27 +105,32 @@ final class RecordSequence {
   }
 
   /** Fails the job if a redo sent other messages than the first execution. */
-  void verifyDigest(int superstep, long digest) {
-    if (records.get(superstep).getDigest() != digest) {
+  static void verifyDigest(SuperstepRecord record, long digest) {
+    if (record.getDigest() != digest) {
       throw new JobFailedException(
           "the program is not deterministic: superstep %d gave other messages or aggregates when it was recomputed"
-              .formatted(superstep));
+              .formatted(record.getSuperstep()));
     }
   }
 
   /** Fails the job if it would need a superstep after its limit. */
   void checkSuperstepLimit() {
     int limit = job.getRun().getSuperstepLimit();
-    if (limit > 0 && records.size() > limit && !hasHalted()) {
+    if (limit > 0 && getCount() > limit && !hasHalted()) {
       throw new JobFailedException(
           "the job had not converged at its limit of " + limit + " iterations");
     }
   }
 
+  private SuperstepRecord getRecentRecord(int superstep) {
+    SuperstepRecord proposed = proposedRecords.get(superstep);
+    return proposed != null ? proposed : history.getRecord(superstep);
+  }
+
   private void callMaster(List<ShardReport> reports) {
     isMasterCalled = true;
     PreparedGraph graph = job.data.getGraph();
-    SuperstepRecord previous = getCount() == 0 ? null : getRecord(getCount() - 1);
+    SuperstepRecord previous = getCount() == 0 ? null : getLastRecord();
     long digest = reports.stream().mapToLong(ShardReport::getDigest).sum();
     job.context.submitWork(
         Scheduler.Lane.COMPUTE,
@@ -126,7 +147,9 @@ final class RecordSequence {
   private void appendRecord(SuperstepRecord record) {
     isMasterCalled = false;
     nextRecord = null;
-    records.add(record);
-    job.proposeCommand(Command.newBuilder().setAppendRecord(record), () -> {});
+    proposedRecords.put(record.getSuperstep(), record);
+    job.proposeCommand(
+        Command.newBuilder().setAppendRecord(record),
+        () -> proposedRecords.remove(record.getSuperstep()));
   }
 }

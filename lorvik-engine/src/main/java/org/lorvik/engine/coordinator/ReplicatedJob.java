@@ -26,9 +26,15 @@ import org.lorvik.engine.proto.WorkerLost;
 /** One job's part of the replicated state, and the events that its changes produce. */
 final class ReplicatedJob {
   private final JobData.Builder data;
+  private final JobHistory history;
 
   ReplicatedJob(JobData data) {
     this.data = data.toBuilder();
+    this.history = new JobHistory(this.data);
+    if (hasEnded()) {
+      // Release 0.1.0 kept the records of ended jobs.
+      history.dropRecordsBefore(history.getRecordCount());
+    }
   }
 
   static ReplicatedJob createJob(long number, String id, Command submission) {
@@ -49,6 +55,10 @@ final class ReplicatedJob {
     return data;
   }
 
+  JobHistory getHistory() {
+    return history;
+  }
+
   JobData takeSnapshot() {
     return data.build();
   }
@@ -62,7 +72,7 @@ final class ReplicatedJob {
 
   /** Returns the superstep of the last committed record, or -1. */
   int getCommittedSuperstep() {
-    return data.getRecordsCount() - 1;
+    return history.getRecordCount() - 1;
   }
 
   /** Returns the superstep of the committed checkpoint, or -1 for the input. */
@@ -89,6 +99,7 @@ final class ReplicatedJob {
       case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
+      case ARCHIVE_RECORDS -> history.dropRecordsBefore(command.getArchiveRecords());
       case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint(), timeMs);
       case COMPLETE_RECOVERY -> completeRecovery(command.getCompleteRecovery(), timeMs);
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
@@ -129,7 +140,12 @@ final class ReplicatedJob {
               .clearPartitionCosts()
               .clearPartitionMemoryBytes());
     }
+    history.dropRecordsBefore(history.getRecordCount());
     changeState(finalState, timeMs);
+  }
+
+  void setEndNumber(long endNumber) {
+    data.setEndNumber(endNumber);
   }
 
   private void changeState(StateChanged state, long timeMs) {
@@ -189,8 +205,9 @@ final class ReplicatedJob {
   }
 
   private void appendRecord(SuperstepRecord record) {
-    if (record.getSuperstep() == data.getRecordsCount()) {
-      data.addRecords(record).putAllSummary(record.getSummaryMap()).clearCrashedShards();
+    if (record.getSuperstep() == history.getRecordCount()) {
+      history.addRecord(record);
+      data.putAllSummary(record.getSummaryMap()).clearCrashedShards();
       addEvent(
           record.getMetrics().getTimeMs(),
           JobEvent.newBuilder().setSuperstepCompleted(record.getMetrics()));
@@ -226,6 +243,6 @@ final class ReplicatedJob {
   }
 
   private void addEvent(long timeMs, JobEvent.Builder event) {
-    data.addEvents(event.setTimeMs(timeMs));
+    history.addEvent(event.setTimeMs(timeMs).build());
   }
 }

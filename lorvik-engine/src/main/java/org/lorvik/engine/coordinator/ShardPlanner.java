@@ -147,7 +147,9 @@ final class ShardPlanner {
   private double predictFixedMillis(RecoveryModel model) {
     int superstep = job.replicated.getCommittedSuperstep();
     double logBytes =
-        superstep < 0 ? 0 : (double) job.data.getRecords(superstep).getMetrics().getLogBytes();
+        superstep < 0
+            ? 0
+            : (double) job.replicated.getHistory().getRecord(superstep).getMetrics().getLogBytes();
     return EPOCH_MILLIS
         + job.speeds.getSuperstepMillis() / 2
         + model.redoSuperstepCount() * logBytes / workers.size() / REPLAY_BYTES_PER_MILLI;

@@ -30,6 +30,8 @@ final class StatusReports {
         .setCheckpointSuperstep(job.getCheckpointSuperstep())
         .putAllSummary(data.getSummaryMap())
         .addAllTopValues(data.getTopValuesList())
+        .setEventTotals(data.getEventTotals())
+        .setIsActive(job.equals(leader.context.state.getActiveJob()))
         .setStageName(stage.getName())
         .setStageTaskCount(stage.getTaskCount())
         .setStageCompletedTaskCount(

@@ -9,6 +9,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.util.List;
@@ -29,7 +30,9 @@ import org.lorvik.client.EventPage;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
+import org.lorvik.engine.coordinator.EventRange;
 import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobStatus;
@@ -39,12 +42,12 @@ import org.lorvik.storage.Storage;
 final class ApiRoutes {
   private static final Pattern PATH = Pattern.compile("/api/v1/(\\w+)(?:/([^/]+)(/\\w+)?)?");
   private static final int MAX_SPEC_BYTES = 256 << 10;
+  private static final int MAX_PAGE_EVENT_COUNT = 10_000;
   private static final int MAX_WAIT_MILLIS = 30_000;
   private static final int LEADER_TIMEOUT_SECONDS = 30;
 
   /** Events and the signal of their successor, read in one step so that no wake-up is missed. */
-  private record EventPoll(
-      List<JobEvent> events, boolean ended, CompletableFuture<Void> nextEvent) {}
+  private record EventPoll(EventRange events, boolean ended, CompletableFuture<Void> nextEvent) {}
 
   private final CoordinatorService service;
   private final Storage storage;
@@ -176,14 +179,28 @@ final class ApiRoutes {
       EventPoll poll =
           readLeader(requests -> readEvents(requests, jobId, firstIndex))
               .orElseThrow(() -> createNotFound("job", jobId));
-      if (poll.ended()
-          || !poll.events().isEmpty()
-          || !awaitSignal(poll.nextEvent(), deadlineNanos)) {
+      List<JobEvent> events = readPage(poll.events());
+      if (poll.ended() || !events.isEmpty() || !awaitSignal(poll.nextEvent(), deadlineNanos)) {
+        int count = Math.min(events.size(), MAX_PAGE_EVENT_COUNT);
+        boolean hasMore = events.size() > count;
         return new EventPage(
-            poll.events().stream().map(EventDocuments::convertEvent).toList(),
-            firstIndex + poll.events().size(),
-            poll.ended());
+            events.stream().limit(count).map(EventDocuments::convertEvent).toList(),
+            firstIndex + count,
+            poll.ended() && !hasMore,
+            hasMore);
       }
+    }
+  }
+
+  /** Returns one page, and the next event if there is one. */
+  private static List<JobEvent> readPage(EventRange events) {
+    try {
+      return events.readEvents(MAX_PAGE_EVENT_COUNT + 1);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read the job's archived events: "
+              + Failures.classifyFailure(exception).getMessage(),
+          exception);
     }
   }
 
@@ -193,7 +210,7 @@ final class ApiRoutes {
         .map(
             job ->
                 new EventPoll(
-                    List.copyOf(requests.getJobEvents(jobId, firstIndex)),
+                    requests.getJobEvents(jobId, firstIndex),
                     StatusDocuments.convertState(job.getState()).isTerminal(),
                     requests.awaitNextEvent()));
   }

@@ -7,7 +7,6 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
-import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -17,24 +16,12 @@ import org.lorvik.engine.proto.WorkerStatus;
 final class PrometheusMetrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-  /** {@code activeJob} has at most one element, and {@code events} are that job's. */
-  record Snapshot(
-      List<JobStatus> jobs,
-      List<JobStatus> activeJob,
-      List<JobEvent> events,
-      List<WorkerStatus> workers) {
+  /** {@code activeJob} has at most one element. */
+  record Snapshot(List<JobStatus> jobs, List<JobStatus> activeJob, List<WorkerStatus> workers) {
     static Snapshot readSnapshot(ClientRequests requests) {
       List<JobStatus> jobs = requests.listJobs();
-      List<JobStatus> activeJob =
-          jobs.stream()
-              .filter(job -> !StatusDocuments.convertState(job.getState()).isTerminal())
-              .limit(1)
-              .toList();
       return new Snapshot(
-          jobs,
-          activeJob,
-          activeJob.isEmpty() ? List.of() : requests.getJobEvents(activeJob.getFirst().getId(), 0),
-          requests.listWorkers());
+          jobs, jobs.stream().filter(JobStatus::getIsActive).toList(), requests.listWorkers());
     }
   }
 
@@ -132,37 +119,26 @@ final class PrometheusMetrics {
     group.addMetric("superstep", "The last completed superstep, or -1.", JobStatus::getSuperstep);
     group.addMetric(
         "checkpoint_superstep", "The last checkpoint, or -1.", JobStatus::getCheckpointSuperstep);
-    List<JobEvent> events = snapshot.events();
     group.addMetric(
         "superstep_seconds_total",
         "The duration of the completed supersteps.",
-        sumEvents(events, event -> event.getSuperstepCompleted().getDurationMs() / 1000));
+        job -> job.getEventTotals().getSuperstepMs() / 1000);
     group.addMetric(
         "network_bytes_total",
         "Bytes that the completed supersteps sent.",
-        sumEvents(events, event -> event.getSuperstepCompleted().getNetworkBytes()));
+        job -> job.getEventTotals().getNetworkBytes());
     group.addMetric(
         "checkpoint_bytes_total",
         "Bytes of the committed checkpoints.",
-        sumEvents(events, event -> event.getCheckpointCommitted().getBytes()));
+        job -> job.getEventTotals().getCheckpointBytes());
     group.addMetric(
         "lost_workers_total",
         "Workers lost during the job.",
-        sumEvents(events, event -> event.hasWorkerLost() ? 1 : 0));
+        job -> job.getEventTotals().getLostWorkerCount());
     group.addMetric(
         "recovery_seconds_total",
         "Reload and redo time of the completed recoveries.",
-        sumEvents(
-            events,
-            event ->
-                (event.getRecoveryCompleted().getReloadMs()
-                        + event.getRecoveryCompleted().getRedoMs())
-                    / 1000));
-  }
-
-  private static ToDoubleFunction<JobStatus> sumEvents(
-      List<JobEvent> events, ToDoubleFunction<JobEvent> value) {
-    return _ -> events.stream().mapToDouble(value).sum();
+        job -> job.getEventTotals().getRecoveryMs() / 1000);
   }
 
   private static String getState(WorkerStatus worker) {

@@ -75,7 +75,8 @@ public final class CoordinatorProcess implements AutoCloseable {
               new CoordinatorConfig(
                   options.storageLocation(),
                   options.heartbeatTimeoutMillis(),
-                  createMasterFactory(options)),
+                  createMasterFactory(options),
+                  CoordinatorConfig.HISTORY_SEGMENT_LENGTH),
               eventThread,
               new Network(log, workers),
               storage);

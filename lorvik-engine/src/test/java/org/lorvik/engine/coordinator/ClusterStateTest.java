@@ -2,12 +2,14 @@ package org.lorvik.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.TextFormat;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CommitCheckpoint;
+import org.lorvik.engine.proto.EventTotals;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.StartEpoch;
 
@@ -26,6 +28,26 @@ class ClusterStateTest {
 
     commitCheckpoint(newEpoch, 10);
     assertThat(getJob().getCheckpointSuperstep()).isEqualTo(10);
+  }
+
+  @Test
+  void convertsSnapshotOfFirstRelease() throws Exception {
+    ClusterSnapshot snapshot =
+        TextFormat.parse(
+            """
+            last_job_number: 1
+            jobs { number: 1 id: "j" state { state: COMPLETED } records {} records { superstep: 1 }
+                   events { worker_lost {} } events { checkpoint_committed { bytes: 7 } } }
+            """,
+            ClusterSnapshot.class);
+
+    ClusterState restored = new ClusterState(new ClusterState(snapshot).takeSnapshot());
+
+    ReplicatedJob job = Objects.requireNonNull(restored.findJob("j"));
+    assertThat(job.getCommittedSuperstep()).isEqualTo(1);
+    assertThat(job.getData().getRecordsList()).isEmpty();
+    assertThat(job.getData().getEventTotals())
+        .isEqualTo(EventTotals.newBuilder().setLostWorkerCount(1).setCheckpointBytes(7).build());
   }
 
   private long startEpoch() {

@@ -17,6 +17,8 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
+import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.coordinator.EventRange;
 import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.process.RuntimeFixtures;
 import org.lorvik.engine.proto.JobEvent;
@@ -152,8 +154,9 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   @Override
-  public List<JobEvent> getJobEvents(String jobId, int firstIndex) {
-    return events.stream().skip(firstIndex).toList();
+  public EventRange getJobEvents(String jobId, int firstIndex) {
+    List<JobEvent> range = events.stream().skip(firstIndex).toList();
+    return maxCount -> range.stream().limit(maxCount).toList();
   }
 
   @Override

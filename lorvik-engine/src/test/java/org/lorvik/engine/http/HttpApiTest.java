@@ -12,12 +12,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
@@ -170,11 +173,33 @@ final class HttpApiTest {
   }
 
   @Test
+  void splitsEventsOfEndedJobIntoPages() throws Exception {
+    coordinators.putJob(TextFormat.parse("id: 'j' state: COMPLETED", JobStatus.class));
+    List<Long> times = LongStream.range(0, 20_000).boxed().toList();
+    times.forEach(time -> coordinators.appendEvent(JobEvent.newBuilder().setTimeMs(time).build()));
+    LorvikClient client = coordinators.createClient(FakeCoordinators.SECRET, Duration.ofMinutes(1));
+
+    assertHasFields(
+        getDocument("/api/v1/jobs/j/events"), "{next_index: 10000, ended: false, has_more: true}");
+    assertHasFields(
+        getDocument("/api/v1/jobs/j/events?from=10000"),
+        "{next_index: 20000, ended: true, has_more: false}");
+    assertThat(
+            client.getEvents("j").stream()
+                .map(event -> event.json().get("time_ms").getAsLong())
+                .toList())
+        .isEqualTo(times);
+  }
+
+  @Test
   void onlyLeaderExportsClusterMetrics() throws Exception {
-    coordinators.putJob(JobStatus.newBuilder().setId("j").setSuperstep(4).build());
-    coordinators.appendEvent(
-        TextFormat.parse("superstep_completed { network_bytes: 5000000000 }", JobEvent.class));
-    coordinators.appendEvent(TextFormat.parse("worker_lost {}", JobEvent.class));
+    coordinators.putJob(
+        TextFormat.parse(
+            """
+            id: "j" superstep: 4 is_active: true
+            event_totals { network_bytes: 5000000000 lost_worker_count: 1 }
+            """,
+            JobStatus.class));
     WorkerStatus.Builder worker = WorkerStatus.newBuilder().setAlive(true);
     worker.getInfoBuilder().setId("a\"b\\\n");
     worker.getMetricsBuilder().setComputeMs(250);

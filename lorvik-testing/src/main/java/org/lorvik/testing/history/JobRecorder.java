@@ -1,5 +1,6 @@
 package org.lorvik.testing.history;
 
+import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.lorvik.client.EventPage;
+import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.LorvikClient;
@@ -89,9 +91,7 @@ public final class JobRecorder implements AutoCloseable {
             .map(JobStatus::id)
             .toList());
     history.addEntry(History.Kind.STATUS, sendWithRetries(() -> client.getJobStatus(jobId)));
-    history.addEntry(
-        History.Kind.EVENT_LOG,
-        sendWithRetries(() -> client.getEventPage(jobId, 0, Duration.ZERO)));
+    history.addEntry(History.Kind.EVENT_LOG, sendWithRetries(this::readEventLog));
     recordOutput();
     return history;
   }
@@ -108,6 +108,12 @@ public final class JobRecorder implements AutoCloseable {
         History.Kind.SUBMISSION,
         new History.Submission(JsonParser.parseString(request.toJson()), id));
     return id;
+  }
+
+  private EventPage readEventLog() throws InterruptedException {
+    List<JsonObject> events = client.getEvents(jobId).stream().map(JobEvent::json).toList();
+    EventPage lastPage = client.getEventPage(jobId, events.size(), Duration.ZERO);
+    return new EventPage(events, lastPage.nextIndex(), lastPage.ended());
   }
 
   private boolean pollStatus() throws InterruptedException {

@@ -82,6 +82,10 @@ final class Cluster {
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
       checkEviction(command.getRemoveWorker());
+    } else if (command.hasArchiveEvents()
+        || command.hasArchiveRecords()
+        || command.hasActivateJob()) {
+      countEvent(command.getTypeCase().name());
     }
     jobs.forEach(job -> job.observeCommand(command));
     faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);

@@ -13,8 +13,10 @@ import org.lorvik.engine.proto.WorkerMessage;
 
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {
+  // Segments are short, so that most jobs archive events, and many redos read archived records.
   static final CoordinatorConfig CONFIG =
-      new CoordinatorConfig("mem:/cluster", 4000, InProcessMaster::new);
+      new CoordinatorConfig(
+          "mem:/cluster", 4000, InProcessMaster::new, /* historySegmentLength= */ 3);
 
   final int host;
   final SimulatedProcess process;

@@ -8,10 +8,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.DeliveryTiming;
 import org.lorvik.engine.proto.JobData;
+import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
@@ -128,6 +130,28 @@ final class ObservedJob {
         checkOutcome();
       }
     }
+  }
+
+  /** Checks that an ended job's events have every superstep once, and its first and last state. */
+  void checkEvents(CoordinatorNode leader) {
+    List<JobEvent> events;
+    try {
+      events = leader.coordinator.getJobEvents(id, 0).readEvents(Integer.MAX_VALUE);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    List<Integer> supersteps =
+        events.stream()
+            .filter(JobEvent::hasSuperstepCompleted)
+            .map(event -> event.getSuperstepCompleted().getSuperstep())
+            .toList();
+    checkThat(
+        supersteps.equals(IntStream.rangeClosed(0, status.getSuperstep()).boxed().toList())
+            && events.getFirst().hasStateChanged()
+            && events.getFirst().getStateChanged().getState() == JobState.QUEUED
+            && events.getLast().getStateChanged().getState() == status.getState(),
+        Invariant.MONOTONIC_PROGRESS,
+        () -> "the job is " + describeStatus() + ", but its events are " + events);
   }
 
   /** Submits until the job is known, so a slow commit or a leader change repeats the submission. */

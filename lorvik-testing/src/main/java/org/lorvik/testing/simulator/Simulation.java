@@ -96,6 +96,13 @@ final class Simulation {
     if (!leak.isEmpty()) {
       throw new Violation(Invariant.NO_LEAK, leak);
     }
+    CoordinatorNode leader;
+    while ((leader = cluster.log.findLeader()) == null) {
+      runEvent();
+    }
+    for (ObservedJob job : cluster.jobs) {
+      job.checkEvents(leader);
+    }
   }
 
   private void runEvent() {
@@ -129,7 +136,7 @@ final class Simulation {
         .filter(
             location ->
                 !location.matches(
-                    "mem:/(input/.*|cluster/[^/]+/nonce|output-\\d/(part-\\d+|_SUCCESS))"))
+                    "mem:/(input/.*|cluster/[^/]+/(nonce|events/.*)|output-\\d/(part-\\d+|_SUCCESS))"))
         .map(location -> "file " + location + " is not deleted")
         .findFirst()
         .orElse("");

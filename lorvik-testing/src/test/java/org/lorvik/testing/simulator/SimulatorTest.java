@@ -27,6 +27,8 @@ class SimulatorTest {
             "COMPLETED",
             "FAILED",
             "CANCELLED",
+            "ARCHIVE_EVENTS",
+            "ARCHIVE_RECORDS",
             "recovery",
             "move",
             "preload on owner",

@@ -1,0 +1,11 @@
+package org.lorvik.engine.coordinator;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.proto.JobEvent;
+
+/** A job's events from some index up to the time of the request. Usable on any thread. */
+public interface EventRange {
+  /** Returns the first {@code maxCount} events. Blocks if they have to be read from storage. */
+  List<JobEvent> readEvents(int maxCount) throws IOException;
+}

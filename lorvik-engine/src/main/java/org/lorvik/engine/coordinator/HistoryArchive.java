@@ -1,0 +1,160 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.HistorySegment;
+import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FileStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the replicated state by moving old events and records to storage, one segment at a time
+ * (journal/job-history.md). A segment leaves the state only after its file is durable.
+ */
+final class HistoryArchive {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryArchive.class);
+  // The last ended jobs keep their recent events, so that their clients do not depend on storage.
+  private static final int RECENT_JOB_COUNT = 8;
+  private static final long RETRY_DELAY_MILLIS = 5000;
+
+  private final LeaderContext context;
+  private boolean isBusy;
+  private long deletedJobCount;
+
+  HistoryArchive(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Records are only for redo, so they are deleted with the job's directory. */
+  static SegmentFiles getRecordFiles(LeaderContext context, JobDataOrBuilder job) {
+    return new SegmentFiles(
+        context.storage,
+        context.getJobLocations(job).jobDirectory() + "/records/from-",
+        context.config.historySegmentLength());
+  }
+
+  EventRange getEvents(ReplicatedJob job, int firstIndex) {
+    SegmentFiles files = getEventFiles(job.getData());
+    int archivedCount = job.getData().getArchivedEventCount();
+    List<JobEvent> recentEvents = job.getHistory().getRecentEvents(firstIndex);
+    return maxCount -> {
+      List<JobEvent> events = new ArrayList<>();
+      while (events.size() < Math.min(maxCount, archivedCount - firstIndex)) {
+        int index = firstIndex + events.size();
+        List<JobEvent> segment = files.readSegment(index).getEventsList();
+        int offset = Objects.checkIndex(index % files.segmentLength(), segment.size());
+        events.addAll(segment.subList(offset, segment.size()));
+      }
+      return Stream.concat(events.stream(), recentEvents.stream()).limit(maxCount).toList();
+    };
+  }
+
+  /** Starts the next write or deletion, unless one is running. */
+  void advanceArchive() {
+    for (ReplicatedJob job : context.state.getJobs()) {
+      if (!isBusy) {
+        archiveNextSegment(job);
+      }
+    }
+    if (!isBusy && deletedJobCount < context.state.getForgottenJobCount()) {
+      deleteForgottenJobs();
+    }
+  }
+
+  private void archiveNextSegment(ReplicatedJob job) {
+    JobDataOrBuilder data = job.getData();
+    int length = context.config.historySegmentLength();
+    boolean isOld =
+        job.hasEnded()
+            && data.getEndNumber() <= context.state.getEndedJobCount() - RECENT_JOB_COUNT;
+    // One segment stays in memory, for the clients that follow the job and for an ordinary redo.
+    if (data.getRecordsCount() >= 2 * length) {
+      int firstIndex = data.getArchivedRecordCount();
+      writeSegment(
+          getRecordFiles(context, data),
+          firstIndex,
+          HistorySegment.newBuilder()
+              .addAllRecords(data.getRecordsList().subList(0, length))
+              .build(),
+          Command.newBuilder().setJobId(data.getId()).setArchiveRecords(firstIndex + length));
+    } else if (data.getEventsCount() >= (isOld ? 1 : 2 * length)) {
+      int firstIndex = data.getArchivedEventCount();
+      int count = Math.min(length, data.getEventsCount());
+      writeSegment(
+          getEventFiles(data),
+          firstIndex,
+          HistorySegment.newBuilder().addAllEvents(data.getEventsList().subList(0, count)).build(),
+          Command.newBuilder().setJobId(data.getId()).setArchiveEvents(firstIndex + count));
+    }
+  }
+
+  private void writeSegment(
+      SegmentFiles files, int firstIndex, HistorySegment segment, Command.Builder command) {
+    runOperation(
+        () -> {
+          files.writeSegment(firstIndex, segment);
+          return true;
+        },
+        () -> context.proposeCommand(command, () -> isBusy = false));
+  }
+
+  private void deleteForgottenJobs() {
+    String directory = getEventDirectory();
+    long forgottenJobCount = context.state.getForgottenJobCount();
+    long lastJobNumber = context.state.getLastJobNumber();
+    Set<Long> retainedNumbers =
+        context.state.getJobs().stream()
+            .map(job -> job.getData().getNumber())
+            .collect(Collectors.toSet());
+    runOperation(
+        () -> {
+          for (FileStatus child : context.storage.listDirectory(directory)) {
+            long number =
+                child.getName().matches("\\d{1,18}")
+                    ? Long.parseLong(child.getName())
+                    : Long.MAX_VALUE;
+            // A deposed leader must not delete the events of jobs that it does not know yet.
+            if (number <= lastJobNumber && !retainedNumbers.contains(number)) {
+              context.storage.deleteRecursively(child.location());
+            }
+          }
+          return true;
+        },
+        () -> {
+          deletedJobCount = forgottenJobCount;
+          isBusy = false;
+        });
+  }
+
+  private void runOperation(Callable<Boolean> work, Runnable onSuccess) {
+    isBusy = true;
+    context.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        work,
+        _ -> onSuccess.run(),
+        throwable -> {
+          LOGGER.warn("cannot archive the jobs' history: {}", throwable.toString());
+          context.scheduleCallback(RETRY_DELAY_MILLIS, () -> isBusy = false);
+        });
+  }
+
+  private SegmentFiles getEventFiles(JobDataOrBuilder job) {
+    return new SegmentFiles(
+        context.storage,
+        getEventDirectory() + "/" + job.getNumber() + "/from-",
+        context.config.historySegmentLength());
+  }
+
+  private String getEventDirectory() {
+    return context.getClusterDirectory() + "/events";
+  }
+}

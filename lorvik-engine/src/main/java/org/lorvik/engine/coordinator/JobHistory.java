@@ -1,0 +1,84 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.lorvik.engine.proto.EventTotals;
+import org.lorvik.engine.proto.JobData;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.RecoveryCompleted;
+import org.lorvik.engine.proto.SuperstepCompleted;
+import org.lorvik.engine.proto.SuperstepRecord;
+
+/**
+ * A job's committed events and superstep records. The replicated state holds only those that {@link
+ * HistoryArchive} has not moved to storage.
+ */
+final class JobHistory {
+  private final JobData.Builder data;
+
+  JobHistory(JobData.Builder data) {
+    this.data = data;
+    if (!data.hasEventTotals()) {
+      // A snapshot of release 0.1.0 has every event, and no totals.
+      data.getEventsList().forEach(this::addToTotals);
+    }
+  }
+
+  int getEventCount() {
+    return data.getArchivedEventCount() + data.getEventsCount();
+  }
+
+  int getRecordCount() {
+    return data.getArchivedRecordCount() + data.getRecordsCount();
+  }
+
+  /** Returns a copy of the events from {@code firstIndex} that are not archived. */
+  List<JobEvent> getRecentEvents(int firstIndex) {
+    int count = data.getEventsCount();
+    int start = Math.clamp(firstIndex - data.getArchivedEventCount(), 0, count);
+    return List.copyOf(data.getEventsList().subList(start, count));
+  }
+
+  /** Returns a record that is not archived. Only the last one is certain to have its summary. */
+  SuperstepRecord getRecord(int superstep) {
+    return data.getRecords(superstep - data.getArchivedRecordCount());
+  }
+
+  void addEvent(JobEvent event) {
+    data.addEvents(event);
+    addToTotals(event);
+  }
+
+  void addRecord(SuperstepRecord record) {
+    int lastIndex = data.getRecordsCount() - 1;
+    if (lastIndex >= 0) {
+      data.setRecords(lastIndex, data.getRecords(lastIndex).toBuilder().clearSummary());
+    }
+    data.addRecords(record);
+  }
+
+  void dropEventsBefore(int index) {
+    List<JobEvent> keptEvents = getRecentEvents(index);
+    data.setArchivedEventCount(index).clearEvents().addAllEvents(keptEvents);
+  }
+
+  void dropRecordsBefore(int superstep) {
+    List<SuperstepRecord> keptRecords =
+        IntStream.range(superstep, getRecordCount()).mapToObj(this::getRecord).toList();
+    data.setArchivedRecordCount(superstep).clearRecords().addAllRecords(keptRecords);
+  }
+
+  private void addToTotals(JobEvent event) {
+    EventTotals totals = data.getEventTotals();
+    SuperstepCompleted superstep = event.getSuperstepCompleted();
+    RecoveryCompleted recovery = event.getRecoveryCompleted();
+    data.setEventTotals(
+        EventTotals.newBuilder()
+            .setSuperstepMs(totals.getSuperstepMs() + superstep.getDurationMs())
+            .setNetworkBytes(totals.getNetworkBytes() + superstep.getNetworkBytes())
+            .setCheckpointBytes(
+                totals.getCheckpointBytes() + event.getCheckpointCommitted().getBytes())
+            .setLostWorkerCount(totals.getLostWorkerCount() + (event.hasWorkerLost() ? 1 : 0))
+            .setRecoveryMs(totals.getRecoveryMs() + recovery.getReloadMs() + recovery.getRedoMs()));
+  }
+}
