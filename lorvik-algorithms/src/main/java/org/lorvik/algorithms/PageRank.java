@@ -124,8 +124,14 @@ public final class PageRank implements VertexProgram {
     }
     if (sum != 0 && (sum < MIN_TOTAL_WEIGHT || sum > MAX_TOTAL_WEIGHT)) {
       throw new IllegalArgumentException(
-          "the out-edge weights of vertex %d must sum to 0 or to between %s and %s, but sum to %s"
-              .formatted(vertex.getId(), MIN_TOTAL_WEIGHT, MAX_TOTAL_WEIGHT, sum));
+          "the out-edge weights of vertex %s must sum to 0 or to between %s and %s, but sum to %s"
+              .formatted(
+                  vertex.hasUnsignedIds()
+                      ? Long.toUnsignedString(vertex.getId() ^ Long.MIN_VALUE)
+                      : Long.toString(vertex.getId()),
+                  MIN_TOTAL_WEIGHT,
+                  MAX_TOTAL_WEIGHT,
+                  sum));
     }
     return sum;
   }

@@ -5,8 +5,19 @@ import java.util.random.RandomGenerator;
 
 /** The current vertex. The engine reuses this object, so it is valid only during one call. */
 public interface Vertex extends SuperstepContext {
-  /** Returns the id in the input or, if that is a string, the number that the import gave it. */
+  /**
+   * Returns a number whose signed order is the order of the input's ids: a signed id itself, an
+   * unsigned id minus 2^63, or the number that the import gave to a string.
+   */
   long getId();
+
+  /**
+   * Returns whether the graph has an id of 2^63 or more. Then {@code id ^ Long.MIN_VALUE} converts
+   * between an id of this API and the 64 bits of the input's id.
+   */
+  default boolean hasUnsignedIds() {
+    return false;
+  }
 
   int getOutDegree();
 

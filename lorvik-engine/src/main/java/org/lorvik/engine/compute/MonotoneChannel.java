@@ -96,10 +96,10 @@ public final class MonotoneChannel {
       long limitBits) {
     long id = NativeMemory.getLong(topology.getVertices().getIdsAddress(), vertex);
     return new JobFailedException(
-        "the program is not deterministic: in superstep %d, vertex %d has the value %s in the property of monotone channel '%s', which must not be %s than %s, %s"
+        "the program is not deterministic: in superstep %d, vertex %s has the value %s in the property of monotone channel '%s', which must not be %s than %s, %s"
             .formatted(
                 superstep,
-                id,
+                topology.formatId(id),
                 formatValue(bits),
                 spec.name(),
                 maxMask == 0 ? "larger" : "smaller",

@@ -104,7 +104,10 @@ public final class PartitionRunner implements AutoCloseable {
       throw exception;
     } catch (Throwable throwable) {
       throw ProgramClass.describeFailure(
-          "computeVertex for vertex " + cursor.getId() + " in superstep " + cursor.getSuperstep(),
+          "computeVertex for vertex "
+              + partition.getTopology().formatId(cursor.getId())
+              + " in superstep "
+              + cursor.getSuperstep(),
           throwable);
     }
   }

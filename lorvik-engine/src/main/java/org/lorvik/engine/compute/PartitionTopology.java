@@ -122,7 +122,12 @@ public final class PartitionTopology implements AutoCloseable {
         high = middle;
       }
     }
-    throw new JobFailedException("a message was sent to vertex " + id + ", which does not exist");
+    throw new JobFailedException(
+        "a message was sent to vertex " + formatId(id) + ", which does not exist");
+  }
+
+  String formatId(long id) {
+    return graph.formatIntegerId(id);
   }
 
   /** Returns the OUT or IN edges, which are read from storage on first use. */

@@ -38,6 +38,7 @@ import org.lorvik.engine.proto.SuperstepRecord;
 final class VertexCursor extends SuperstepValues implements Vertex {
   private final PartitionTopology topology;
   private final long ids;
+  private final boolean hasUnsignedIds;
   private final long outDegrees;
   private final long activeBits;
   private final long[] properties;
@@ -67,6 +68,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     super(schema, graph.getVertexCount(), graph.getEdgeCount(), previous);
     this.topology = partition.getTopology();
     this.ids = topology.getVertices().getIdsAddress();
+    this.hasUnsignedIds = graph.getProperties().getUnsignedIds();
     this.outDegrees = topology.getVertices().getOutDegreesAddress();
     this.activeBits = partition.getActiveBitsAddress();
     this.properties = new long[schema.getPropertyCount()];
@@ -104,6 +106,11 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   @Override
   public long getId() {
     return NativeMemory.getLong(ids, vertex);
+  }
+
+  @Override
+  public boolean hasUnsignedIds() {
+    return hasUnsignedIds;
   }
 
   @Override

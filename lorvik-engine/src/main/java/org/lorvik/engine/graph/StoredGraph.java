@@ -122,7 +122,24 @@ public final class StoredGraph {
   }
 
   public IdType getIdType() {
+    if (properties.getUnsignedIds()) {
+      return IdType.UNSIGNED;
+    }
     return dictionary == null ? IdType.INTEGER : IdType.STRING;
+  }
+
+  /** Returns an integer id as the input spells it, or the number of a string id. */
+  public String formatIntegerId(long id) {
+    return properties.getUnsignedIds()
+        ? Long.toUnsignedString(id ^ Long.MIN_VALUE)
+        : Long.toString(id);
+  }
+
+  /** Reverses {@link #formatIntegerId}, or throws {@link NumberFormatException}. */
+  public long parseIntegerId(String text) {
+    return properties.getUnsignedIds()
+        ? Long.parseUnsignedLong(text) ^ Long.MIN_VALUE
+        : Long.parseLong(text);
   }
 
   public int getPartitionCount() {

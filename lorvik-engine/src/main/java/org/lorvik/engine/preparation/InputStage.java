@@ -9,9 +9,13 @@ import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.input.GraphInput;
+import org.lorvik.formats.input.IntegerIds;
+import org.lorvik.formats.input.UnsignedIdException;
 
 /**
  * Parses, generates or numbers the edges. If the ids are small, it shuffles (source id, target id)
@@ -45,25 +49,44 @@ final class InputStage implements PreparationStage {
       } else if (hasStringIds) {
         NumberedEdges.readChunks(task, sink);
       } else {
+        EdgeSink idSink =
+            task.getState().getManifest().getProperties().getUnsignedIds()
+                ? new UnsignedIdSink(sink)
+                : sink;
         InputSplits.readSplits(
-            task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
+            task, split -> GraphInput.readSplit(task.getStorage(), split, idSink), result);
       }
       sink.finishInput();
       sampler.finishSamples(result);
       return result.addAllEdgeRuns(edges.finishRuns()).addAllIdRuns(ids.finishRuns()).build();
     } catch (ShuffleSink.LargeIdException _) {
       return PreparationResult.newBuilder().setHasLargeId(true).build();
+    } catch (UnsignedIdException exception) {
+      return PreparationResult.newBuilder().addUnsignedIdMessages(exception.getMessage()).build();
     }
   }
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
+    if (results.getUnsignedIdMessagesCount() > 0) {
+      return planUnsignedInput(planner.getState(), results.getUnsignedIdMessages(0));
+    }
     if (results.getHasLargeId()) {
       return new NextStep.RunStage(planner.getState().toBuilder().clearSmallIdLimit());
     }
     InputSplits.checkDeclaredCounts(results);
     return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
+  }
+
+  /** Repeats this stage with unsigned ids in every split. */
+  private static NextStep planUnsignedInput(PreparationState previous, String unsignedIdMessage) {
+    PreparationState.Builder state = previous.toBuilder().clearSmallIdLimit();
+    state.getManifestBuilder().getPropertiesBuilder().setUnsignedIds(true);
+    for (PreparationSplit.Builder split : state.getSplitsBuilderList()) {
+      split.setFormat(IntegerIds.selectUnsignedIds(split.getFormat(), unsignedIdMessage));
+    }
+    return new NextStep.RunStage(state);
   }
 
   /** Chooses the partition bounds from the samples in {@code results}, and plans {@code phase}. */

@@ -99,7 +99,7 @@ final class LayoutPlanner {
   private OptionalLong findIntegerId(String text) throws IOException {
     long id;
     try {
-      id = Long.parseLong(text.strip());
+      id = graph.parseIntegerId(text.strip());
     } catch (NumberFormatException _) {
       return OptionalLong.empty();
     }

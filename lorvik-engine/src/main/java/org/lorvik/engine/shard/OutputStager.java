@@ -181,6 +181,9 @@ final class OutputStager {
   }
 
   private ResultColumn createIdColumn(List<MemorySegment> ids) {
+    if (context.graph.getProperties().getUnsignedIds()) {
+      return new ResultColumn.UnsignedLongs(ids);
+    }
     StringDictionary dictionary = context.graph.getDictionary();
     return dictionary == null
         ? new ResultColumn.Longs(ids)

@@ -7,6 +7,8 @@ import org.lorvik.formats.EdgeSink;
 public enum IdType {
   /** Signed 64-bit integers, read through an {@link EdgeSink}. */
   INTEGER,
+  /** Unsigned 64-bit integers. Their splits are INTEGER; see {@link UnsignedIdException}. */
+  UNSIGNED,
   /** UTF-8 text, read through a {@link StringEdgeSink}. */
   STRING;
 

@@ -1,7 +1,7 @@
 package org.lorvik.formats.input;
 
 /** Input that a retry cannot read either. The message names the file, line number and cause. */
-public final class InvalidInputException extends RuntimeException {
+public class InvalidInputException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public InvalidInputException(String message) {

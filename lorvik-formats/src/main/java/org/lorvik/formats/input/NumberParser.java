@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * Parses ids and weights in a {@link LineBuffer}, eight digits at a time and without allocating.
@@ -14,16 +15,21 @@ final class NumberParser {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
   private static final long ZERO_DIGITS = 0x3030303030303030L;
+  private static final Pattern GROUPED_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
 
   private final LineBuffer lines;
+  private final IntegerIds integerIds;
   private final boolean hasDecimalComma;
+  private final boolean hasDecimalPoint;
 
   /** Locales that separate fields with semicolons write 1234 as 1.234. */
   private final boolean mayGroupWithPoints;
 
   NumberParser(LineBuffer lines, InputOptions options, char delimiter) {
     this.lines = lines;
+    this.integerIds = new IntegerIds(options);
     this.hasDecimalComma = options.getValue("decimal_separator").equals(",");
+    this.hasDecimalPoint = options.getValue("decimal_separator").equals(".");
     this.mayGroupWithPoints = delimiter == ';' && !options.hasValue("decimal_separator");
   }
 
@@ -54,34 +60,53 @@ final class NumberParser {
     return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
   }
 
-  /** Parses a signed 64-bit integer, which may end in ".0", as data frames write it. */
+  /** Parses an id as {@link IntegerIds#parseText} does. */
   long parseId(int start, int end) throws IOException {
-    byte[] bytes = lines.bytes;
+    try {
+      return convertId(lines.bytes, start, end);
+    } catch (InvalidValueException exception) {
+      // Every split of an input with unsigned ids reports one.
+      throw exception.isUnsignedId
+          ? exception.addPosition(lines.describeLineCheaply())
+          : lines.createError(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** Allocates nothing for a 64-bit integer, which may end in ".0", as data frames write it. */
+  private long convertId(byte[] bytes, int start, int end) {
     boolean isNegative = bytes[start] == '-';
     int index = isNegative || bytes[start] == '+' ? start + 1 : start;
     int digitsEnd =
         end - index > 2 && bytes[end - 2] == '.' && bytes[end - 1] == '0' ? end - 2 : end;
-    long negatedValue = 0;
-    try {
-      do {
-        int count = Math.min(8, digitsEnd - index);
-        if (count == 0 || countWordDigits(bytes, index) < count) {
-          throw createIdError(start, end, "is not an integer");
-        }
-        negatedValue = Math.multiplyExact(negatedValue, POWERS_OF_TEN[count]);
-        negatedValue = Math.subtractExact(negatedValue, convertWord(bytes, index, count));
-        index += count;
-      } while (index < digitsEnd);
-      return isNegative ? negatedValue : Math.negateExact(negatedValue);
-    } catch (ArithmeticException exception) {
-      throw createIdError(start, end, "is outside the signed 64-bit range");
+    long magnitude = 0;
+    do {
+      int count = Math.min(8, digitsEnd - index);
+      if (count == 0
+          || countWordDigits(bytes, index) < count
+          || Math.unsignedMultiplyHigh(magnitude, POWERS_OF_TEN[count]) != 0) {
+        return convertOtherId(start, end);
+      }
+      long lowDigits = convertWord(bytes, index, count);
+      magnitude = magnitude * POWERS_OF_TEN[count] + lowDigits;
+      if (Long.compareUnsigned(magnitude, lowDigits) < 0) {
+        return convertOtherId(start, end);
+      }
+      index += count;
+    } while (index < digitsEnd);
+    if (isNegative) {
+      return -magnitude > 0 ? convertOtherId(start, end) : integerIds.checkRange(-magnitude, false);
     }
+    return integerIds.checkRange(magnitude, true);
   }
 
-  private InvalidInputException createIdError(int start, int end, String cause) throws IOException {
-    return lines.createError(
-        "id '%s' %s; if the ids are text, set the option id_type=string"
-            .formatted(getExcerpt(start, end), cause));
+  private long convertOtherId(int start, int end) {
+    String text = new String(lines.bytes, start, end - start, UTF_8);
+    if (!hasDecimalPoint && GROUPED_NUMBER.matcher(text).matches()) {
+      throw new InvalidValueException(
+          "id '%s' is not a plain integer, and its point may mark decimals or thousands; set the option decimal_separator=. or remove the thousands separators"
+              .formatted(text));
+    }
+    return integerIds.parseText(hasDecimalComma ? text.replace(',', '.') : text);
   }
 
   double parseWeight(int start, int end) throws IOException {
@@ -89,7 +114,7 @@ final class NumberParser {
     if (mayGroupWithPoints
         && end - start > 4
         && bytes[end - 4] == '.'
-        && getExcerpt(start, end).matches("[-+]?[1-9]\\d{0,2}\\.\\d{3}")) {
+        && GROUPED_NUMBER.matcher(getExcerpt(start, end)).matches()) {
       throw lines.createError(
           "the point in weight '%s' may mark decimals or thousands; set the option decimal_separator=. or remove the thousands separators"
               .formatted(getExcerpt(start, end)));

@@ -19,6 +19,7 @@ final class ParquetColumn {
   private final ColumnSchema schema;
   private final PhysicalType type;
   private final boolean isUnsigned;
+  private final IntegerIds integerIds;
   private final StringId stringId = new StringId();
   private Validity validity = Validity.NO_NULLS;
   private int[] ints = new int[0];
@@ -29,7 +30,8 @@ final class ParquetColumn {
   private int[] starts = new int[0];
   private int[] ends = new int[0];
 
-  ParquetColumn(ColumnReader reader) {
+  ParquetColumn(ColumnReader reader, IntegerIds integerIds) {
+    this.integerIds = integerIds;
     this.reader = reader;
     this.schema = reader.getColumnSchema();
     this.type = schema.type();
@@ -74,22 +76,9 @@ final class ParquetColumn {
   }
 
   long getId(int row) {
-    if (type == PhysicalType.BYTE_ARRAY) {
-      String text = getStringId(row).toString();
-      try {
-        return Long.parseLong(text);
-      } catch (NumberFormatException exception) {
-        throw new InvalidValueException("id '" + text + "' is not a signed 64-bit integer");
-      }
-    }
-    long id = getInteger(row);
-    if (isUnsigned && id < 0) {
-      throw new InvalidValueException(
-          "id "
-              + Long.toUnsignedString(id)
-              + " is outside the signed 64-bit range; set the option id_type=string");
-    }
-    return id;
+    return type == PhysicalType.BYTE_ARRAY
+        ? integerIds.parseText(getStringId(row).toString())
+        : integerIds.checkRange(getInteger(row), isUnsigned);
   }
 
   StringId getStringId(int row) {
@@ -130,14 +119,5 @@ final class ParquetColumn {
       return longs[row];
     }
     return isUnsigned ? Integer.toUnsignedLong(ints[row]) : ints[row];
-  }
-
-  /** A cause to which the reader adds the file and the row. */
-  static final class InvalidValueException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    InvalidValueException(String message) {
-      super(message);
-    }
   }
 }

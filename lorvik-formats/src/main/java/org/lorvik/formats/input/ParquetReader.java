@@ -91,12 +91,13 @@ final class ParquetReader implements Closeable {
                     .build())) {
       ParquetColumn[] values =
           names.stream()
-              .map(name -> new ParquetColumn(batches.getColumnReader(name)))
+              .map(
+                  name ->
+                      new ParquetColumn(
+                          batches.getColumnReader(name), new IntegerIds(file.options)))
               .toArray(ParquetColumn[]::new);
       String rowFormat =
-          startOffset == 0
-              ? "%s, row %d: %s"
-              : "%s, row %d of the split at byte offset " + startOffset + ": %s";
+          startOffset == 0 ? "%s, row %d" : "%s, row %d of the split at byte offset " + startOffset;
       for (long firstRow = 1;
           callLibrary(batches::nextBatch);
           firstRow += batches.getRecordCount()) {
@@ -119,7 +120,7 @@ final class ParquetReader implements Closeable {
           weight = values[2].getWeight(row);
           if (output.isFirstInvalidWeight(weight)) {
             output.invalidWeightMessage =
-                rowFormat.formatted(file.location, firstRow + row, "the weight is " + weight);
+                rowFormat.formatted(file.location, firstRow + row) + ": the weight is " + weight;
           }
         }
         if (values.length == 1 && hasStringIds) {
@@ -134,9 +135,8 @@ final class ParquetReader implements Closeable {
           output.getSink().addEdge(values[0].getId(row), values[1].getId(row), weight);
         }
       }
-    } catch (ParquetColumn.InvalidValueException exception) {
-      throw new InvalidInputException(
-          rowFormat.formatted(file.location, firstRow + row, exception.getMessage()), exception);
+    } catch (InvalidValueException exception) {
+      throw exception.addPosition(rowFormat.formatted(file.location, firstRow + row));
     }
   }
 

@@ -57,6 +57,9 @@ final class ParquetResultWriter implements OutputFile {
     RepetitionType required = RepetitionType.REQUIRED;
     return switch (column) {
       case ResultColumn.Longs _ -> schema.addColumn(name, PhysicalType.INT64, required);
+      case ResultColumn.UnsignedLongs _ ->
+          schema.addColumn(
+              name, PhysicalType.INT64, required, new LogicalType.IntType(Long.SIZE, false));
       case ResultColumn.Doubles _ -> schema.addColumn(name, PhysicalType.DOUBLE, required);
       case ResultColumn.Strings _ ->
           schema.addColumn(name, PhysicalType.BYTE_ARRAY, required, new LogicalType.StringType());

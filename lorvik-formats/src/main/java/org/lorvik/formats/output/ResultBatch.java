@@ -19,6 +19,7 @@ final class ResultBatch {
 
   final long[] values;
   final boolean isDouble;
+  final boolean isUnsigned;
   final byte @Nullable [][] strings;
 
   private ResultBatch(ResultColumn column, int segmentIndex, long offset) throws IOException {
@@ -26,6 +27,10 @@ final class ResultBatch {
     values =
         segment.asSlice(offset, Math.min(MAX_BYTES, segment.byteSize() - offset)).toArray(VALUE);
     isDouble = column instanceof ResultColumn.Doubles;
+    isUnsigned = column instanceof ResultColumn.UnsignedLongs;
+    for (int row = 0; isUnsigned && row < values.length; row++) {
+      values[row] ^= Long.MIN_VALUE;
+    }
     strings =
         column instanceof ResultColumn.Strings text ? text.decoder().readStrings(values) : null;
   }

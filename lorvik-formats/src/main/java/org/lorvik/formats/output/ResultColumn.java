@@ -13,6 +13,9 @@ public sealed interface ResultColumn {
   /** Signed integers. */
   record Longs(List<MemorySegment> segments) implements ResultColumn {}
 
+  /** Unsigned integers, each stored as its value minus 2^63. */
+  record UnsignedLongs(List<MemorySegment> segments) implements ResultColumn {}
+
   /** IEEE 754 doubles. */
   record Doubles(List<MemorySegment> segments) implements ResultColumn {}
 
@@ -28,6 +31,7 @@ public sealed interface ResultColumn {
   default String formatValue(long bits) throws IOException {
     return switch (this) {
       case Longs _ -> Long.toString(bits);
+      case UnsignedLongs _ -> Long.toUnsignedString(bits ^ Long.MIN_VALUE);
       case Doubles _ -> Double.toString(Double.longBitsToDouble(bits));
       case Strings strings ->
           new String(strings.decoder().readStrings(new long[] {bits})[0], UTF_8);

@@ -51,6 +51,8 @@ public final class ResultWriter {
       text.appendBytes(quoteIfNeeded(batch.strings[row], format));
     } else if (batch.isDouble) {
       text.appendDouble(Double.longBitsToDouble(batch.values[row]));
+    } else if (batch.isUnsigned) {
+      text.appendUnsigned(batch.values[row]);
     } else {
       text.appendLong(batch.values[row]);
     }

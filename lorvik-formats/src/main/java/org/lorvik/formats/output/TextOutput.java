@@ -39,11 +39,19 @@ final class TextOutput {
   void appendLong(long value) {
     if (value >= 0) {
       appendNonNegative(value);
-    } else if (value == Long.MIN_VALUE) {
-      appendAscii(Long.toString(value));
     } else {
       appendCharacter('-');
-      appendNonNegative(-value);
+      appendUnsigned(-value);
+    }
+  }
+
+  void appendUnsigned(long value) {
+    if (value >= 0) {
+      appendNonNegative(value);
+    } else {
+      long quotient = (value >>> 1) / (EIGHT_DIGIT_LIMIT / 2);
+      appendNonNegative(quotient);
+      appendEightDigits(value - quotient * EIGHT_DIGIT_LIMIT);
     }
   }
 
@@ -55,9 +63,13 @@ final class TextOutput {
       size += 8 - zeroCount;
     } else {
       appendNonNegative(value / EIGHT_DIGIT_LIMIT);
-      LONGS.set(buffer, size, splitDigits(value % EIGHT_DIGIT_LIMIT) | ZERO_DIGITS);
-      size += 8;
+      appendEightDigits(value % EIGHT_DIGIT_LIMIT);
     }
+  }
+
+  private void appendEightDigits(long value) {
+    LONGS.set(buffer, size, splitDigits(value) | ZERO_DIGITS);
+    size += 8;
   }
 
   /** Returns 8 decimal digits, one per byte, with the most significant in the lowest byte. */

@@ -108,7 +108,7 @@ class TextFormatsTest {
           """
           1 2//3 12x ! '' ! line 3: id '12x' is not an integer
           12x 1/2 3 ! '' ! line 1: id '12x' is not an integer
-          1 2/9223372036854775808 1 ! '' ! line 2: id '9223372036854775808' is outside
+          1 2/18446744073709551616 1 ! '' ! line 2: id '18446744073709551616' is outside
           1 2/1 -9223372036854775809 ! '' ! line 2: id '-9223372036854775809' is outside
           1 2/- 1 ! '' ! line 2: id '-' is not
           1 2/1.000 1 ! '' ! line 2: id '1.000' is not

@@ -69,6 +69,30 @@ final class InputAndOutputTest {
   }
 
   @Test
+  void ordersAndSpellsUnsignedIds() throws Exception {
+    String middleId = "9223372036854775808";
+    String maxId = "18446744073709551615";
+    Path input = Files.createDirectory(directory.resolve("edges"));
+    Path smallIds = Files.writeString(input.resolve("a"), "0 1\n");
+    Files.writeString(input.resolve("b"), maxId + " " + middleId + "\n" + maxId + " 7\n");
+    Path graph = directory.resolve("graph");
+    cluster.runOnCluster("import", "--input", input, "--output", graph, "--partitions", 3);
+
+    JobStatus status = runJob(graph, "wcc", "--top", 2);
+    assertThat(status.summary()).containsEntry("id_type", "unsigned");
+    assertThat(status.top())
+        .containsExactly(new JobStatus.Row("7", "7"), new JobStatus.Row(middleId, "7"));
+    assertThat(readLines())
+        .containsExactly("0\t0", "1\t0", "7\t7", middleId + "\t7", maxId + "\t7");
+    runJob(graph, "cdlp", "--iterations", 1);
+    assertThat(readLines()).endsWith(middleId + "\t" + maxId, maxId + "\t7");
+
+    Path vertices = Files.writeString(directory.resolve("vertices"), "0\n" + maxId + "\n");
+    runJob(smallIds, "bfs", "--vertex-file", vertices, "--source", "0," + maxId);
+    assertThat(readLines()).containsExactly("0\t0", "1\t1", maxId + "\t0");
+  }
+
+  @Test
   void restoresStringIdsAndLabels() throws Exception {
     Path input =
         Files.writeString(

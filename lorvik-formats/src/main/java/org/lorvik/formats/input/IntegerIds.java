@@ -1,0 +1,122 @@
+package org.lorvik.formats.input;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Converts numbers to 64-bit ids, which are either all signed or all unsigned in one input. A sink
+ * receives the 64 bits of an unsigned id. Conversions throw {@link InvalidValueException}.
+ */
+public final class IntegerIds {
+  private static final String UNSIGNED_ID_OPTION = "first_unsigned_id";
+  private static final String STRING_ADVICE =
+      "; if the ids are text, set the option id_type=string";
+  private static final int MAX_TEXT_LENGTH = 60;
+
+  /** An exponent needs a sign or a fraction, since 12e3 is more likely a hexadecimal id. */
+  private static final Pattern NUMBER =
+      Pattern.compile(
+          "([-+]?\\d+)(?:\\.0)?|[-+]?\\d+(?:\\.\\d+|(?=.[-+]))(?:[eE]([-+]?)\\d{1,3})?");
+
+  /** The message of the {@link UnsignedIdException}, or empty if the ids are signed. */
+  private final String unsignedIdMessage;
+
+  IntegerIds(InputOptions options) {
+    unsignedIdMessage = options.getValue(UNSIGNED_ID_OPTION);
+  }
+
+  /**
+   * Returns an {@link InputSplit#format} that accepts ids up to 2^64 - 1 and refuses negative ones.
+   *
+   * @param unsignedIdMessage the message of an {@link UnsignedIdException} from the same input
+   */
+  public static String selectUnsignedIds(String format, String unsignedIdMessage) {
+    InputOptions options = InputOptions.decodeText(format);
+    if (options.getValue("bipartite").equals("negate")) {
+      throw new InvalidInputException(
+          unsignedIdMessage + ", but the option bipartite=negate requires signed ids");
+    }
+    return options.withValue(UNSIGNED_ID_OPTION, unsignedIdMessage).encodeText();
+  }
+
+  /** Returns {@code bits}, a signed or an unsigned number, if it is in the input's id range. */
+  long checkRange(long bits, boolean isUnsigned) {
+    if (isUnsigned == unsignedIdMessage.isEmpty() && bits < 0) {
+      throw createRangeError(bits, isUnsigned);
+    }
+    return bits;
+  }
+
+  private InvalidValueException createRangeError(long bits, boolean isUnsigned) {
+    return isUnsigned
+        ? new InvalidValueException("id " + Long.toUnsignedString(bits) + " is at least 2^63", true)
+        : new InvalidValueException(
+            "id %d is negative, but the input also has unsigned ids (%s); write all ids as signed or all as unsigned 64-bit integers"
+                .formatted(bits, unsignedIdMessage));
+  }
+
+  /** Parses an integer, or a whole number below 2^53 in floating-point notation. */
+  long parseText(String text) {
+    Matcher number = NUMBER.matcher(text);
+    if (text.length() > MAX_TEXT_LENGTH || !number.matches()) {
+      throw createError(text, "is not an integer" + STRING_ADVICE);
+    }
+    if (number.group(1) != null) {
+      return convertInteger(new BigInteger(number.group(1)));
+    }
+    BigDecimal value = new BigDecimal(text);
+    BigInteger integer = requireInteger(value, text);
+    if (integer.abs().bitLength() > Double.PRECISION) {
+      throw createPrecisionError(text, Double.PRECISION);
+    }
+    // Spreadsheets, awk and printf round 1234567 to 1.23457e+06. Java's 1.23457E7 is exact.
+    if (value.scale() < 0
+        && "+".equals(number.group(2))
+        && value.stripTrailingZeros().precision() >= 6) {
+      throw createError(
+          text, "omits its last digits and may be rounded; export the ids as integers");
+    }
+    return checkRange(integer.longValue(), false);
+  }
+
+  /** Converts a floating-point number that was stored with {@code precision} significand bits. */
+  long convertDouble(double value, int precision) {
+    if (value != Math.rint(value) || Double.isInfinite(value)) {
+      throw createError(Double.toString(value), "is not an integer");
+    }
+    if (Math.abs(value) >= (double) (1L << precision)) {
+      throw createPrecisionError(Double.toString(value), precision);
+    }
+    return checkRange((long) value, false);
+  }
+
+  long convertInteger(BigInteger value) {
+    boolean isUnsigned = value.signum() >= 0;
+    if (value.bitLength() > (isUnsigned ? Long.SIZE : Long.SIZE - 1)) {
+      throw createError(value.toString(), "is outside the 64-bit range" + STRING_ADVICE);
+    }
+    return checkRange(value.longValue(), isUnsigned);
+  }
+
+  static BigInteger requireInteger(BigDecimal value, String text) {
+    try {
+      return value.toBigIntegerExact();
+    } catch (ArithmeticException _) {
+      throw createError(text, "is not an integer" + STRING_ADVICE);
+    }
+  }
+
+  private static InvalidValueException createPrecisionError(String text, int precision) {
+    return createError(
+        text,
+        "is a floating-point number of magnitude 2^%d or more and may be rounded; export the ids as integers"
+            .formatted(precision));
+  }
+
+  private static InvalidValueException createError(String text, String cause) {
+    String excerpt = text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH));
+    return new InvalidValueException("id '" + excerpt.replaceAll("\\p{Cntrl}", "?") + "' " + cause);
+  }
+}
