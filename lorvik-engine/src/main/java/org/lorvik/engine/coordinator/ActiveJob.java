@@ -21,14 +21,10 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
 
-/** The leader's handle on the running job, which the drivers of its phases share. */
+/** The leader's handle on a started job, which the drivers of its phases share. */
 final class ActiveJob {
-  /** The same for a worker's next incarnation, unless that has another memory limit. */
-  private record WorkerSize(String id, long memoryBytes) {
-    WorkerSize(WorkerInfo worker) {
-      this(worker.getId(), worker.getMemoryBytes());
-    }
-  }
+  /** The same for a worker's next incarnation, unless that has more or less memory for the job. */
+  private record WorkerSize(String id, long memoryBytes) {}
 
   final LeaderContext context;
   final Membership membership;
@@ -41,6 +37,7 @@ final class ActiveJob {
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
   private StateChanged proposedState;
   private boolean isOutcomeProposed;
+  private long memoryShortageVersion = -1;
 
   ActiveJob(LeaderContext context, Membership membership, ReplicatedJob replicated) {
     this.context = context;
@@ -77,13 +74,47 @@ final class ActiveJob {
   /** Returns the estimated size of the partitions that {@code worker} may own. */
   long getMemoryLimit(WorkerInfo worker) {
     return memoryLimits.getOrDefault(
-        new WorkerSize(worker), MemoryReserve.getPartitionBytes(worker.getMemoryBytes()));
+        getWorkerSize(worker), MemoryReserve.getPartitionBytes(getAvailableBytes(worker)));
+  }
+
+  /** Returns the worker's memory less the partitions of other jobs and their reserve. */
+  long getAvailableBytes(WorkerInfo worker) {
+    return worker.getMemoryBytes() - MemoryReserve.getRequiredBytes(getOtherJobsBytes(worker), 0);
+  }
+
+  /** Returns the size of the other jobs' partitions on {@code worker}. */
+  long getOtherJobsBytes(WorkerInfo worker) {
+    return context.state.getStartedJobs().stream()
+        .filter(other -> !other.equals(replicated))
+        .mapToLong(other -> other.getMemoryBytesOn(worker.getIncarnation()))
+        .sum();
+  }
+
+  long getOtherJobsBytes() {
+    return membership.getLiveWorkers().stream().mapToLong(this::getOtherJobsBytes).sum();
+  }
+
+  /** Pauses the job. It lacks memory until the workers or the partitions on them change. */
+  void pauseForMemory(String reason) {
+    memoryShortageVersion = getCapacityVersion();
+    long otherBytes = getOtherJobsBytes();
+    proposeState(
+        JobState.PAUSED,
+        otherBytes == 0 ? reason : reason + "; other paused jobs hold " + otherBytes + " bytes");
+  }
+
+  boolean lacksMemory() {
+    return memoryShortageVersion == getCapacityVersion();
+  }
+
+  boolean isActive() {
+    return replicated.equals(context.state.getActiveJob());
   }
 
   /** Records that the worker's partitions did not fit, although their estimate did. */
   void lowerMemoryLimit(WorkerInfo worker) {
-    long ownedBytes = getMemoryBytes(replicated.getShardsOf(worker.getIncarnation()));
-    memoryLimits.put(new WorkerSize(worker), ownedBytes * 3 / 4);
+    memoryLimits.put(
+        getWorkerSize(worker), replicated.getMemoryBytesOn(worker.getIncarnation()) * 3 / 4);
   }
 
   JobLocations getLocations() {
@@ -96,6 +127,13 @@ final class ActiveJob {
 
   CoordinatorMessage.Builder createMessage() {
     return CoordinatorMessage.newBuilder().setTerm(context.term).setJobNumber(data.getNumber());
+  }
+
+  CoordinatorMessage createEndMessage() {
+    return createMessage()
+        .setEndJob(true)
+        .addAllUnfinishedJobNumbers(context.state.getUnfinishedNumbersBelow(data.getNumber()))
+        .build();
   }
 
   Configure.Builder createConfiguration() {
@@ -137,5 +175,16 @@ final class ActiveJob {
                       .addAllComputeCounts(computeCounts.getTotalCounts(data.getShardsList()))),
           () -> {});
     }
+  }
+
+  private WorkerSize getWorkerSize(WorkerInfo worker) {
+    return new WorkerSize(worker.getId(), getAvailableBytes(worker));
+  }
+
+  /** Returns a number that grows whenever memory may have become available. */
+  private long getCapacityVersion() {
+    return membership.getVersion()
+        + context.state.getEndedJobCount()
+        + context.state.getLastEpoch();
   }
 }

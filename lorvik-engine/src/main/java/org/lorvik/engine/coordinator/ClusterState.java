@@ -10,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /** The replicated state. It changes only by commands, and the same way on every member. */
@@ -36,6 +37,7 @@ final class ClusterState {
     jobs.values().stream().filter(job -> !job.hasEnded()).forEach(unfinishedJobs::add);
     lastJobNumber = snapshot.getLastJobNumber();
     lastEpoch = snapshot.getLastEpoch();
+    activeJob = jobs.get(snapshot.getActiveJobId());
     selectActiveJob();
   }
 
@@ -48,6 +50,7 @@ final class ClusterState {
         .addAllJobs(jobs.values().stream().map(ReplicatedJob::takeSnapshot).toList())
         .setLastJobNumber(lastJobNumber)
         .setLastEpoch(lastEpoch)
+        .setActiveJobId(activeJob == null ? "" : activeJob.getData().getId())
         .build();
   }
 
@@ -84,13 +87,17 @@ final class ClusterState {
         .orElse(null);
   }
 
-  /** Returns the first job that has not ended. Jobs run one at a time. */
+  /** Returns the job that has the workers. Jobs run one at a time. */
   @Nullable ReplicatedJob getActiveJob() {
     return activeJob;
   }
 
   long getLastJobNumber() {
     return lastJobNumber;
+  }
+
+  long getLastEpoch() {
+    return lastEpoch;
   }
 
   long getEndedJobCount() {
@@ -102,8 +109,31 @@ final class ClusterState {
     return lastJobNumber - jobs.size();
   }
 
+  /** Returns the jobs that have not ended, in the order in which they should run. */
+  List<ReplicatedJob> getUnfinishedJobs() {
+    return unfinishedJobs;
+  }
+
+  /** Returns the active job, and the unfinished ones that were active before. */
+  List<ReplicatedJob> getStartedJobs() {
+    return unfinishedJobs.stream().filter(this::hasStarted).toList();
+  }
+
+  List<Long> getUnfinishedNumbersBelow(long jobNumber) {
+    return unfinishedJobs.stream()
+        .map(job -> job.getData().getNumber())
+        .filter(number -> number < jobNumber)
+        .toList();
+  }
+
+  /** Returns the highest number of an ended job, or 0. */
   long getLastEndedJobNumber() {
-    return activeJob == null ? lastJobNumber : activeJob.getData().getNumber() - 1;
+    Set<Long> unfinishedNumbers = Set.copyOf(getUnfinishedNumbersBelow(Long.MAX_VALUE));
+    long number = lastJobNumber;
+    while (unfinishedNumbers.contains(number)) {
+      number--;
+    }
+    return number;
   }
 
   void applyCommand(Command command) {
@@ -135,9 +165,7 @@ final class ClusterState {
     if (lostWorkers.size() > MAX_LOST_WORKER_COUNT) {
       lostWorkers.pollFirstEntry();
     }
-    if (activeJob != null) {
-      activeJob.recordLostWorker(worker, command);
-    }
+    getStartedJobs().forEach(job -> job.recordLostWorker(worker, command));
   }
 
   private void submitJob(Command command) {
@@ -162,11 +190,15 @@ final class ClusterState {
     if (job == null || job.hasEnded()) {
       return;
     }
+    if (command.hasActivateJob()) {
+      activeJob = job;
+      return;
+    }
     if (command.hasStartEpoch()) {
       lastEpoch++;
     }
     job.applyCommand(command, lastEpoch);
-    if (command.hasDecideOutcome() && !job.equals(activeJob)) {
+    if (command.hasDecideOutcome() && !hasStarted(job)) {
       // A job that never started has nothing to clean up.
       job.finishJob(command.getDecideOutcome().getFinalState(), command.getTimeMs());
     }
@@ -182,7 +214,13 @@ final class ClusterState {
     }
   }
 
+  private boolean hasStarted(ReplicatedJob job) {
+    return job.equals(activeJob) || job.getData().getState().getState() != JobState.QUEUED;
+  }
+
   private void selectActiveJob() {
-    activeJob = unfinishedJobs.isEmpty() ? null : unfinishedJobs.getFirst();
+    if (activeJob == null || activeJob.hasEnded()) {
+      activeJob = unfinishedJobs.isEmpty() ? null : unfinishedJobs.getFirst();
+    }
   }
 }

@@ -23,7 +23,7 @@ final class EpochDriver {
 
   private final ActiveJob job;
   private final RecordSequence records;
-  private final MoveScheduler moves;
+  private MoveScheduler moves;
   private final PeerFaults peerFaults = new PeerFaults();
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
@@ -47,6 +47,20 @@ final class EpochDriver {
     }
   }
 
+  /** Without a log, the next epoch would restart an intact job from its input. */
+  boolean canEndEpoch() {
+    return !isEpochProposed
+        && (job.getRun().getCheckpointInterval() > 0
+            || barrier == null
+            || !barrier.areOwnersConnected());
+  }
+
+  /** Matches {@code WorkerJob.deactivateJob}, which closes the epoch and drops the preloads. */
+  void endEpoch() {
+    barrier = null;
+    moves = new MoveScheduler(job);
+  }
+
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
     if (message.hasPreloaded()) {
       moves.confirmPreload(message.getPreloaded());
@@ -67,8 +81,10 @@ final class EpochDriver {
       damagedCheckpoint = failure.getMessage();
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
-        && (job.data.getNextShardId() > job.data.getShardsCount() || moves.hasPreloads())) {
-      // A recovery or a move added to this worker's memory, so another placement may fit.
+        && (job.data.getNextShardId() > job.data.getShardsCount()
+            || moves.hasPreloads()
+            || job.getOtherJobsBytes() > 0)) {
+      // A recovery, a move or a paused job took this worker's memory, so another placement may fit.
       job.lowerMemoryLimit(worker);
       job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else {
@@ -123,10 +139,10 @@ final class EpochDriver {
       // A graph that fitted before a worker was lost waits for another worker.
       boolean neverFitted =
           shards.isEmpty() && !membership.getUsableWorkers().isEmpty() && !hasLostWorker();
-      if (neverFitted) {
+      if (neverFitted && job.getOtherJobsBytes() == 0) {
         job.failJob(plan.failureReason());
       } else {
-        job.proposeState(JobState.PAUSED, plan.failureReason());
+        job.pauseForMemory(plan.failureReason());
       }
       return;
     }

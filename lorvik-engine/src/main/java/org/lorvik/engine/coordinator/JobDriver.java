@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.GraphRequirements;
@@ -7,16 +8,18 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
-/** Takes the active job through its phases: stages, supersteps, and publication or cleanup. */
+/** Takes a started job through its phases: stages, supersteps, and publication or cleanup. */
 final class JobDriver {
   private final ActiveJob job;
   private final JobFinisher finisher;
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
+  private long lastUnblockedMillis;
 
   JobDriver(ActiveJob job) {
     this.job = job;
+    this.lastUnblockedMillis = job.context.getNowMillis();
     this.finisher = new JobFinisher(job);
     if (job.data.getState().getState() == JobState.QUEUED) {
       job.proposeState(JobState.LOADING, "");
@@ -43,16 +46,48 @@ final class JobDriver {
       finisher.advanceCleanup();
     } else if (!job.isOutcomeProposed() && stages != null) {
       int liveCount = job.membership.getLiveCount();
-      int minWorkers = Math.max(1, job.getRun().getMinWorkers());
+      int minWorkers = job.replicated.getMinWorkerCount();
       if (liveCount < minWorkers) {
         job.proposeState(
             JobState.PAUSED,
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
+      } else if (!job.isActive()) {
+        String activeId =
+            Objects.requireNonNull(job.context.state.getActiveJob()).getData().getId();
+        job.proposeState(
+            JobState.PAUSED,
+            "waiting for " + activeId + ", which started while this job lacked workers or memory");
       } else if (epochs != null && job.data.hasGraph()) {
         epochs.advanceEpochs();
       } else {
         stages.advanceStages();
       }
+    }
+    if (job.isActive() && !isBlocked()) {
+      lastUnblockedMillis = job.context.getNowMillis();
+    }
+  }
+
+  /** Returns whether the job waits for more workers or more memory. */
+  boolean isBlocked() {
+    return !job.isOutcomeProposed()
+        && (job.membership.getLiveCount() < job.replicated.getMinWorkerCount()
+            || job.lacksMemory());
+  }
+
+  long getBlockedMillis() {
+    return isBlocked() ? job.context.getNowMillis() - lastUnblockedMillis : 0;
+  }
+
+  /** Returns whether another job can use the workers without any loss to this one. */
+  boolean canYieldWorkers() {
+    return (stages == null || !stages.hasRunningAttempt())
+        && (epochs == null || epochs.canEndEpoch());
+  }
+
+  void yieldWorkers() {
+    if (epochs != null) {
+      epochs.endEpoch();
     }
   }
 

@@ -57,7 +57,7 @@ final class JobFinisher {
 
   /** Waits for the workers, so that none recreates a directory after it was deleted. */
   private void stopWorkers() {
-    CoordinatorMessage message = job.createMessage().setEndJob(true).build();
+    CoordinatorMessage message = job.createEndMessage();
     for (WorkerInfo worker : job.membership.getLiveWorkers()) {
       long connectionId = job.membership.getConnectionId(worker.getIncarnation());
       if (connectionId != Membership.NO_CONNECTION) {

@@ -7,13 +7,13 @@ import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 
-/** One leadership: dispatches the workers' messages and drives the active job. */
+/** One leadership: dispatches the workers' messages and drives the jobs. */
 final class Leader {
   final LeaderContext context;
   final Membership membership;
   final HistoryArchive archive;
   private final Registrar registrar;
-  private @Nullable JobDriver driver;
+  private final JobScheduler jobs;
 
   Leader(
       CoordinatorConfig config,
@@ -26,26 +26,24 @@ final class Leader {
         new LeaderContext(config, state, scheduler, network, storage, term, this::handleChange);
     this.membership = new Membership(context);
     this.archive = new HistoryArchive(context);
+    this.jobs = new JobScheduler(context, membership);
     this.registrar = new Registrar(context, membership);
     new StorageSweeper(context, membership).scheduleSweep();
   }
 
   void endLeadership() {
     context.endLeadership();
-    if (driver != null) {
-      driver.closeMaster();
-    }
+    jobs.closeMasters();
   }
 
-  /** Returns the driver of {@code job}, if that is the active job. */
+  /** Returns the driver of {@code job}, if that has started and not ended. */
   @Nullable JobDriver findDriver(ReplicatedJob job) {
-    return driver != null && driver.getJob().replicated.equals(job) && !job.hasEnded()
-        ? driver
-        : null;
+    return job.hasEnded() ? null : jobs.findDriver(job.getData().getNumber());
   }
 
   void handleMessage(long connectionId, WorkerMessage message) {
     WorkerInfo worker = membership.findWorker(connectionId);
+    JobDriver driver = jobs.findDriver(message.getJobNumber());
     if (message.hasRegister()) {
       registrar.registerWorker(connectionId, message.getRegister());
     } else if (worker == null) {
@@ -56,7 +54,7 @@ final class Leader {
           connectionId,
           CoordinatorMessage.newBuilder().setTerm(context.term).setHeartbeat(true).build());
       return;
-    } else if (driver != null && message.getJobNumber() == driver.getJob().data.getNumber()) {
+    } else if (driver != null) {
       driver.handleMessage(worker, message);
     }
     advanceJobs();
@@ -74,21 +72,6 @@ final class Leader {
   }
 
   void advanceJobs() {
-    ReplicatedJob job = context.state.getActiveJob();
-    if (driver != null && !driver.getJob().replicated.equals(job)) {
-      // Workers that were disconnected when the job's outcome was decided learn of it here.
-      CoordinatorMessage message = driver.getJob().createMessage().setEndJob(true).build();
-      membership
-          .getLiveWorkers()
-          .forEach(worker -> membership.sendMessage(worker.getIncarnation(), message));
-      driver.closeMaster();
-      driver = null;
-    }
-    if (job != null && !context.state.getClusterName().isEmpty()) {
-      if (driver == null) {
-        driver = new JobDriver(new ActiveJob(context, membership, job));
-      }
-      driver.advanceJob();
-    }
+    jobs.advanceJobs();
   }
 }

@@ -45,9 +45,11 @@ final class Registrar {
       return;
     } else if (membership.isLive(incarnation)) {
       membership.attachConnection(incarnation, connectionId);
+      long lastEndedJobNumber = context.state.getLastEndedJobNumber();
+      reply.addAllUnfinishedJobNumbers(context.state.getUnfinishedNumbersBelow(lastEndedJobNumber));
       reply.setWelcome(
           Welcome.newBuilder()
-              .setLastEndedJobNumber(context.state.getLastEndedJobNumber())
+              .setLastEndedJobNumber(lastEndedJobNumber)
               .setHeartbeatTimeoutMs(context.config.heartbeatTimeoutMillis()));
     } else if (context.state.getWorkers().containsKey(incarnation)) {
       // Its eviction is not committed yet, and a new leader might still need its state.

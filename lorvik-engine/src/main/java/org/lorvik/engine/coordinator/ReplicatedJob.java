@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointCommitted;
 import org.lorvik.engine.proto.CheckpointManifest;
@@ -84,6 +85,18 @@ final class ReplicatedJob {
     return data.getShardsList().stream()
         .filter(shard -> shard.getIncarnation() == incarnation)
         .toList();
+  }
+
+  int getMinWorkerCount() {
+    return Math.max(1, data.getSpec().getRun().getMinWorkers());
+  }
+
+  /** Returns the estimated size of the job's partitions on a worker. */
+  long getMemoryBytesOn(long incarnation) {
+    return getShardsOf(incarnation).stream()
+        .flatMapToInt(shard -> PartitionRange.of(shard).streamPartitions())
+        .mapToLong(data.getGraph()::getPartitionMemoryBytes)
+        .sum();
   }
 
   /** Applies a command. {@code newEpoch} is the number of the epoch that it starts, if it does. */

@@ -221,7 +221,7 @@ final class ShardPlanner {
     for (int worker = 0; worker < workers.size(); worker++) {
       if (capacities.get(worker).acceptsWork()) {
         usableCount++;
-        availableBytes += workers.get(worker).getMemoryBytes();
+        availableBytes += job.getAvailableBytes(workers.get(worker));
       }
     }
     long keptBytes =

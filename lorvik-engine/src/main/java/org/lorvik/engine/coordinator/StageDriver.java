@@ -62,7 +62,14 @@ final class StageDriver {
     return results.size();
   }
 
+  boolean hasRunningAttempt() {
+    return attempts.values().stream().anyMatch(this::isRunning);
+  }
+
   void advanceStages() {
+    if (job.lacksMemory()) {
+      return;
+    }
     if (membershipVersion != job.membership.getVersion()) {
       membershipVersion = job.membership.getVersion();
       requeueLostAttempts();
@@ -173,6 +180,9 @@ final class StageDriver {
       // Temporary files do not survive a power loss, but the input does.
       restartCount++;
       proposeStage(Stage.getDefaultInstance());
+    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && job.getOtherJobsBytes() > 0) {
+      waitingTasks.add(taskIndex);
+      job.pauseForMemory(failure.getMessage());
     } else {
       job.failJob(failure.getMessage());
     }
@@ -182,13 +192,17 @@ final class StageDriver {
     hasNewWork = true;
     for (Map.Entry<String, Attempt> entry : List.copyOf(attempts.entrySet())) {
       Attempt attempt = entry.getValue();
-      if (job.membership.getConnectionId(attempt.incarnation()) != attempt.connectionId()) {
+      if (!isRunning(attempt)) {
         attempts.remove(entry.getKey());
         waitingTasks.addFirst(attempt.taskIndex());
         lostAttempts.add(attempt);
       }
     }
     lostAttempts.removeIf(this::countExit);
+  }
+
+  private boolean isRunning(Attempt attempt) {
+    return job.membership.getConnectionId(attempt.incarnation()) == attempt.connectionId();
   }
 
   /** Counts an attempt whose worker has exited. Returns false while that is still unknown. */
@@ -242,7 +256,10 @@ final class StageDriver {
   private RunTask createTaskTemplate(List<WorkerInfo> workers) {
     long bytesPerThread =
         workers.stream()
-            .mapToLong(worker -> worker.getMemoryBytes() / worker.getThreadCount())
+            .mapToLong(
+                worker ->
+                    (worker.getMemoryBytes() - job.getOtherJobsBytes(worker))
+                        / worker.getThreadCount())
             .min()
             .orElseThrow();
     return RunTask.newBuilder()

@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.lorvik.engine.job.JobLocations;
@@ -20,7 +21,7 @@ final class StorageSweeper {
   private final LeaderContext context;
   private final Membership membership;
   private long membershipVersion = -1;
-  private long lastEndedJobNumber;
+  private long endedJobCount;
   private int remainingSweepCount;
   private int runningDeletionCount;
 
@@ -51,15 +52,16 @@ final class StorageSweeper {
   private void sweepJobs() {
     scheduleSweep();
     if (membershipVersion != membership.getVersion()
-        || lastEndedJobNumber != context.state.getLastEndedJobNumber()) {
+        || endedJobCount != context.state.getEndedJobCount()) {
       membershipVersion = membership.getVersion();
-      lastEndedJobNumber = context.state.getLastEndedJobNumber();
+      endedJobCount = context.state.getEndedJobCount();
       remainingSweepCount = SWEEPS_PER_CHANGE;
     }
     if (remainingSweepCount > 0 && runningDeletionCount == 0) {
       remainingSweepCount--;
       List.copyOf(context.state.getJobs()).reversed().stream()
-          .filter(job -> job.getData().getNumber() <= lastEndedJobNumber)
+          .filter(ReplicatedJob::hasEnded)
+          .sorted(Comparator.comparingLong(job -> -job.getData().getEndNumber()))
           .limit(MAX_JOB_COUNT)
           .forEach(this::startDeletion);
     }

@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.lorvik.engine.protocol.Frame;
 
@@ -12,14 +13,14 @@ import org.lorvik.engine.protocol.Frame;
  */
 final class FrameGate {
   private List<Frame> earlyFrames = new ArrayList<>();
-  private long lastEndedJobNumber;
+  private LongPredicate hasJobEnded = _ -> false;
   private long epoch;
   private Predicate<Frame> isFromOwner = _ -> false;
   private Consumer<Frame> receiver = _ -> {};
   private long rejectedFrameCount;
 
   void acceptFrame(Frame frame) {
-    if (frame.jobNumber() > lastEndedJobNumber && frame.epoch() > epoch) {
+    if (frame.epoch() > epoch && !hasJobEnded.test(frame.jobNumber())) {
       earlyFrames.add(frame);
     } else if (frame.epoch() == epoch && isFromOwner.test(frame)) {
       receiver.accept(frame);
@@ -37,22 +38,25 @@ final class FrameGate {
     checkEarlyFrames();
   }
 
-  void closeEpoch() {
-    isFromOwner = _ -> false;
-    receiver = _ -> {};
+  /** Does nothing if another job has opened an epoch since. */
+  void closeEpoch(long closedEpoch) {
+    if (closedEpoch == epoch) {
+      isFromOwner = _ -> false;
+      receiver = _ -> {};
+    }
   }
 
-  /** Drops the frames of this job and of earlier ones. */
-  void rejectJobs(long jobNumber) {
-    lastEndedJobNumber = jobNumber;
-    if (earlyFrames.stream().anyMatch(frame -> frame.jobNumber() <= jobNumber)) {
+  /** Drops the frames of the jobs that have ended. */
+  void rejectJobs(LongPredicate newHasJobEnded) {
+    hasJobEnded = newHasJobEnded;
+    if (earlyFrames.stream().anyMatch(frame -> hasJobEnded.test(frame.jobNumber()))) {
       checkEarlyFrames();
     }
   }
 
   /** Accepts job numbers and epochs from their start again. */
   void resetCounters() {
-    lastEndedJobNumber = 0;
+    hasJobEnded = _ -> false;
     epoch = 0;
   }
 

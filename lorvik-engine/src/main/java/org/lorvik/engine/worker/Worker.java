@@ -1,7 +1,6 @@
 package org.lorvik.engine.worker;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -35,8 +34,7 @@ public final class Worker implements WorkerEvents {
   private long term;
   private int unansweredHeartbeatCount;
   private long heartbeatsUntilCollection;
-  private long lastEndedJobNumber;
-  private @Nullable WorkerJob job;
+  private WorkerJobs jobs = new WorkerJobs();
 
   /** Creates a worker with a new incarnation. */
   public Worker(
@@ -80,7 +78,7 @@ public final class Worker implements WorkerEvents {
         isMember = true;
         heartbeatTimeoutMillis = message.getWelcome().getHeartbeatTimeoutMs();
         network.setHeartbeatTimeout(heartbeatTimeoutMillis);
-        endJobs(message.getWelcome().getLastEndedJobNumber(), () -> {});
+        endJobs(message.getWelcome().getLastEndedJobNumber(), message, () -> {});
       }
       case END_JOB -> {
         WorkerMessage reply =
@@ -88,7 +86,7 @@ public final class Worker implements WorkerEvents {
                 .setJobNumber(message.getJobNumber())
                 .setJobEnded(true)
                 .build();
-        endJobs(message.getJobNumber(), () -> network.sendToCoordinator(reply));
+        endJobs(message.getJobNumber(), message, () -> network.sendToCoordinator(reply));
       }
       default -> dispatchToJob(message);
     }
@@ -101,6 +99,7 @@ public final class Worker implements WorkerEvents {
 
   @Override
   public void onMemoryExhausted(String message) {
+    WorkerJob job = jobs.findActiveJob();
     if (job != null) {
       job.reportMemoryLimit(message);
     }
@@ -108,47 +107,46 @@ public final class Worker implements WorkerEvents {
 
   @Override
   public void onPeerUnreachable(long peerIncarnation) {
+    WorkerJob job = jobs.findActiveJob();
     if (job != null) {
       job.reportUnreachablePeer(peerIncarnation);
     }
   }
 
   private void dispatchToJob(CoordinatorMessage message) {
-    if (message.getJobNumber() <= lastEndedJobNumber) {
+    if (jobs.hasEnded(message.getJobNumber())) {
       return;
     }
-    endJobs(message.getJobNumber() - 1, () -> {});
-    if (job == null) {
-      JobChannel channel =
-          new JobChannel(
-              message.getJobNumber(), config.info().getId(), incarnation, scheduler, network);
-      job = new WorkerJob(channel, config, resources, gate);
+    if (message.hasRunTask() || message.hasConfigure() || message.hasPreload()) {
+      jobs.activateJob(message.getJobNumber(), this::createJob);
     }
     if (message.hasConfigure()) {
       network.discardFramesBefore(message.getEpoch());
     }
-    job.handleMessage(message);
+    WorkerJob job = jobs.findJob(message.getJobNumber());
+    if (job != null) {
+      job.handleMessage(message);
+    }
   }
 
-  /** Drops the jobs up to {@code jobNumber}, and calls back once they write nothing more. */
-  private void endJobs(long jobNumber, Runnable onStopped) {
-    lastEndedJobNumber = Math.max(lastEndedJobNumber, jobNumber);
-    gate.rejectJobs(lastEndedJobNumber);
-    if (job != null && job.getJobNumber() <= jobNumber) {
-      job.closeJob(onStopped);
-      job = null;
-    } else {
-      onStopped.run();
-    }
+  private WorkerJob createJob(long jobNumber) {
+    JobChannel channel =
+        new JobChannel(jobNumber, config.info().getId(), incarnation, scheduler, network);
+    return new WorkerJob(channel, config, resources, gate);
+  }
+
+  private void endJobs(long lastNumber, CoordinatorMessage message, Runnable onStopped) {
+    jobs.endJobs(lastNumber, message.getUnfinishedJobNumbersList(), onStopped);
+    gate.rejectJobs(jobs::hasEnded);
   }
 
   /** Forgets the counters of an earlier cluster whose coordinators had the same addresses. */
   private void enterCluster(String name) {
     if (!clusterName.isEmpty()) {
-      endJobs(Long.MAX_VALUE, () -> {});
+      jobs.closeJobs(_ -> true);
+      jobs = new WorkerJobs();
       gate.resetCounters();
       network.discardFramesBefore(0);
-      lastEndedJobNumber = 0;
       term = 0;
     }
     clusterName = name;
@@ -156,10 +154,7 @@ public final class Worker implements WorkerEvents {
 
   private void startNewIncarnation() {
     LOGGER.warn("worker={} was evicted, and rejoins without state", config.info().getId());
-    if (job != null) {
-      job.closeJob(() -> {});
-      job = null;
-    }
+    jobs.closeJobs(_ -> true);
     incarnation = scheduler.nextRandomLong() | 1;
     isMember = false;
     network.reconnectToCoordinator();
@@ -202,12 +197,13 @@ public final class Worker implements WorkerEvents {
       unansweredHeartbeatCount = 0;
       network.reconnectToCoordinator();
     }
+    WorkerJob job = jobs.findActiveJob();
     network.sendToCoordinator(
         WorkerMessage.newBuilder()
             .setHeartbeat(
                 WorkerMetrics.newBuilder()
                     .setNativeMemoryBytes(NativeAllocator.getAllocatedBytes())
-                    .setLogBytes(job == null ? 0 : job.getLogBytes())
+                    .setLogBytes(jobs.getLogBytes())
                     .setComputeMs(job == null ? 0 : job.lastBusyMillis)
                     .setRejectedFrameCount(gate.getRejectedFrameCount()))
             .build());
@@ -216,7 +212,7 @@ public final class Worker implements WorkerEvents {
   }
 
   private void releaseIdleMemory() {
-    if (job != null) {
+    if (!jobs.isEmpty()) {
       heartbeatsUntilCollection = IDLE_HEARTBEAT_COUNT;
       return;
     }

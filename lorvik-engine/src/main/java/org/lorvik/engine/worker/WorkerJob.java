@@ -162,6 +162,12 @@ final class WorkerJob {
     }
   }
 
+  /** Ends the epoch for another job's sake. The shards and the log stay for the next epoch. */
+  void deactivateJob() {
+    closeEpoch();
+    preloader.retainPreloads(List.of());
+  }
+
   /** Frees the job's memory and files, and calls back once none of its work is left. */
   void closeJob(Runnable onStopped) {
     channel.closeChannel(
@@ -253,7 +259,7 @@ final class WorkerJob {
 
   private void closeEpoch() {
     if (epoch != null) {
-      gate.closeEpoch();
+      gate.closeEpoch(epoch.getNumber());
       epoch.closeEpoch();
     }
   }

@@ -34,6 +34,9 @@ final class Cluster {
   /** The incarnations that the committed commands have added and not removed. */
   final Set<Long> members = new HashSet<>();
 
+  /** Whether the jobs are submitted in their order, instead of at random times. */
+  boolean submitsInOrder;
+
   private long connectionCount;
 
   Cluster(EventQueue queue, Scenario scenario) {
@@ -131,11 +134,11 @@ final class Cluster {
         () -> "a healthy worker was evicted: " + cause);
   }
 
-  /** Checks that the first job that has not ended shows why it cannot proceed. */
+  /** Checks that the active job shows why it cannot proceed. */
   void checkPause(String expectedReason) {
     CoordinatorNode leader = Objects.requireNonNull(log.findLeader());
     for (JobStatus status : leader.coordinator.listJobs()) {
-      if (!ObservedJob.isTerminal(status.getState())) {
+      if (status.getIsActive()) {
         countEvent("checked pause");
         checkThat(
             status.getState() == JobState.PAUSED

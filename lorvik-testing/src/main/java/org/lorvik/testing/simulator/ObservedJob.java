@@ -72,7 +72,10 @@ final class ObservedJob {
                         isEarly ? DeliveryTiming.DELIVERY_EARLY : DeliveryTiming.DELIVERY_LATE))
             .build();
     cluster.queue.scheduleEvent(
-        cluster.queue.drawDuration(1000, EventQueue.SECOND), this::submitJob);
+        cluster.submitsInOrder
+            ? 2 * EventQueue.SECOND + index
+            : cluster.queue.drawDuration(1000, EventQueue.SECOND),
+        this::submitJob);
   }
 
   static boolean isTerminal(JobState state) {

@@ -57,6 +57,11 @@ record Scenario(
           RecoveryStrategy.PLANNED,
           Routing.DIRECT);
     }
+
+    JobPlan withMinWorkers(int count) {
+      return new JobPlan(
+          workload, defect, checkpointInterval, count, minSuperstepMillis, strategy, routing);
+    }
   }
 
   /** Returns a run on one worker without faults. */
@@ -148,6 +153,34 @@ record Scenario(
         4 * faultProbability,
         frameAnomalyProbability,
         jobs);
+  }
+
+  /**
+   * Returns this scenario with a first job that any lost worker pauses, so that others overtake it.
+   */
+  Scenario queueBehindPausingJob() {
+    JobPlan first = jobs.getFirst().withMinWorkers(workerCount);
+    return copyScenario(workerMemoryBytes, Stream.concat(Stream.of(first), jobs.stream()).toList());
+  }
+
+  Scenario withWorkerMemory(long memoryBytes) {
+    return copyScenario(memoryBytes, jobs);
+  }
+
+  private Scenario copyScenario(long newMemoryBytes, List<JobPlan> newJobs) {
+    return new Scenario(
+        coordinatorCount,
+        workerCount,
+        newMemoryBytes,
+        logBudgetBytes,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        faultWeights,
+        maxFaultCount,
+        faultProbability,
+        frameAnomalyProbability,
+        newJobs);
   }
 
   private static Workload drawWorkload(EventQueue queue) {

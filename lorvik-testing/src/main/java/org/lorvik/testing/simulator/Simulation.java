@@ -33,6 +33,9 @@ final class Simulation {
     } else if (seed % 4 == 2) {
       scenario = scenario.multiplyFaults();
     }
+    if (seed % 5 == 4) {
+      scenario = scenario.queueBehindPausingJob();
+    }
     return runScenario(queue, scenario, _ -> {});
   }
 

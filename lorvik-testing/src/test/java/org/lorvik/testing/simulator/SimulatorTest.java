@@ -27,6 +27,7 @@ class SimulatorTest {
             "COMPLETED",
             "FAILED",
             "CANCELLED",
+            "ACTIVATE_JOB",
             "ARCHIVE_EVENTS",
             "ARCHIVE_RECORDS",
             "recovery",

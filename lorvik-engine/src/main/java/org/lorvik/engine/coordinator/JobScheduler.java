@@ -1,0 +1,108 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.JobSpec;
+
+/**
+ * Drives the started jobs, and gives the workers to another job while the active one lacks workers
+ * or memory. An inactive job has no epoch, but its partitions stay on their workers, so it resumes
+ * as after a leader change (journal/job-scheduling.md).
+ */
+final class JobScheduler {
+  // A running job is never preempted, so a worker's restart must not reorder the queue.
+  private static final long YIELD_DELAY_MILLIS = 5000;
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final Map<Long, JobDriver> driversByNumber = new TreeMap<>();
+  private boolean isActivationProposed;
+
+  JobScheduler(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+  }
+
+  @Nullable JobDriver findDriver(long jobNumber) {
+    return driversByNumber.get(jobNumber);
+  }
+
+  void closeMasters() {
+    driversByNumber.values().forEach(JobDriver::closeMaster);
+  }
+
+  void advanceJobs() {
+    removeEndedJobs();
+    if (context.state.getClusterName().isEmpty() || isActivationProposed) {
+      return;
+    }
+    for (ReplicatedJob job : context.state.getStartedJobs()) {
+      JobDriver driver =
+          driversByNumber.computeIfAbsent(
+              job.getData().getNumber(),
+              _ -> new JobDriver(new ActiveJob(context, membership, job)));
+      driver.advanceJob();
+      if (driver.getJob().isActive()
+          && driver.getBlockedMillis() >= YIELD_DELAY_MILLIS
+          && driver.canYieldWorkers()) {
+        yieldWorkers(driver);
+      }
+    }
+  }
+
+  private void removeEndedJobs() {
+    for (JobDriver driver : List.copyOf(driversByNumber.values())) {
+      ActiveJob job = driver.getJob();
+      if (job.replicated.hasEnded()) {
+        // Workers that were disconnected when the job's outcome was decided learn of it here.
+        CoordinatorMessage message = job.createEndMessage();
+        membership
+            .getLiveWorkers()
+            .forEach(worker -> membership.sendMessage(worker.getIncarnation(), message));
+        driver.closeMaster();
+        driversByNumber.remove(job.data.getNumber());
+      }
+    }
+  }
+
+  /** Activates the first job in the queue that can run, if there is one. */
+  private void yieldWorkers(JobDriver blockedDriver) {
+    List<JobSpec> skippedJobs = new ArrayList<>();
+    for (ReplicatedJob job : context.state.getUnfinishedJobs()) {
+      JobSpec spec = job.getData().getSpec();
+      JobDriver driver = findDriver(job.getData().getNumber());
+      boolean canRun =
+          driver == null
+              ? membership.getLiveCount() >= job.getMinWorkerCount()
+              : !driver.isBlocked() && !driver.getJob().isOutcomeProposed();
+      if (canRun
+          && skippedJobs.stream()
+              .noneMatch(skipped -> usesOutput(spec, skipped) || usesOutput(skipped, spec))) {
+        blockedDriver.yieldWorkers();
+        isActivationProposed = true;
+        context.proposeCommand(
+            Command.newBuilder().setJobId(job.getData().getId()).setActivateJob(true),
+            () -> isActivationProposed = false);
+        return;
+      }
+      skippedJobs.add(spec);
+    }
+  }
+
+  /** Returns whether a location of {@code job} overlaps the output of {@code writer}. */
+  static boolean usesOutput(JobSpec job, JobSpec writer) {
+    InputSpec input = job.hasRun() ? job.getRun().getInput() : job.getImportGraph();
+    String output = writer.getOutputLocation() + "/";
+    return Stream.of(job.getOutputLocation(), input.getLocation(), input.getVertexFileLocation())
+        .filter(location -> !location.isEmpty())
+        .map(location -> location + "/")
+        .anyMatch(location -> location.startsWith(output) || output.startsWith(location));
+  }
+}

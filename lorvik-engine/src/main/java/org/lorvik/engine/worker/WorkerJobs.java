@@ -1,0 +1,80 @@
+package org.lorvik.engine.worker;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs that have state on a worker. Only the active one has an open epoch. */
+final class WorkerJobs {
+  private final Map<Long, WorkerJob> jobsByNumber = new TreeMap<>();
+  private long activeJobNumber;
+  // Every job up to this number has ended, except for unfinishedJobNumbers.
+  private long lastEndedJobNumber;
+  private Set<Long> unfinishedJobNumbers = Set.of();
+
+  boolean isEmpty() {
+    return jobsByNumber.isEmpty();
+  }
+
+  boolean hasEnded(long jobNumber) {
+    return jobNumber <= lastEndedJobNumber && !unfinishedJobNumbers.contains(jobNumber);
+  }
+
+  @Nullable WorkerJob findJob(long jobNumber) {
+    return jobsByNumber.get(jobNumber);
+  }
+
+  @Nullable WorkerJob findActiveJob() {
+    return findJob(activeJobNumber);
+  }
+
+  long getLogBytes() {
+    return jobsByNumber.values().stream().mapToLong(WorkerJob::getLogBytes).sum();
+  }
+
+  /** Makes a job the active one. The previous one keeps its shards and its log. */
+  void activateJob(long jobNumber, Function<Long, WorkerJob> createJob) {
+    WorkerJob previous = findActiveJob();
+    if (previous != null && jobNumber != activeJobNumber) {
+      previous.deactivateJob();
+    }
+    activeJobNumber = jobNumber;
+    jobsByNumber.computeIfAbsent(jobNumber, createJob);
+  }
+
+  /**
+   * Drops the jobs up to {@code lastNumber}, except for {@code exceptions}, and calls back once job
+   * {@code lastNumber} writes nothing more.
+   */
+  void endJobs(long lastNumber, List<Long> exceptions, Runnable onStopped) {
+    unfinishedJobNumbers =
+        Stream.concat(
+                exceptions.stream().filter(number -> !hasEnded(number)),
+                unfinishedJobNumbers.stream().filter(number -> number > lastNumber))
+            .collect(Collectors.toSet());
+    lastEndedJobNumber = Math.max(lastEndedJobNumber, lastNumber);
+    WorkerJob lastJob = jobsByNumber.remove(lastNumber);
+    closeJobs(this::hasEnded);
+    if (lastJob == null) {
+      onStopped.run();
+    } else {
+      lastJob.closeJob(onStopped);
+    }
+  }
+
+  /** Drops the state of the selected jobs, without marking them as ended. */
+  void closeJobs(LongPredicate isSelected) {
+    for (WorkerJob job : List.copyOf(jobsByNumber.values())) {
+      if (isSelected.test(job.getJobNumber())) {
+        jobsByNumber.remove(job.getJobNumber());
+        job.closeJob(() -> {});
+      }
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.coordinator.Coordinator;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+
+/**
+ * A paused job lets queued jobs run. The invariants check that its healthy partitions repeat no
+ * call, and that every output is exact.
+ */
+class PausedJobTest {
+  private static final Workload LARGE_WORKLOAD =
+      new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH);
+  private static final Scenario.JobPlan LARGE_JOB =
+      Scenario.JobPlan.createDefault(LARGE_WORKLOAD, 5);
+  private static final Scenario.JobPlan SMALL_JOB =
+      Scenario.JobPlan.createDefault(new Workload(Workload.Program.PAGERANK, 3), 3);
+
+  /** An action that runs once its condition holds and the previous step has run. */
+  private record Step(Predicate<Cluster> condition, Consumer<Cluster> action) {}
+
+  private static final Step KILL_WORKER =
+      new Step(
+          cluster -> getStatus(cluster, 0).getSuperstep() >= 7,
+          cluster -> cluster.workers.getFirst().killProcess());
+  private static final Step ADD_WORKER_AFTER_SMALL_JOB =
+      new Step(
+          cluster -> getStatus(cluster, 1).getState() == JobState.COMPLETED,
+          cluster -> {
+            assertThat(getStatus(cluster, 0).getState()).isEqualTo(JobState.PAUSED);
+            cluster.addWorker();
+          });
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterQueuedJobAndLeaderChange(boolean lacksMemory) {
+    Cluster cluster =
+        runJobs(
+            lacksMemory ? LARGE_JOB : LARGE_JOB.withMinWorkers(3),
+            SMALL_JOB,
+            KILL_WORKER,
+            new Step(PausedJobTest::isSecondJobRunning, each -> each.log.electLeader()),
+            ADD_WORKER_AFTER_SMALL_JOB);
+
+    assertThat(cluster.eventCounts)
+        .containsEntry("COMPLETED", 2)
+        .containsEntry("recovery", 1)
+        .containsEntry("ACTIVATE_JOB", 1);
+  }
+
+  @Test
+  void waitsForRunningJobAfterWorkersReturn() {
+    Cluster cluster =
+        runJobs(
+            LARGE_JOB.withMinWorkers(3),
+            SMALL_JOB,
+            KILL_WORKER,
+            new Step(PausedJobTest::isSecondJobRunning, Cluster::addWorker),
+            new Step(
+                each -> getStatus(each, 0).getReason().startsWith("waiting for job-2"), _ -> {}));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+  }
+
+  @Test
+  void cancellationOfPausedJobDoesNotDisturbRunningJob() {
+    Cluster cluster =
+        runJobs(
+            LARGE_JOB.withMinWorkers(3),
+            SMALL_JOB,
+            KILL_WORKER,
+            new Step(
+                PausedJobTest::isSecondJobRunning,
+                each -> each.jobs.getFirst().requestCancellation()));
+
+    assertThat(cluster.eventCounts)
+        .containsKeys("CANCELLED", "COMPLETED")
+        .doesNotContainKeys("recovery", "redelivery");
+  }
+
+  @Test
+  void jobThatDoesNotFitBesidePausedJobWaits() {
+    Cluster cluster =
+        runJobs(
+            LARGE_JOB,
+            LARGE_JOB,
+            KILL_WORKER,
+            new Step(
+                each -> getStatus(each, 1).getReason().contains("other paused jobs hold"),
+                Cluster::addWorker));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+  }
+
+  @Test
+  void jobDoesNotOvertakeTheWriterOfItsInput() {
+    JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("mem:/output-2");
+    reader.getImportGraphBuilder().setLocation("mem:/output-0");
+
+    runJobs(
+        LARGE_JOB.withMinWorkers(4),
+        SMALL_JOB,
+        new Step(
+            PausedJobTest::isSecondJobRunning,
+            each -> {
+              var _ = getLeader(each).submitJob(reader.build());
+            }),
+        new Step(
+            each -> each.queue.getTime() > 30 * SECOND,
+            each -> {
+              assertThat(getStatus(each, 2).getState()).isEqualTo(JobState.QUEUED);
+              var _ = getLeader(each).cancelJob(getStatus(each, 2).getId());
+            }),
+        ADD_WORKER_AFTER_SMALL_JOB);
+  }
+
+  /** Runs two jobs on three workers, of which two cannot hold the large job. */
+  private static Cluster runJobs(Scenario.JobPlan first, Scenario.JobPlan second, Step... steps) {
+    long graphBytes =
+        Simulation.getReferenceResult(LARGE_WORKLOAD).partitionMemoryBytes().stream()
+            .mapToLong(size -> size)
+            .sum();
+    Scenario scenario =
+        Scenario.createWithoutFaults(3, 10 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, first, second)
+            .withWorkerMemory(graphBytes * 48 / 100);
+    Queue<Step> remainingSteps = new ArrayDeque<>(List.of(steps));
+    Cluster cluster =
+        Simulation.runScenario(
+            new EventQueue(0, false),
+            scenario,
+            each -> {
+              each.submitsInOrder = true;
+              runSteps(each, remainingSteps);
+            });
+    assertThat(remainingSteps).isEmpty();
+    return cluster;
+  }
+
+  private static void runSteps(Cluster cluster, Queue<Step> steps) {
+    if (cluster.log.findLeader() != null
+        && getLeader(cluster).listJobs().size() >= 2
+        && steps.element().condition().test(cluster)) {
+      steps.remove().action().accept(cluster);
+    }
+    if (!steps.isEmpty()) {
+      cluster.queue.scheduleEvent(MILLISECOND, () -> runSteps(cluster, steps));
+    }
+  }
+
+  private static boolean isSecondJobRunning(Cluster cluster) {
+    return getStatus(cluster, 1).getState() == JobState.RUNNING;
+  }
+
+  private static JobStatus getStatus(Cluster cluster, int jobIndex) {
+    return getLeader(cluster).listJobs().get(jobIndex);
+  }
+
+  private static Coordinator getLeader(Cluster cluster) {
+    return Objects.requireNonNull(cluster.log.findLeader()).coordinator;
+  }
+}
