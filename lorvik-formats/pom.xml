@@ -10,6 +10,10 @@
   <artifactId>lorvik-formats</artifactId>
   <description>Graph readers, result writers and generators</description>
 
+  <properties>
+    <brotli4j.version>1.24.0</brotli4j.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.lorvik</groupId>
@@ -39,13 +43,35 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.1.0.Beta3</version>
+      <version>1.1.0.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
     </dependency>
     <!-- Parquet codecs. -->
     <dependency>
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
       <version>1.1.10.8</version>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>brotli4j</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <!-- brotli4j selects only the build machine's binary, but a distribution runs on others too. -->
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-x86_64</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-aarch64</artifactId>
+      <version>${brotli4j.version}</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>

@@ -72,7 +72,7 @@ final class InputSplits {
             GraphInput.planSplits(storage, input.getLocation(), false, options, splitBytes));
     if (!input.getVertexFileLocation().isEmpty()) {
       if (!splits.isEmpty()) {
-        options.put("id_type", GraphInput.getIdType(splits.getFirst()).getName());
+        options.putAll(GraphInput.getIdOptions(splits.getFirst()));
       }
       splits.addAll(
           GraphInput.planSplits(storage, input.getVertexFileLocation(), true, options, splitBytes));

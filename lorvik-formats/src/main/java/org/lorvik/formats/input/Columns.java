@@ -36,6 +36,19 @@ record Columns(int source, int target, int weight, String weightProblem) {
             && !findMatches(fields, TARGET_NAME).isEmpty();
   }
 
+  /** Returns whether an option or a customary name selects {@code name} as ids or weights. */
+  static boolean isSelectedName(String name, InputOptions options) {
+    return options.isVertexFile()
+        ? isSelectedName(name, options.getValue("source_column"), VERTEX_NAME)
+        : isSelectedName(name, options.getValue("source_column"), SOURCE_NAME)
+            || isSelectedName(name, options.getValue("target_column"), TARGET_NAME)
+            || isSelectedName(name, options.getValue("weight_column"), WEIGHT_NAME);
+  }
+
+  private static boolean isSelectedName(String name, String option, Pattern known) {
+    return option.isEmpty() ? known.matcher(normalizeName(name)).matches() : option.equals(name);
+  }
+
   static boolean startsWithSourceAndTarget(List<String> names) {
     return findMatches(names, SOURCE_NAME).contains(0)
         && findMatches(names, TARGET_NAME).contains(1);

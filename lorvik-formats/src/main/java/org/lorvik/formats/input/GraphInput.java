@@ -26,8 +26,8 @@ public final class GraphInput {
    * only the first file with rows, which decides the id type, and files above {@code targetBytes}.
    *
    * @param options the input options in docs/input-and-output.md. Pass the same ones for the vertex
-   *     file, with {@code id_type} set to that of the edges. {@code undirected=true} says that the
-   *     caller adds reverse edges, so a symmetric file's edges are read in one direction only.
+   *     file, and those of {@link #getIdOptions}. {@code undirected=true} says that the caller adds
+   *     reverse edges, so a symmetric file's edges are read in one direction only.
    */
   public static List<InputSplit> planSplits(
       Storage storage,
@@ -41,8 +41,10 @@ public final class GraphInput {
     }
     InputOptions userOptions = InputOptions.create(options, isVertexFile);
     List<FileStatus> files = InputLister.listFiles(storage, location);
+    InputOptions tableOptions = HivePartitions.selectKeys(files, userOptions);
     InputOptions resolvedOptions =
-        userOptions.withIdType(detectIdType(storage, files, userOptions));
+        ParquetReader.detectBinaryIds(
+            storage, files, tableOptions.withIdType(detectIdType(storage, files, tableOptions)));
     try {
       return files.stream()
           .gather(
@@ -84,7 +86,7 @@ public final class GraphInput {
     if (file.size() <= targetBytes
         || !new InputFile(storage, file.location(), options).isSplittable()) {
       String format = options.withValue("is_whole_file", "true").encodeText();
-      if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|parquet|graph)")) {
+      if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|deflate|parquet|graph)")) {
         throw new InvalidInputException(file.location() + ": the file is truncated to 0 bytes");
       }
       return file.size() == 0
@@ -104,6 +106,13 @@ public final class GraphInput {
   /** Returns the id type, which is the same for all splits of one input. */
   public static IdType getIdType(InputSplit split) {
     return InputOptions.decodeText(split.format()).getIdType();
+  }
+
+  /** Returns the options with which a vertex file's ids are read like those of {@code split}. */
+  public static Map<String, String> getIdOptions(InputSplit split) {
+    Map<String, String> options = InputOptions.decodeText(split.format()).values();
+    options.keySet().retainAll(List.of("id_type", "binary_ids"));
+    return options;
   }
 
   /** Passes the edges and vertices of a split with integer ids to {@code sink}, in file order. */

@@ -3,15 +3,12 @@ package org.lorvik.formats.input;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.util.HexFormat;
-import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.input.ReaderInputStream;
 import org.lorvik.storage.Storage;
@@ -22,7 +19,7 @@ final class InputFile {
   final String location;
   final InputOptions options;
   private final byte[] head;
-  private final String compression;
+  private final Compression compression;
   private final String contentMagic;
 
   InputFile(Storage storage, String location, InputOptions options) throws IOException {
@@ -32,27 +29,20 @@ final class InputFile {
     try (InputStream input = storage.openStream(location, 0)) {
       head = input.readNBytes(LineBuffer.BLOCK_BYTES);
     }
-    compression = detectCompression(HexFormat.of().formatHex(head, 0, Math.min(head.length, 6)));
+    compression = Compression.detectCompression(location, head);
     try (InputStream input = openDecompressed(0)) {
       contentMagic = HexFormat.of().formatHex(input.readNBytes(5));
     }
   }
 
-  private static String detectCompression(String magic) {
-    if (magic.startsWith("1f8b")) {
-      return "gzip";
-    }
-    // The second pattern is a skippable frame, with which pzstd starts a file.
-    if (magic.startsWith("28b52ffd") || magic.startsWith("2a4d18", 2)) {
-      return "zstd";
-    }
-    return magic.startsWith("425a683") && magic.matches(".{8}(3141|1772)") ? "bzip2" : "";
+  private boolean isCompressed() {
+    return compression != Compression.NONE;
   }
 
   boolean isParquet() {
     // "PAR1" and the first byte of a Thrift struct, which text that starts with PAR1 lacks.
     return options.getValue("format").equals("parquet")
-        || (compression.isEmpty() && contentMagic.startsWith("504152311"));
+        || (!isCompressed() && contentMagic.startsWith("504152311"));
   }
 
   boolean isBvGraph() {
@@ -64,11 +54,11 @@ final class InputFile {
   boolean isAdjacency() {
     return options.hasValue("format")
         ? options.getValue("format").equals("adjacency")
-        : location.matches("(?i).*\\.adj(list)?(\\.(gz|zst|bz2))?");
+        : location.matches("(?i).*\\.adj(list)?(\\.(gz|zst|bz2|snappy|deflate))?");
   }
 
   boolean isSplittable() {
-    return compression.isEmpty()
+    return !isCompressed()
         && getCharset().equals(UTF_8)
         && !isBvGraph()
         && !options.isTrue("multiline");
@@ -92,7 +82,7 @@ final class InputFile {
   InputStream openText(long offset) throws IOException {
     Charset charset = getCharset();
     InputStream content = openDecompressed(offset);
-    if (!compression.isEmpty() && head.length == LineBuffer.BLOCK_BYTES) {
+    if (isCompressed() && head.length == LineBuffer.BLOCK_BYTES) {
       content = new ReadAheadStream(content);
     }
     return charset.equals(UTF_8)
@@ -109,22 +99,10 @@ final class InputFile {
 
   private InputStream openDecompressed(long offset) throws IOException {
     InputStream stored = offset == 0 ? new HeadFirstStream() : storage.openStream(location, offset);
-    return compression.isEmpty()
-        ? stored
-        : decodeStream(stored, compression, this::openDecompressor);
-  }
-
-  private InputStream openDecompressor(InputStream input) throws IOException {
-    return switch (compression) {
-      // The JDK's GZIPInputStream ignores a damaged header of a later member.
-      case "gzip" ->
-          GzipCompressorInputStream.builder()
-              .setInputStream(input)
-              .setDecompressConcatenated(true)
-              .get();
-      case "zstd" -> new ZstdInputStreamNoFinalizer(input);
-      default -> new BZip2CompressorInputStream(input, true);
-    };
+    return isCompressed()
+        ? decodeStream(
+            stored, compression.displayName, input -> compression.openDecompressor(location, input))
+        : stored;
   }
 
   private InputStream decodeStream(

@@ -19,10 +19,12 @@ final class InputLister {
   private static final Pattern BVGRAPH_SIDECAR = Pattern.compile(".*\\.(properties|offsets|obl)");
 
   private final Storage storage;
+  private final TableFormats tables;
   private final List<FileStatus> files = new ArrayList<>();
 
   private InputLister(Storage storage) {
     this.storage = storage;
+    tables = new TableFormats(storage);
   }
 
   static List<FileStatus> listFiles(Storage storage, String location) throws IOException {
@@ -37,6 +39,9 @@ final class InputLister {
       storage.getStatus(location + BvGraphReader.EXTENSION).ifPresent(lister.files::add);
     }
     List<FileStatus> files = lister.files;
+    if (root.isEmpty() || root.get().isDirectory()) {
+      lister.tables.retainCurrentFiles(files);
+    }
     if (files.isEmpty()) {
       throw new InvalidInputException(
           location
@@ -90,7 +95,9 @@ final class InputLister {
   }
 
   private List<FileStatus> listVisibleChildren(String directory) throws IOException {
-    return storage.listDirectory(directory).stream()
+    List<FileStatus> children = storage.listDirectory(directory);
+    tables.recordListing(directory, children);
+    return children.stream()
         .filter(child -> !child.getName().startsWith("_") && !child.getName().startsWith("."))
         .toList();
   }

@@ -18,6 +18,7 @@ record InputOptions(Map<String, String> values) {
       Map.ofEntries(
           Map.entry("format", "edges|snap|csv|tsv|adjacency|konect|mtx|dimacs|parquet|bvgraph"),
           Map.entry("id_type", "integer|string"),
+          Map.entry("binary_ids", "hex|text"),
           Map.entry("source_column", ANY_TEXT),
           Map.entry("target_column", ANY_TEXT),
           Map.entry("weight_column", ANY_TEXT),
@@ -37,6 +38,7 @@ record InputOptions(Map<String, String> values) {
   private static final Map<String, String> VERTEX_FILE_NAMES =
       Map.of(
           "id_type", "id_type",
+          "binary_ids", "binary_ids",
           "encoding", "encoding",
           "comments", "comments",
           "multiline", "multiline",

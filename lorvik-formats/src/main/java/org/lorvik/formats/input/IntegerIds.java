@@ -14,6 +14,7 @@ public final class IntegerIds {
   private static final String STRING_ADVICE =
       "; if the ids are text, set the option id_type=string";
   private static final int MAX_TEXT_LENGTH = 60;
+  private static final Pattern PADDED_NUMBER = Pattern.compile("\\+|-?0\\d");
 
   /** An exponent needs a sign or a fraction, since 12e3 is more likely a hexadecimal id. */
   private static final Pattern NUMBER =
@@ -69,7 +70,7 @@ public final class IntegerIds {
     BigDecimal value = new BigDecimal(text);
     BigInteger integer = requireInteger(value, text);
     if (integer.abs().bitLength() > Double.PRECISION) {
-      throw createPrecisionError(text, Double.PRECISION);
+      throw createPrecisionError(text);
     }
     // Spreadsheets, awk and printf round 1234567 to 1.23457e+06. Java's 1.23457E7 is exact.
     if (value.scale() < 0
@@ -81,15 +82,23 @@ public final class IntegerIds {
     return checkRange(integer.longValue(), false);
   }
 
-  /** Converts a floating-point number that was stored with {@code precision} significand bits. */
-  long convertDouble(double value, int precision) {
+  /** Parses a value of a string column, in which 007 and 7 would be different ids. */
+  long parseString(String text) {
+    long id = parseText(text);
+    if (PADDED_NUMBER.matcher(text).lookingAt()) {
+      throw createError(text, "has a leading zero or plus sign" + STRING_ADVICE);
+    }
+    return id;
+  }
+
+  static long convertDouble(double value) {
     if (value != Math.rint(value) || Double.isInfinite(value)) {
       throw createError(Double.toString(value), "is not an integer");
     }
-    if (Math.abs(value) >= (double) (1L << precision)) {
-      throw createPrecisionError(Double.toString(value), precision);
+    if (Math.abs(value) >= 0x1p53) {
+      throw createPrecisionError(Double.toString(value));
     }
-    return checkRange((long) value, false);
+    return (long) value;
   }
 
   long convertInteger(BigInteger value) {
@@ -108,11 +117,11 @@ public final class IntegerIds {
     }
   }
 
-  private static InvalidValueException createPrecisionError(String text, int precision) {
+  private static InvalidValueException createPrecisionError(String text) {
     return createError(
         text,
-        "is a floating-point number of magnitude 2^%d or more and may be rounded; export the ids as integers"
-            .formatted(precision));
+        "is a floating-point number of magnitude 2^53 or more and may be rounded; export the ids as"
+            + " integers");
   }
 
   private static InvalidValueException createError(String text, String cause) {

@@ -30,6 +30,7 @@ final class TextReader {
   static void readRange(InputFile file, long startOffset, long endOffset, SplitOutput output)
       throws IOException {
     TextLayout layout = Preamble.detectLayout(file);
+    HivePartitions.checkTextFile(file, layout.header);
     output.invalidWeightMessage = layout.columns.weightProblem();
     output.declaredEdgeCount = layout.declaredEdgeCount;
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {

@@ -1,13 +1,14 @@
 package org.lorvik.formats.output;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.OutputFile;
-import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ColumnBatch;
 import dev.hardwood.writer.ColumnEncoding;
+import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.IOException;
@@ -32,12 +33,14 @@ final class ParquetResultWriter implements OutputFile {
         addColumn(addColumn(FileSchema.builder("result"), "id", ids), "value", values).build();
     WriterConfig config =
         WriterConfig.builder()
-            .codec(CompressionCodec.SNAPPY)
-            .encoding(ColumnEncoding.PLAIN)
+            .compression(Compression.snappy())
+            .defaultEncoding(ColumnEncoding.PLAIN)
             .rowGroupTargetRows(1 << 20)
             .build();
-    try (ParquetFileWriter writer =
-        ParquetFileWriter.create(new ParquetResultWriter(output), schema, config)) {
+    // Without a context, each file would start a thread per processor.
+    try (HardwoodContext context = HardwoodContext.create(0);
+        ParquetFileWriter writer =
+            ParquetFileWriter.create(new ParquetResultWriter(output), schema, context, config)) {
       ResultBatch.forEachBatch(
           ids,
           values,
@@ -56,13 +59,11 @@ final class ParquetResultWriter implements OutputFile {
       FileSchema.Builder schema, String name, ResultColumn column) {
     RepetitionType required = RepetitionType.REQUIRED;
     return switch (column) {
-      case ResultColumn.Longs _ -> schema.addColumn(name, PhysicalType.INT64, required);
+      case ResultColumn.Longs _ -> schema.primitive(name, PhysicalType.INT64, required);
       case ResultColumn.UnsignedLongs _ ->
-          schema.addColumn(
-              name, PhysicalType.INT64, required, new LogicalType.IntType(Long.SIZE, false));
-      case ResultColumn.Doubles _ -> schema.addColumn(name, PhysicalType.DOUBLE, required);
-      case ResultColumn.Strings _ ->
-          schema.addColumn(name, PhysicalType.BYTE_ARRAY, required, new LogicalType.StringType());
+          schema.primitive(name, LogicalType.intType(Long.SIZE, false), required);
+      case ResultColumn.Doubles _ -> schema.primitive(name, PhysicalType.DOUBLE, required);
+      case ResultColumn.Strings _ -> schema.primitive(name, LogicalType.string(), required);
     };
   }
 
@@ -91,6 +92,11 @@ final class ParquetResultWriter implements OutputFile {
 
   @Override
   public long position() {
+    return position;
+  }
+
+  @Override
+  public long length() {
     return position;
   }
 

@@ -36,15 +36,11 @@ class ParquetTest {
   private byte[] writeEdges() throws IOException {
     FileSchema schema =
         FileSchema.builder("edges")
-            .addColumn("weight", PhysicalType.FLOAT, RepetitionType.OPTIONAL)
-            .addColumn("dst", PhysicalType.INT32, RepetitionType.REQUIRED)
-            .addColumn("src", PhysicalType.INT64, RepetitionType.REQUIRED)
-            .addColumn(
-                "url",
-                PhysicalType.BYTE_ARRAY,
-                RepetitionType.REQUIRED,
-                new LogicalType.StringType())
-            .addColumn("sparse", PhysicalType.INT64, RepetitionType.OPTIONAL)
+            .primitive("weight", PhysicalType.FLOAT, RepetitionType.OPTIONAL)
+            .primitive("dst", PhysicalType.INT32, RepetitionType.REQUIRED)
+            .primitive("src", PhysicalType.INT64, RepetitionType.REQUIRED)
+            .primitive("url", LogicalType.string(), RepetitionType.REQUIRED)
+            .primitive("sparse", PhysicalType.INT64, RepetitionType.OPTIONAL)
             .build();
     Path path = directory.resolve("edges.parquet");
     boolean[] nulls = {true, false};

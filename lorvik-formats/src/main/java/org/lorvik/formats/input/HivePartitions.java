@@ -1,0 +1,91 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.lorvik.storage.FileStatus;
+
+/** Finds the columns that a partitioned table stores in directory names, as {@code key=value}. */
+final class HivePartitions {
+  private static final String KEYS_OPTION = "partition_keys";
+
+  /** Keys that divide a table by time or size, and so are neither ids nor weights. */
+  private static final Pattern BATCH_KEY =
+      Pattern.compile(
+          "(?i)(.*_)?(year|month|week|day|hour|date|dt|ds|part|partition|shard|bucket|batch)");
+
+  private HivePartitions() {}
+
+  /**
+   * Records the keys that are columns of the input: those whose values differ between files, and
+   * those directly above a file that name an id or weight column.
+   */
+  static InputOptions selectKeys(List<FileStatus> files, InputOptions options) {
+    Map<String, String> firstValues = new HashMap<>();
+    Set<String> varyingKeys = new TreeSet<>();
+    Set<String> keys = new TreeSet<>();
+    for (FileStatus file : files) {
+      keys.addAll(parseLocation(file.location(), true).keySet());
+      parseLocation(file.location(), false)
+          .forEach(
+              (key, value) -> {
+                if (!firstValues.computeIfAbsent(key, _ -> value).equals(value)) {
+                  varyingKeys.add(key);
+                }
+              });
+    }
+    keys.addAll(varyingKeys);
+    keys.removeIf(
+        key ->
+            !Columns.isSelectedName(key, options)
+                && (!varyingKeys.contains(key) || BATCH_KEY.matcher(key).matches()));
+    return keys.isEmpty() ? options : options.withValue(KEYS_OPTION, String.join("/", keys));
+  }
+
+  /** Returns the file's value of each selected key that is not in {@code columnNames}. */
+  static Map<String, String> getValues(InputFile file, List<String> columnNames) {
+    Map<String, String> values = parseLocation(file.location, false);
+    values.keySet().retainAll(List.of(file.options.getValue(KEYS_OPTION).split("/", -1)));
+    values.keySet().removeIf(key -> columnNames.stream().anyMatch(key::equalsIgnoreCase));
+    return values;
+  }
+
+  /** Refuses a text file whose directory holds one of its id or weight columns. */
+  static void checkTextFile(InputFile file, List<String> header) {
+    for (String key : getValues(file, header).keySet()) {
+      if (Columns.isSelectedName(key, file.options)) {
+        throw file.createError(
+            "column '%s' is the key of a partition directory, which is supported only for Parquet; write the table as Parquet or without that partitioning, or select other columns with the column options"
+                .formatted(key));
+      }
+    }
+  }
+
+  /** With {@code isInnermostOnly}, omits the keys above a directory that has no key. */
+  private static Map<String, String> parseLocation(String location, boolean isInnermostOnly) {
+    Map<String, String> values = new LinkedHashMap<>();
+    String[] names = location.split("/", -1);
+    for (int index = 0; index < names.length - 1; index++) {
+      String[] keyAndValue = names[index].split("=", 2);
+      if (keyAndValue.length == 2 && !keyAndValue[0].isEmpty()) {
+        values.put(decodeName(keyAndValue[0]), decodeName(keyAndValue[1]));
+      } else if (isInnermostOnly) {
+        values.clear();
+      }
+    }
+    return values;
+  }
+
+  /** Decodes percent escapes. A plus sign and a percent sign without two digits are literal. */
+  private static String decodeName(String name) {
+    return URLDecoder.decode(
+        name.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+  }
+}

@@ -1,0 +1,98 @@
+package org.lorvik.formats.input;
+
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.thrift.PageHeaderReader;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+
+/** Bounds and estimates the heap that reading Parquet takes. See journal/parquet-input.md. */
+final class ParquetMemory {
+  private static final int REQUEST_BYTES = 4 << 20;
+  private static final int BATCH_BYTES = 2 << 20;
+  private static final int MAX_BATCH_ROW_COUNT = 1 << 15;
+  private static final int MAX_HEADER_BYTES = 1 << 20;
+
+  /** The size of a decoded value, apart from the bytes of a string. */
+  private static final int VALUE_BYTES = 12;
+
+  /** Decodes on the calling thread. All readers share its limit of prefetched bytes. */
+  static final HardwoodContext CONTEXT = createContext();
+
+  private ParquetMemory() {}
+
+  private static HardwoodContext createContext() {
+    // The library has no API for these limits, whose defaults assume one reader per process.
+    System.setProperty("hardwood.internal.maxCoalescedBytes", Integer.toString(REQUEST_BYTES));
+    System.setProperty("hardwood.internal.fetchAheadBytes", Integer.toString(8 * REQUEST_BYTES));
+    System.setProperty(
+        "hardwood.internal.readAheadBytes", Long.toString(Runtime.getRuntime().maxMemory() / 10));
+    return HardwoodContext.create(0);
+  }
+
+  /** Returns the rows per batch, which are few if a row holds long strings or lists. */
+  static int chooseBatchRowCount(List<RowGroup> groups, List<ColumnSchema> columns) {
+    long maxRowBytes = 1;
+    for (RowGroup group : groups) {
+      long bytes =
+          columns.stream().mapToLong(column -> getDecodedBytes(getChunk(group, column))).sum();
+      maxRowBytes = Math.max(maxRowBytes, bytes / Math.max(1, group.numRows()));
+    }
+    return Math.clamp(BATCH_BYTES / maxRowBytes, 1, MAX_BATCH_ROW_COUNT);
+  }
+
+  /** Estimates a reader's heap bytes from the largest chunk of each column. */
+  static long estimateBytes(ParquetSource source, List<RowGroup> groups, List<ColumnSchema> columns)
+      throws IOException {
+    long bytes = 2L * BATCH_BYTES;
+    for (ColumnSchema column : groups.isEmpty() ? List.<ColumnSchema>of() : columns) {
+      RowGroup largest =
+          groups.stream()
+              .max(Comparator.comparingLong(group -> getDecodedBytes(getChunk(group, column))))
+              .orElseThrow();
+      ColumnMetaData chunk = getChunk(largest, column);
+      long pageBytes = chunk.totalCompressedSize() + getDecodedBytes(chunk);
+      if (pageBytes > 2 * REQUEST_BYTES) {
+        long offset = largest.columns().get(column.columnIndex()).chunkStartOffset();
+        pageBytes = measureFirstPages(source, offset);
+      }
+      bytes += 2 * REQUEST_BYTES + pageBytes;
+    }
+    return bytes;
+  }
+
+  /** Returns the heap bytes of a chunk's dictionary and first data page, which no footer has. */
+  private static long measureFirstPages(ParquetSource source, long chunkOffset) throws IOException {
+    long bytes = 0;
+    long offset = chunkOffset;
+    while (true) {
+      int length = (int) Math.min(MAX_HEADER_BYTES, source.length() - offset);
+      ThriftCompactReader reader = new ThriftCompactReader(source.readRange(offset, length));
+      PageHeader header = PageHeaderReader.read(reader);
+      // The requests of a page are copied into one array, which is then decompressed.
+      bytes += 2L * header.compressedPageSize() + header.uncompressedPageSize();
+      if (header.dictionaryPageHeader() == null) {
+        long valueCount =
+            header.dataPageHeader() != null
+                ? header.dataPageHeader().numValues()
+                : header.dataPageHeaderV2().numValues();
+        return bytes + VALUE_BYTES * valueCount;
+      }
+      bytes += (long) VALUE_BYTES * header.dictionaryPageHeader().numValues();
+      offset += reader.getBytesRead() + (long) header.compressedPageSize();
+    }
+  }
+
+  private static ColumnMetaData getChunk(RowGroup group, ColumnSchema column) {
+    return group.columns().get(column.columnIndex()).metaData();
+  }
+
+  private static long getDecodedBytes(ColumnMetaData chunk) {
+    return chunk.totalUncompressedSize() + VALUE_BYTES * chunk.numValues();
+  }
+}

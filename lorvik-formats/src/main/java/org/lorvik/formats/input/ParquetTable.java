@@ -1,0 +1,163 @@
+package org.lorvik.formats.input;
+
+import dev.hardwood.reader.ColumnReaders;
+import dev.hardwood.schema.ColumnSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Selects the id and weight columns among a Parquet file's own and its partition columns. */
+final class ParquetTable {
+  private static final Pattern LIST_LEVELS =
+      Pattern.compile("\\.(list\\.(element|item)|bag\\.array(_element)?|array)(?=\\.|$)");
+  private static final Pattern IN_LINKS_NAME =
+      Pattern.compile(
+          "(?i)(in|incoming|inbound|back)_?(links|edges|neighbou?rs)?|predecessors|sources|followers|referrers|.*_by");
+  private static final Pattern LINKS_NAME =
+      Pattern.compile("(?i).*(links|edges|neighbou?rs)|successors|predecessors|targets|sources");
+  private static final Pattern PAGE_NAME = Pattern.compile("(?i)(page|node|vertex)?_?(id|url)?");
+
+  private final InputFile file;
+  private final List<ColumnSchema> storedColumns;
+  private final List<PartitionColumn> partitionColumns = new ArrayList<>();
+
+  /** The names of the stored columns, then those of the partition columns. */
+  final List<String> names = new ArrayList<>();
+
+  final Columns columns;
+
+  /** The indexes of the source, target and weight columns that exist, in that order. */
+  private final int[] selectedIndexes;
+
+  ParquetTable(InputFile file, List<ColumnSchema> storedColumns) {
+    this.file = file;
+    this.storedColumns = storedColumns;
+    for (ColumnSchema column : storedColumns) {
+      String path = column.fieldPath().toString();
+      names.add(column.maxRepetitionLevel() == 0 ? path : LIST_LEVELS.matcher(path).replaceAll(""));
+    }
+    addPartitionColumns();
+    if (names.size() < 2 && !file.options.isVertexFile()) {
+      throw file.createError("expected at least 2 columns, but found " + names.size());
+    }
+    columns = Columns.resolve(file, nameAdjacencyColumns(), this::isNumber);
+    selectedIndexes =
+        IntStream.of(columns.source(), columns.target(), columns.weight())
+            .filter(index -> index != Columns.NONE)
+            .toArray();
+    for (int position = 0; position < selectedIndexes.length; position++) {
+      if (isStored(selectedIndexes[position])) {
+        checkType(selectedIndexes[position], position < 2);
+      }
+    }
+  }
+
+  private void addPartitionColumns() {
+    boolean hasIdNames =
+        Columns.hasKnownNames(names, file.options) || Columns.areIdColumnNames(names);
+    HivePartitions.getValues(file, names)
+        .forEach(
+            (key, value) -> {
+              if (!hasIdNames || Columns.isSelectedName(key, file.options)) {
+                names.add(key);
+                partitionColumns.add(new PartitionColumn(key, value, new IntegerIds(file.options)));
+              }
+            });
+  }
+
+  /** Returns the names, with "source" and "target" for a page and its only list of links. */
+  private List<String> nameAdjacencyColumns() {
+    boolean isPair = names.size() == 2;
+    int links = findOnlyColumn(index -> isList(index) && (isPair || hasName(index, LINKS_NAME)));
+    int page = findOnlyColumn(index -> !isList(index) && (isPair || hasName(index, PAGE_NAME)));
+    if (links == Columns.NONE
+        || page == Columns.NONE
+        || file.options.isVertexFile()
+        || file.options.hasIdColumnOption()
+        || Columns.isSelectedName(names.get(page), file.options)
+        || Columns.isSelectedName(names.get(links), file.options)
+        || Columns.hasKnownNames(names, file.options)) {
+      return names;
+    }
+    List<String> roleNames = new ArrayList<>(names);
+    boolean isReversed = hasName(links, IN_LINKS_NAME);
+    roleNames.set(isReversed ? links : page, "source");
+    roleNames.set(isReversed ? page : links, "target");
+    return roleNames;
+  }
+
+  private int findOnlyColumn(IntPredicate predicate) {
+    int[] matches = IntStream.range(0, names.size()).filter(predicate).toArray();
+    return matches.length == 1 ? matches[0] : Columns.NONE;
+  }
+
+  private boolean hasName(int index, Pattern pattern) {
+    return pattern.matcher(names.get(index)).matches();
+  }
+
+  private boolean isStored(int index) {
+    return index >= 0 && index < storedColumns.size();
+  }
+
+  private boolean isList(int index) {
+    return isStored(index) && storedColumns.get(index).maxRepetitionLevel() > 0;
+  }
+
+  private PartitionColumn getPartitionColumn(int index) {
+    return partitionColumns.get(index - storedColumns.size());
+  }
+
+  private boolean isNumber(int index) {
+    return isStored(index)
+        ? ParquetColumn.isNumber(storedColumns.get(index))
+        : getPartitionColumn(index).isNumber();
+  }
+
+  private void checkType(int index, boolean isId) {
+    ColumnSchema column = storedColumns.get(index);
+    boolean allowsList =
+        !file.options.isVertexFile() && isList(columns.source()) != isList(columns.target());
+    if (!(isId ? ParquetColumn.isId(column) : ParquetColumn.isNumber(column))
+        || column.maxRepetitionLevel() > (allowsList ? 1 : 0)) {
+      throw file.createError(
+          "column '%s' must hold one %s per row, but is %s%s"
+              .formatted(
+                  names.get(index),
+                  isId ? "integer or string" : "number",
+                  "a list of ".repeat(column.maxRepetitionLevel()),
+                  column));
+    }
+  }
+
+  IdType getIdType() {
+    return IntStream.of(selectedIndexes).limit(2).allMatch(this::isNumber)
+        ? IdType.INTEGER
+        : IdType.STRING;
+  }
+
+  /** Returns the stored columns to read, of which one is always needed to count the rows. */
+  List<ColumnSchema> getProjection() {
+    List<ColumnSchema> projection =
+        IntStream.of(selectedIndexes)
+            .filter(this::isStored)
+            .distinct()
+            .mapToObj(storedColumns::get)
+            .toList();
+    return projection.isEmpty() ? storedColumns.subList(0, 1) : projection;
+  }
+
+  /** Returns the source, target and weight columns that exist, in that order. */
+  ColumnValues[] openColumns(ColumnReaders readers) {
+    return IntStream.of(selectedIndexes)
+        .mapToObj(
+            index ->
+                isStored(index)
+                    ? new ParquetColumn(
+                        readers.getColumnReader(storedColumns.get(index).fieldPath().toString()),
+                        file.options)
+                    : getPartitionColumn(index))
+        .toArray(ColumnValues[]::new);
+  }
+}

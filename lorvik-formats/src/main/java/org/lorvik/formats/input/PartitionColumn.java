@@ -1,0 +1,72 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A column whose value for every row of a file is in the name of a partition directory. */
+final class PartitionColumn implements ColumnValues {
+  private static final Pattern NUMBER =
+      Pattern.compile("-?(\\d+(\\.\\d+)?([eE][-+]?\\d+)?|Infinity|NaN)");
+
+  private final String name;
+  private final String text;
+  private final boolean isNull;
+  private final IntegerIds integerIds;
+  private @Nullable Long id;
+  private @Nullable StringId stringId;
+  private @Nullable Double weight;
+
+  PartitionColumn(String name, String text, IntegerIds integerIds) {
+    this.name = name;
+    this.text = text;
+    this.integerIds = integerIds;
+    // DuckDB writes the second form.
+    isNull = text.equals("__HIVE_DEFAULT_PARTITION__") || text.equals("NULL");
+  }
+
+  boolean isNumber() {
+    return isNull || NUMBER.matcher(text).matches();
+  }
+
+  @Override
+  public boolean isNull(int index) {
+    return isNull;
+  }
+
+  @Override
+  public long getId(int index) {
+    if (id == null) {
+      id = integerIds.parseString(getStringId(index).toString());
+    }
+    return id;
+  }
+
+  @Override
+  public StringId getStringId(int index) {
+    if (stringId == null) {
+      byte[] bytes = text.getBytes(UTF_8);
+      stringId = new StringId();
+      String defect =
+          isNull ? "column '" + name + "' is null" : stringId.setRange(bytes, 0, bytes.length);
+      if (!defect.isEmpty()) {
+        throw new InvalidValueException(defect);
+      }
+    }
+    return stringId;
+  }
+
+  @Override
+  public double getWeight(int index) {
+    if (weight == null) {
+      if (!isNumber()) {
+        throw new InvalidValueException(
+            "weight '%s' in column '%s' is not a number; to ignore the column, set the option weight_column=none"
+                .formatted(text, name));
+      }
+      weight = Double.valueOf(text);
+    }
+    return weight;
+  }
+}

@@ -1,0 +1,127 @@
+package org.lorvik.formats.input;
+
+import static dev.hardwood.metadata.PhysicalType.BYTE_ARRAY;
+import static dev.hardwood.metadata.PhysicalType.DOUBLE;
+import static dev.hardwood.metadata.PhysicalType.INT64;
+import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
+import static dev.hardwood.metadata.RepetitionType.REQUIRED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.schema.FileSchema;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lorvik.formats.output.OutputFormat;
+import org.lorvik.formats.output.ResultColumn;
+import org.lorvik.formats.output.ResultWriter;
+
+class ParquetTypesTest {
+  private static FileSchema.Builder createSchema(String firstName) {
+    return FileSchema.builder("edges").primitive(firstName, INT64, REQUIRED);
+  }
+
+  private static List<String> readEdges(byte[] content, String options) throws IOException {
+    return RecordedGraph.readBytes(content, options, 1 << 20).edges;
+  }
+
+  private static byte[][] parseHex(String... values) {
+    return Arrays.stream(values).map(HexFormat.of()::parseHex).toArray(byte[][]::new);
+  }
+
+  private static byte[] writeDouble(double target) throws IOException {
+    return ParquetFiles.writeBatch(
+        createSchema("source").primitive("target", DOUBLE, REQUIRED),
+        batch -> batch.longs(0, new long[1]).doubles(1, new double[] {target}));
+  }
+
+  private static byte[] writeFixed(LogicalType type, String hex) throws IOException {
+    return ParquetFiles.writeBatch(
+        createSchema("source").primitive("target", type, REQUIRED),
+        batch ->
+            batch.longs(0, new long[1]).fixed(1, parseHex("0".repeat(32 - hex.length()) + hex)));
+  }
+
+  private static byte[] writeBinary(String... hex) throws IOException {
+    return ParquetFiles.writeBatch(
+        createSchema("source").primitive("target", BYTE_ARRAY, REQUIRED),
+        batch -> batch.longs(0, new long[hex.length]).bytes(1, parseHex(hex)));
+  }
+
+  /** Writes the pages 1, 4 and 5, with the lists [2, 3], [] and [1]. */
+  private static byte[] writeLists(String listName, int... weightOffsets) throws IOException {
+    return ParquetFiles.writeBatch(
+        createSchema("page")
+            .list(listName, OPTIONAL, element -> element.primitive(INT64, REQUIRED))
+            .list("weights", OPTIONAL, element -> element.primitive(DOUBLE, REQUIRED)),
+        batch ->
+            batch
+                .longs(0, new long[] {1, 4, 5})
+                .list(listName, new int[] {0, 2, 2, 3})
+                .longs(1, new long[] {2, 3, 1})
+                .list("weights", weightOffsets)
+                .doubles(2, new double[] {1, 0.5, 2}));
+  }
+
+  @Test
+  void readsWholeDoubles() throws IOException {
+    assertThat(readEdges(writeDouble(0x1p53 - 1), "")).containsExactly("0>9007199254740991");
+    assertThat(readEdges(writeDouble(-1e7), "id_type=string")).containsExactly("0>-10000000");
+    for (double id : new double[] {0.5, Double.NaN, Double.POSITIVE_INFINITY, 0x1p53}) {
+      assertThatThrownBy(() -> readEdges(writeDouble(id), ""))
+          .hasMessageContaining("row 1: id '" + id + "' is");
+    }
+  }
+
+  @Test
+  void readsWholeDecimals() throws IOException {
+    LogicalType type = LogicalType.decimal(38, 0);
+    assertThat(readEdges(writeFixed(type, "f".repeat(32)), "")).containsExactly("0>-1");
+    assertThatThrownBy(() -> readEdges(writeFixed(type, "f".repeat(16)), ""))
+        .isInstanceOf(UnsignedIdException.class);
+    byte[] tooLarge = writeFixed(type, "1" + "0".repeat(16));
+    assertThatThrownBy(() -> readEdges(tooLarge, "")).hasMessageContaining("id_type=string");
+    assertThat(readEdges(tooLarge, "id_type=string")).containsExactly("0>18446744073709551616");
+    assertThat(readEdges(writeFixed(LogicalType.decimal(38, 1), "14"), "")).containsExactly("0>2");
+    assertThatThrownBy(() -> readEdges(writeFixed(LogicalType.decimal(38, 1), "15"), ""))
+        .hasMessageContaining("id '2.1' is not an integer");
+  }
+
+  @Test
+  void readsUuidsAndBinaryIds() throws IOException {
+    assertThat(readEdges(writeFixed(LogicalType.uuid(), "f0112233445566778899aabbccddeeff"), ""))
+        .containsExactly("0>f0112233-4455-6677-8899-aabbccddeeff");
+    assertThat(readEdges(writeBinary("61", "00ff"), "")).containsExactly("0>61", "0>00ff");
+    assertThat(readEdges(writeBinary("61", "62"), "")).containsExactly("0>a", "0>b");
+    assertThatThrownBy(() -> readEdges(writeBinary("61", "00ff"), "binary_ids=text"))
+        .hasMessageContainingAll("row 2", "binary_ids=hex");
+  }
+
+  @Test
+  void readsListsOfLinks() throws IOException {
+    RecordedGraph graph = RecordedGraph.readBytes(writeLists("outlinks", 0, 2, 2, 3), "", 1 << 20);
+    assertThat(graph.edges).containsExactly("1>2", "1>3:0.5", "5>1:2.0");
+    assertThat(graph.ids).contains("4");
+    assertThat(readEdges(writeLists("in_links", 0, 2, 2, 3), ""))
+        .containsExactly("2>1", "3>1:0.5", "1>5:2.0");
+    assertThatThrownBy(() -> readEdges(writeLists("links", 0, 2, 3, 3), ""))
+        .hasMessageContaining("row 2: the row lists 0 ids, but 1 weights");
+  }
+
+  @Test
+  void writesAndReadsTheUnsignedType() throws IOException {
+    ResultColumn ids =
+        new ResultColumn.UnsignedLongs(
+            List.of(MemorySegment.ofArray(new long[] {Long.MIN_VALUE, Long.MAX_VALUE})));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ResultWriter.writeRows(output, ids, ids, OutputFormat.PARQUET);
+    assertThatThrownBy(() -> readEdges(output.toByteArray(), "vertices"))
+        .isInstanceOf(UnsignedIdException.class)
+        .hasMessageContaining("row 2: id 18446744073709551615");
+  }
+}

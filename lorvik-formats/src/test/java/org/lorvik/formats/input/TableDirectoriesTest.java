@@ -1,0 +1,147 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** Reads Hive partitions and the directories of table formats. */
+class TableDirectoriesTest {
+  private static final String TABLE = "file:/lake/table";
+
+  private final Storage storage = new InMemoryStorage();
+
+  private void writeRow(String path, String names, long... values) throws IOException {
+    storage.writeFile(TABLE + "/" + path, ParquetFiles.writeRow(names, values));
+  }
+
+  private void writeText(String path, String text) throws IOException {
+    storage.writeFile(TABLE + "/" + path, text.getBytes(UTF_8));
+  }
+
+  private void writeCommit(int version, String... actions) throws IOException {
+    writeText(
+        "_delta_log/%020d.json".formatted(version), String.join("\n", actions).replace('\'', '"'));
+  }
+
+  private List<String> readEdges(String suffix, String options) throws IOException {
+    return RecordedGraph.readInput(storage, TABLE + suffix, options, 1 << 20).edges;
+  }
+
+  @Test
+  void readsPartitionKeysAsColumns() throws IOException {
+    writeRow("source=1/day=5/a.parquet", "target,weight", 2, 7);
+    writeRow("source=3/day=6/a.parquet", "target,weight", 4, 8);
+    assertThat(readEdges("", "")).containsExactly("1>2:7.0", "3>4:8.0");
+    assertThat(readEdges("/*/*/*.parquet", "weight_column=day"))
+        .containsExactly("1>2:5.0", "3>4:6.0");
+    assertThat(readEdges("/source=3", "")).containsExactly("3>4:8.0");
+    assertThat(readEdges("/source=3/day=6/a.parquet", "")).containsExactly("3>4:8.0");
+  }
+
+  @Test
+  void readsPartitionWeights() throws IOException {
+    writeRow("weight=0.5/a.parquet", "source,target", 1, 2);
+    writeRow("weight=__HIVE_DEFAULT_PARTITION__/a.parquet", "source,target", 2, 3);
+    assertThat(readEdges("", "")).containsExactly("1>2:0.5", "2>3");
+  }
+
+  @Test
+  void decodesPartitionStrings() throws IOException {
+    writeRow("source=http%3A%2F%2Fa+b/target=%C3%A9 5%/a.parquet", "other", 9);
+    assertThat(readEdges("", "")).containsExactly("http://a+b>é 5%");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"__HIVE_DEFAULT_PARTITION__, is null", "01, leading zero", "x, not an integer"})
+  void rejectsInvalidPartitionIds(String value, String expectedCause) throws IOException {
+    writeRow("source=1/a.parquet", "target", 2);
+    writeRow("source=" + value + "/a.parquet", "target", 2);
+    assertThatThrownBy(() -> readEdges("", "")).hasMessageContaining(expectedCause);
+  }
+
+  @Test
+  void ignoresKeysThatCannotBeIds() throws IOException {
+    writeRow("source=crawl/edges/n=9/day=1/a.parquet", "a,b", 1, 2);
+    writeRow("source=crawl/edges/n=9/day=2/a.parquet", "a,b", 3, 4);
+    assertThat(readEdges("", "")).containsExactly("1>2", "3>4");
+  }
+
+  @Test
+  void rejectsKeyThatMayBeAnId() throws IOException {
+    writeRow("user=1/a.parquet", "friend,since", 2, 2020);
+    writeRow("user=2/a.parquet", "friend,since", 3, 2021);
+    assertThatThrownBy(() -> readEdges("", "")).hasMessageContaining("source_column");
+    assertThat(readEdges("", "source_column=user target_column=friend"))
+        .containsExactly("1>2", "2>3");
+  }
+
+  @Test
+  void rejectsTextWithSelectedPartitionKey() throws IOException {
+    writeText("source=1/a.csv", "2,7\n");
+    writeText("weight=0.5/a.csv", "1,2\n");
+    assertThatThrownBy(() -> readEdges("/s*", "")).hasMessageContaining("column 'source' is the");
+    assertThatThrownBy(() -> readEdges("/w*", "")).hasMessageContaining("column 'weight' is the");
+    assertThat(readEdges("/w*", "weight_column=none")).containsExactly("1>2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/day=a%20b", "/*/*.parquet"})
+  void readsCurrentVersionOfDeltaTable(String suffix) throws IOException {
+    for (int part = 0; part < 4; part++) {
+      writeRow("day=a%20b/" + part + ".parquet", "source,target", part, 9);
+    }
+    writeCommit(
+        0, "{'add':{'path':'day=a%2520b/0.parquet'}}", "{'add':{'path':'day=a%2520b/1.parquet'}}");
+    writeCommit(
+        1,
+        "{'add':{'path':'day=a%2520b/2.parquet','deletionVector':null}}",
+        "{'remove':{'path':'day=a%2520b/0.parquet'}}");
+    assertThat(readEdges(suffix, "")).containsExactly("1>9", "2>9");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1 ! {'add':{'path':'a.parquet','deletionVector':{'cardinality':1}}} ! deletion vectors
+          1 ! {'metaData':{'configuration':{'delta.columnMapping.mode':'id'}}} ! column mapping
+          1 ! {'metaData':{'partitionColumns':['weight']}} ! partition values
+          1 ! {'protocol':{'minReaderVersion':3,'readerFeatures':['catalogManaged']}} ! catalogManaged
+          1 ! {'add':{'path':'file:/other/b.parquet'}} ! absolute
+          1 ! {'add':{'path':'day=1/b.parquet'}} ! it is missing
+          1 ! {'add':{'path': ! corrupt
+          2 ! {} ! without the JSON commit of version 1
+          """)
+  void rejectsUnsupportedDeltaTables(int version, String action, String expectedCause)
+      throws IOException {
+    writeRow("a.parquet", "source,target", 1, 2);
+    writeCommit(0, "{'add':{'path':'a.parquet'}}");
+    writeCommit(version, action);
+    assertThatThrownBy(() -> readEdges("", ""))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("Delta Lake", expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"metadata/v1.metadata.json, Iceberg", ".hoodie/hoodie.properties, Hudi"})
+  void rejectsOtherTableFormats(String marker, String formatName) throws IOException {
+    writeRow("data/day=1/a.parquet", "source,target", 1, 2);
+    writeText("metadata/notes.txt", "");
+    assertThat(readEdges("/data", "")).containsExactly("1>2");
+    writeText(marker, "{}");
+    for (String suffix : List.of("", "/data", "/data/day=1", "/data/*/*.parquet", "*/d*")) {
+      assertThatThrownBy(() -> readEdges(suffix, "")).hasMessageContainingAll(TABLE, formatName);
+    }
+  }
+}
