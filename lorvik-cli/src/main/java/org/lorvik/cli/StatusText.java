@@ -61,6 +61,13 @@ final class StatusText {
     rows.add(List.of("superstep", formatSuperstep(job.superstep())));
     rows.add(List.of("checkpoint", Objects.toString(job.checkpointSuperstep(), "-")));
     rows.add(List.of("partitions", job.partitions().size()));
+    rows.add(
+        List.of(
+            "time",
+            job.timeBreakdownMs().entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(entry -> entry.getKey() + " " + formatDuration(entry.getValue().doubleValue()))
+                .collect(Collectors.joining(", "))));
     rows.addAll(getSummaryRows(job));
     return formatTable(rows);
   }

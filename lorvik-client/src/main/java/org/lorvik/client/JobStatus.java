@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param action {@code run}, {@code import} or {@code generate}
  * @param program the vertex program's class name, for {@code run}
  * @param input the input's location, except for {@code generate}
+ * @param timeBreakdownMs the time from submission to the job's end or to now, by category
  * @param stage the running preparation stage, if there is one
  * @param top the rows with the largest values, if the job requested them and has completed
  */
@@ -27,6 +28,7 @@ public record JobStatus(
     @Nullable String input,
     String output,
     long submitTimeMs,
+    Map<String, Long> timeBreakdownMs,
     long vertexCount,
     long edgeCount,
     @Nullable Stage stage,

@@ -9,6 +9,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CommitCheckpoint;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.engine.proto.TimeCategory;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
@@ -30,7 +31,7 @@ final class CheckpointScheduler {
   private boolean isFailing;
   private int lastStartedSuperstep;
   private double logPressure;
-
+  private TimeCategory delayCause = TimeCategory.TIME_NONE;
   private boolean isMoveReady;
 
   CheckpointScheduler(ActiveJob job, EpochOwners owners, MoveScheduler moves) {
@@ -42,6 +43,11 @@ final class CheckpointScheduler {
 
   void addLogPressure(double pressure) {
     logPressure = Math.max(logPressure, pressure);
+  }
+
+  /** Returns the background work that delays the superstep after the last barrier. */
+  TimeCategory getDelayCause() {
+    return delayCause;
   }
 
   void markFailing() {
@@ -73,6 +79,10 @@ final class CheckpointScheduler {
       moves.countCheckpoint();
       isDue = false;
     }
+    delayCause =
+        pending != null || lastStartedSuperstep == superstep
+            ? TimeCategory.TIME_CHECKPOINTS
+            : moves.hasPreloads() ? TimeCategory.TIME_MOVES : TimeCategory.TIME_NONE;
     if (lastStartedSuperstep == superstep && !isOverdue() && moves.isPreloadAwaited()) {
       return false;
     }

@@ -209,7 +209,7 @@ final class EpochBarrier {
     while (progress.isNextSuperstepReported()) {
       int superstep = progress.getMinSuperstep() + 1;
       if (superstep == records.getCount()) {
-        if (!records.tryAppendRecord(progress.getLastReports())) {
+        if (!records.tryAppendRecord(progress.getLastReports(), checkpoints.getDelayCause())) {
           return false;
         }
         if (isNormalSuperstep(superstep)) {

@@ -12,6 +12,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.TimeCategory;
 import org.lorvik.engine.protocol.Scheduler;
 
 /**
@@ -81,7 +82,7 @@ final class RecordSequence {
    *
    * @param reports every shard's report, in partition order
    */
-  boolean tryAppendRecord(List<ShardReport> reports) {
+  boolean tryAppendRecord(List<ShardReport> reports, TimeCategory delayCause) {
     if (nextRecord == null) {
       if (!isMasterCalled) {
         callMaster(reports);
@@ -94,6 +95,7 @@ final class RecordSequence {
         .getMetricsBuilder()
         .setSuperstep(getCount())
         .setTimeMs(job.context.scheduler.getWallClockMillis())
+        .setDelayCause(delayCause)
         .setDurationMs((now - lastRecordNanos) / 1e6)
         .setActiveVertexCount(reports.stream().mapToLong(ShardReport::getComputedVertexCount).sum())
         .setNetworkBytes(reports.stream().mapToLong(ShardReport::getNetworkBytes).sum())

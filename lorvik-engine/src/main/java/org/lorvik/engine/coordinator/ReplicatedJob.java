@@ -28,10 +28,12 @@ import org.lorvik.engine.proto.WorkerLost;
 final class ReplicatedJob {
   private final JobData.Builder data;
   private final JobHistory history;
+  private final TimeBreakdown timeBreakdown;
 
   ReplicatedJob(JobData data) {
     this.data = data.toBuilder();
     this.history = new JobHistory(this.data);
+    this.timeBreakdown = new TimeBreakdown(this.data);
     if (hasEnded()) {
       // Release 0.1.0 kept the records of ended jobs.
       history.dropRecordsBefore(history.getRecordCount());
@@ -58,6 +60,10 @@ final class ReplicatedJob {
 
   JobHistory getHistory() {
     return history;
+  }
+
+  TimeBreakdown getTimeBreakdown() {
+    return timeBreakdown;
   }
 
   JobData takeSnapshot() {
@@ -118,6 +124,9 @@ final class ReplicatedJob {
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
       case FINISH_JOB -> finishJob(command.getFinishJob(), timeMs);
       default -> throw new IllegalArgumentException("unknown command " + command.getTypeCase());
+    }
+    if (command.hasSetGraph() || command.hasDecideOutcome()) {
+      timeBreakdown.enterState(data.getState().getState(), timeMs);
     }
   }
 
@@ -256,6 +265,7 @@ final class ReplicatedJob {
   }
 
   private void addEvent(long timeMs, JobEvent.Builder event) {
+    timeBreakdown.addEvent(event.setTimeMs(timeMs).build());
     history.addEvent(event.setTimeMs(timeMs).build());
   }
 }

@@ -38,6 +38,8 @@ final class StatusReports {
             driver == null ? 0 : Math.min(stage.getTaskCount(), driver.getCompletedTaskCount()))
         .setVertexCount(data.getGraph().getVertexCount())
         .setEdgeCount(data.getGraph().getEdgeCount())
+        .putAllTimeBreakdownMs(
+            job.getTimeBreakdown().computeTotals(leader.context.scheduler.getWallClockMillis()))
         .setSubmitTimeMs(data.getSubmitTimeMs());
   }
 

@@ -2,8 +2,10 @@ package org.lorvik.engine.http;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PartitionStatus;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.TimeCategory;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMetrics;
 import org.lorvik.engine.proto.WorkerStatus;
@@ -66,6 +69,7 @@ final class StatusDocuments {
             (spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph()).getLocation()),
         spec.getOutputLocation(),
         job.getSubmitTimeMs(),
+        convertBreakdown(job.getTimeBreakdownMsMap()),
         job.getVertexCount(),
         job.getEdgeCount(),
         job.getStageName().isEmpty()
@@ -129,6 +133,17 @@ final class StatusDocuments {
         .distinct()
         .boxed()
         .toList();
+  }
+
+  private static Map<String, Long> convertBreakdown(Map<Integer, Long> millisByCategory) {
+    Map<String, Long> breakdown = new LinkedHashMap<>();
+    for (TimeCategory category :
+        EnumSet.range(TimeCategory.TIME_QUEUED, TimeCategory.TIME_OUTPUT)) {
+      breakdown.put(
+          category.name().substring("TIME_".length()).toLowerCase(Locale.ROOT),
+          millisByCategory.getOrDefault(category.getNumber(), 0L));
+    }
+    return breakdown;
   }
 
   private static ClusterStatus.Worker convertWorker(WorkerStatus worker) {

@@ -6,6 +6,7 @@ import com.google.gson.JsonParser;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -89,6 +90,13 @@ final class CrashRecoveryTest {
         .extracting(Partition::id)
         .isEqualTo(lostPartitions);
 
+    Map<String, Long> breakdown = previous.get().timeBreakdownMs();
+    assertThat(List.of("import", "load", "supersteps", "output"))
+        .allMatch(name -> breakdown.get(name) > 0);
+    assertThat(breakdown.values().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(
+            cluster.createClient().getEvents(jobId).getLast().getLong("time_ms")
+                - beforeCrash.submitTimeMs());
     List<JobEvent> events =
         cluster
             .runOnCluster("job", "events", jobId, "--json", "--follow")
