@@ -89,6 +89,7 @@ public final class CoordinatorProcess implements AutoCloseable {
               workers.refuseConnections();
             }
           });
+      FullCollectionTrigger.monitorHeap(eventThread);
       return new CoordinatorProcess(resources, storage, new Service(log, stateMachine));
     } catch (IOException | RuntimeException exception) {
       resources.close();

@@ -100,7 +100,8 @@ final class Simulation {
       throw new Violation(Invariant.NO_LEAK, leak);
     }
     CoordinatorNode leader;
-    while ((leader = cluster.log.findLeader()) == null) {
+    while ((leader = cluster.log.findLeader()) == null
+        || queue.getTime() < cluster.faults.getEndTime()) {
       runEvent();
     }
     for (ObservedJob job : cluster.jobs) {
