@@ -19,6 +19,10 @@ public final class JavaCommands {
   private static final String WORKER_MAIN_CLASS = "org.lorvik.engine.process.WorkerMain";
 
   private static final long MIN_WORKER_HEAP_BYTES = 512L << 20;
+
+  /** Suffices for one reader of Parquet pages of 100 MB, as DuckDB writes in large row groups. */
+  private static final long PARQUET_HEAP_BYTES = 1L << 30;
+
   private static final long MAX_MASTER_HEAP_BYTES = 1L << 30;
 
   /** Below this memory limit, 2 MiB pages would waste a noticeable part of a worker's share. */
@@ -71,7 +75,8 @@ public final class JavaCommands {
     List<String> command = createBaseCommand();
     // Without relocation, the workers of one machine share the AOT cache's pages.
     command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
-    command.add("-Xmx" + (Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes / 4) >> 20) + "m");
+    long heapBytes = Math.clamp(memoryBytes / 2, MIN_WORKER_HEAP_BYTES, PARQUET_HEAP_BYTES);
+    command.add("-Xmx" + (Math.max(heapBytes, memoryBytes / 4) >> 20) + "m");
     command.add("-XX:MaxDirectMemorySize=" + Math.max(MIN_WORKER_HEAP_BYTES, memoryBytes));
     // Sizes the compiler's and the libraries' thread pools for this worker's share.
     command.add("-XX:ActiveProcessorCount=" + Math.max(2, resources.threadCount()));

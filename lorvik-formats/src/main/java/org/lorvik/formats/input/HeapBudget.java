@@ -7,27 +7,30 @@ import org.apache.commons.io.function.IOSupplier;
 
 /** Counts the heap of concurrent readers. A reader that does not fit waits for earlier ones. */
 final class HeapBudget {
-  /** Leaves the rest of the heap to prefetched bytes, storage clients and the collector. */
-  static final HeapBudget PROCESS = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
+  static final HeapBudget PROCESS = new HeapBudget(Runtime.getRuntime().maxMemory());
 
-  private final int limitMebibytes;
+  private final long maxReaderBytes;
+  private final int sharedMebibytes;
   private final Semaphore freeMebibytes;
 
-  HeapBudget(long limitBytes) {
-    limitMebibytes = Math.clamp(limitBytes >> 20, 1, Integer.MAX_VALUE);
-    freeMebibytes = new Semaphore(limitMebibytes, true);
+  /** Concurrent readers share half of {@code heapBytes}. One that needs more runs alone. */
+  HeapBudget(long heapBytes) {
+    maxReaderBytes = heapBytes / 100 * 85;
+    sharedMebibytes = Math.clamp((heapBytes / 2) >> 20, 1, Integer.MAX_VALUE);
+    freeMebibytes = new Semaphore(sharedMebibytes, true);
   }
 
-  /** Reserves {@code bytes} while {@code reader} reads the file at {@code location}. */
-  <T> T runReader(String location, long bytes, IOSupplier<T> reader) throws IOException {
-    long mebibytes = Math.ceilDiv(bytes, 1 << 20);
-    if (mebibytes > limitMebibytes) {
+  /** Reserves both amounts while {@code reader} reads the file at {@code location}. */
+  <T> T runReader(String location, long requiredBytes, long slackBytes, IOSupplier<T> reader)
+      throws IOException {
+    if (requiredBytes > maxReaderBytes) {
       throw new InvalidInputException(
-          "%s: the file's pages and dictionaries need %d MiB of heap, but readers may use %d MiB; write the file with smaller pages or row groups, or raise --worker-memory to 9 times that need"
-              .formatted(location, mebibytes, limitMebibytes));
+          "%s: the file's pages and dictionaries need %d MiB of heap, but a reader may use %d MiB; write the file with smaller pages or row groups, or raise --worker-memory to 5 times that need"
+              .formatted(location, requiredBytes >> 20, maxReaderBytes >> 20));
     }
+    int mebibytes = Math.clamp((requiredBytes + slackBytes) >> 20, 1, sharedMebibytes);
     try {
-      freeMebibytes.acquire((int) mebibytes);
+      freeMebibytes.acquire(mebibytes);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(location + ": interrupted while waiting for heap memory");
@@ -35,7 +38,7 @@ final class HeapBudget {
     try {
       return reader.get();
     } finally {
-      freeMebibytes.release((int) mebibytes);
+      freeMebibytes.release(mebibytes);
     }
   }
 }

@@ -19,7 +19,10 @@ final class ParquetMemory {
   private static final int MAX_HEADER_BYTES = 1 << 20;
 
   /** The size of a decoded value, apart from the bytes of a string. */
-  private static final int VALUE_BYTES = 12;
+  private static final int VALUE_BYTES = 8;
+
+  /** The library decodes this far ahead in some columns while it waits for another's bytes. */
+  private static final int LOOKAHEAD_BYTES = 48 << 20;
 
   /** Decodes on the calling thread. All readers share its limit of prefetched bytes. */
   static final HardwoodContext CONTEXT = createContext();
@@ -39,14 +42,19 @@ final class ParquetMemory {
   static int chooseBatchRowCount(List<RowGroup> groups, List<ColumnSchema> columns) {
     long maxRowBytes = 1;
     for (RowGroup group : groups) {
-      long bytes =
-          columns.stream().mapToLong(column -> getDecodedBytes(getChunk(group, column))).sum();
+      long bytes = getDecodedBytes(group, columns);
       maxRowBytes = Math.max(maxRowBytes, bytes / Math.max(1, group.numRows()));
     }
     return Math.clamp(BATCH_BYTES / maxRowBytes, 1, MAX_BATCH_ROW_COUNT);
   }
 
-  /** Estimates a reader's heap bytes from the largest chunk of each column. */
+  /** Returns the heap bytes that a reader may take beyond {@link #estimateBytes}. */
+  static long getLookaheadBytes(List<RowGroup> groups, List<ColumnSchema> columns) {
+    return Math.min(
+        LOOKAHEAD_BYTES, groups.stream().mapToLong(group -> getDecodedBytes(group, columns)).sum());
+  }
+
+  /** Estimates the heap bytes that a reader needs, from the largest chunk of each column. */
   static long estimateBytes(ParquetSource source, List<RowGroup> groups, List<ColumnSchema> columns)
       throws IOException {
     long bytes = 2L * BATCH_BYTES;
@@ -59,15 +67,16 @@ final class ParquetMemory {
       long pageBytes = chunk.totalCompressedSize() + getDecodedBytes(chunk);
       if (pageBytes > 2 * REQUEST_BYTES) {
         long offset = largest.columns().get(column.columnIndex()).chunkStartOffset();
-        pageBytes = measureFirstPages(source, offset);
+        pageBytes = measureFirstPages(source, offset, groups.size() * chunk.numValues());
       }
-      bytes += 2 * REQUEST_BYTES + pageBytes;
+      bytes += Math.min(2 * REQUEST_BYTES, source.length()) + pageBytes;
     }
     return bytes;
   }
 
   /** Returns the heap bytes of a chunk's dictionary and first data page, which no footer has. */
-  private static long measureFirstPages(ParquetSource source, long chunkOffset) throws IOException {
+  private static long measureFirstPages(
+      ParquetSource source, long chunkOffset, long totalValueCount) throws IOException {
     long bytes = 0;
     long offset = chunkOffset;
     while (true) {
@@ -75,21 +84,30 @@ final class ParquetMemory {
       ThriftCompactReader reader = new ThriftCompactReader(source.readRange(offset, length));
       PageHeader header = PageHeaderReader.read(reader);
       // The requests of a page are copied into one array, which is then decompressed.
-      bytes += 2L * header.compressedPageSize() + header.uncompressedPageSize();
+      bytes += 2L * header.compressedPageSize();
       if (header.dictionaryPageHeader() == null) {
         long valueCount =
             header.dataPageHeader() != null
                 ? header.dataPageHeader().numValues()
                 : header.dataPageHeaderV2().numValues();
-        return bytes + VALUE_BYTES * valueCount;
+        // A batch can span two pages.
+        int pageCount = valueCount < totalValueCount ? 2 : 1;
+        return bytes
+            + pageCount * Math.max(header.uncompressedPageSize(), VALUE_BYTES * valueCount);
       }
-      bytes += (long) VALUE_BYTES * header.dictionaryPageHeader().numValues();
+      bytes +=
+          header.uncompressedPageSize()
+              + (long) VALUE_BYTES * header.dictionaryPageHeader().numValues();
       offset += reader.getBytesRead() + (long) header.compressedPageSize();
     }
   }
 
   private static ColumnMetaData getChunk(RowGroup group, ColumnSchema column) {
     return group.columns().get(column.columnIndex()).metaData();
+  }
+
+  private static long getDecodedBytes(RowGroup group, List<ColumnSchema> columns) {
+    return columns.stream().mapToLong(column -> getDecodedBytes(getChunk(group, column))).sum();
   }
 
   private static long getDecodedBytes(ColumnMetaData chunk) {

@@ -103,6 +103,7 @@ final class ParquetReader implements Closeable {
     return HeapBudget.PROCESS.runReader(
         file.location,
         callLibrary(() -> ParquetMemory.estimateBytes(source, groups, columns)),
+        ParquetMemory.getLookaheadBytes(groups, columns),
         () -> {
           try (ColumnReaders batches = callLibrary(openBatches)) {
             return consumer.apply(batches);

@@ -51,12 +51,12 @@ class ParquetMemoryTest {
 
   @Test
   void budgetRejectsOversizedReaderAndIsReleasedAfterAFailure() throws IOException {
-    HeapBudget budget = new HeapBudget(8 << 20);
-    assertThatThrownBy(() -> budget.runReader("file:/a", 9 << 20, () -> 1))
-        .hasMessageContainingAll("file:/a", "need 9 MiB", "may use 8 MiB");
-    assertThatThrownBy(() -> budget.runReader("file:/a", 8 << 20, () -> Long.parseLong("x")))
+    HeapBudget budget = new HeapBudget(100 << 20);
+    assertThatThrownBy(() -> budget.runReader("file:/a", 86 << 20, 0, () -> 1))
+        .hasMessageContainingAll("file:/a", "need 86 MiB", "may use 85 MiB");
+    assertThatThrownBy(() -> budget.runReader("file:/a", 85 << 20, 0, () -> Long.parseLong("x")))
         .isInstanceOf(NumberFormatException.class);
-    assertThat(budget.runReader("file:/a", 8 << 20, () -> "read")).isEqualTo("read");
+    assertThat(budget.runReader("file:/a", 85 << 20, 0, () -> "read")).isEqualTo("read");
   }
 
   /** Writes one row group of 128 MiB, and returns the sum of its ids. */
