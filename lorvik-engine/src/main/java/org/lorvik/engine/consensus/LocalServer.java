@@ -169,6 +169,8 @@ final class LocalServer implements AutoCloseable {
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + Long.BYTES));
     Log.setQueueByteLimit(properties, SizeInBytes.valueOf(2L * MAX_ENTRY_BYTES));
     RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf(4L * MAX_ENTRY_BYTES));
+    // No call id is repeated, and a minute of cached replies would double the live heap.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(100));
     // Only whole segments are purged.
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(256L * options.snapshotInterval()));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(64L * options.snapshotInterval()));

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.proto.JobSpec;
@@ -74,6 +75,27 @@ class PausedJobTest {
                 each -> getStatus(each, 0).getReason().startsWith("waiting for job-2"), _ -> {}));
 
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+  }
+
+  /** The lost worker owns no partition, so only the other job would end the epoch. */
+  @ParameterizedTest
+  @CsvSource({"100, COMPLETED", "0, QUEUED"})
+  void intactJobYieldsWorkersOnlyIfItHasLog(int checkpointInterval, JobState expectedState) {
+    Cluster cluster =
+        runJobs(
+            Scenario.JobPlan.createDefault(
+                    new Workload(Workload.Program.PAGERANK, 11), checkpointInterval)
+                .withMinWorkers(3),
+            SMALL_JOB,
+            new Step(KILL_WORKER.condition(), PausedJobTest::killIdleWorker),
+            new Step(
+                each -> each.queue.getTime() > 30 * SECOND,
+                each -> {
+                  assertThat(getStatus(each, 1).getState()).isEqualTo(expectedState);
+                  each.addWorker();
+                }));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).doesNotContainKey("recovery");
   }
 
   @Test
@@ -159,6 +181,12 @@ class PausedJobTest {
     if (!steps.isEmpty()) {
       cluster.queue.scheduleEvent(MILLISECOND, () -> runSteps(cluster, steps));
     }
+  }
+
+  private static void killIdleWorker(Cluster cluster) {
+    getLeader(cluster).listWorkers().stream()
+        .filter(worker -> worker.getShardsCount() == 0)
+        .forEach(worker -> cluster.getWorker(worker.getInfo()).killProcess());
   }
 
   private static boolean isSecondJobRunning(Cluster cluster) {

@@ -39,6 +39,7 @@ async function refreshPage() {
   ]);
   const job =
     jobs.find(({ id }) => id === getFragmentValue("job")) ??
+    jobs.find(({ state }) => ![...TERMINAL_STATES, "QUEUED", "PAUSED"].includes(state)) ??
     jobs.find(({ state }) => !TERMINAL_STATES.includes(state)) ??
     jobs.at(-1);
   if (job?.id !== jobHistory.jobId) {
