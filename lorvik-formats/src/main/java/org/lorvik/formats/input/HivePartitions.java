@@ -49,20 +49,34 @@ final class HivePartitions {
     return keys.isEmpty() ? options : options.withValue(KEYS_OPTION, String.join("/", keys));
   }
 
-  /** Returns the file's value of each selected key that is not in {@code columnNames}. */
+  /**
+   * Returns the file's value of each selected key that adds a column to {@code columnNames}. If
+   * only those name both id columns, a key must name the weights or be the value of a column
+   * option.
+   */
   static Map<String, String> getValues(InputFile file, List<String> columnNames) {
     Map<String, String> values = parseLocation(file.location, false);
     values.keySet().retainAll(List.of(file.options.getValue(KEYS_OPTION).split("/", -1)));
     values.keySet().removeIf(key -> columnNames.stream().anyMatch(key::equalsIgnoreCase));
+    boolean hasKnownNames = Columns.hasKnownNames(columnNames, file.options);
+    if (hasKnownNames || Columns.areIdColumnNames(columnNames)) {
+      Map<String, String> options = new HashMap<>(file.options.values());
+      if (hasKnownNames && !Columns.hasKnownNames(List.copyOf(values.keySet()), file.options)) {
+        options.putIfAbsent("source_column", "1");
+        options.putIfAbsent("target_column", "2");
+      }
+      values.keySet().removeIf(key -> !Columns.isSelectedName(key, new InputOptions(options)));
+    }
     return values;
   }
 
-  /** Refuses a text file whose directory holds one of its id or weight columns. */
+  /** Refuses a text file whose directory may hold one of its id or weight columns. */
   static void checkTextFile(InputFile file, List<String> header) {
+    boolean mayLackIds = !header.isEmpty() && !file.options.hasIdColumnOption();
     for (String key : getValues(file, header).keySet()) {
-      if (Columns.isSelectedName(key, file.options)) {
+      if (mayLackIds || Columns.isSelectedName(key, file.options)) {
         throw file.createError(
-            "column '%s' is the key of a partition directory, which is supported only for Parquet; write the table as Parquet or without that partitioning, or select other columns with the column options"
+            "column '%s' is the key of a partition directory, which is supported only for Parquet; if it holds ids or weights, write the table as Parquet or without that partitioning, and otherwise set the options source_column, target_column and weight_column"
                 .formatted(key));
       }
     }

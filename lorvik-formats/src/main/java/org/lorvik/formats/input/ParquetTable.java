@@ -55,15 +55,11 @@ final class ParquetTable {
   }
 
   private void addPartitionColumns() {
-    boolean hasIdNames =
-        Columns.hasKnownNames(names, file.options) || Columns.areIdColumnNames(names);
     HivePartitions.getValues(file, names)
         .forEach(
             (key, value) -> {
-              if (!hasIdNames || Columns.isSelectedName(key, file.options)) {
-                names.add(key);
-                partitionColumns.add(new PartitionColumn(key, value, new IntegerIds(file.options)));
-              }
+              names.add(key);
+              partitionColumns.add(new PartitionColumn(key, value, new IntegerIds(file.options)));
             });
   }
 

@@ -76,6 +76,20 @@ class TableDirectoriesTest {
   }
 
   @Test
+  void prefersTheIdColumnsThatAFileNames() throws IOException {
+    writeRow("source=crawl/a.parquet", "src,dst", 1, 2);
+    writeText("source=sitemap/a.csv", "src,dst\n3,4\n");
+    assertThat(readEdges("", "")).containsExactly("1>2", "3>4");
+  }
+
+  @Test
+  void rejectsTextWithKeyThatMayBeAnId() throws IOException {
+    writeText("user=1/a.csv", "friend,since\n2,2020\n");
+    writeText("user=2/a.csv", "friend,since\n3,2021\n");
+    assertThatThrownBy(() -> readEdges("", "header=true")).hasMessageContaining("column 'user'");
+  }
+
+  @Test
   void rejectsKeyThatMayBeAnId() throws IOException {
     writeRow("user=1/a.parquet", "friend,since", 2, 2020);
     writeRow("user=2/a.parquet", "friend,since", 3, 2021);
