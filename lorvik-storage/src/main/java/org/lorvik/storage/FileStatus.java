@@ -1,7 +1,18 @@
 package org.lorvik.storage;
 
-/** A file or directory. {@code size} is 0 for a directory. */
-public record FileStatus(String location, long size, boolean isDirectory) {
+/**
+ * A file or directory.
+ *
+ * @param size 0 for a directory
+ * @param version text that is equal on every machine, and empty for a directory. It or {@code size}
+ *     changes whenever a file's content does.
+ */
+public record FileStatus(String location, long size, boolean isDirectory, String version) {
+  /** Creates a status without a version. */
+  public FileStatus(String location, long size, boolean isDirectory) {
+    this(location, size, isDirectory, "");
+  }
+
   /** Returns the last path component. */
   public String getName() {
     return location.substring(location.lastIndexOf('/') + 1);

@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.formats.input.GraphInput;
 import org.lorvik.formats.input.IdType;
+import org.lorvik.formats.input.InputSnapshot;
 import org.lorvik.formats.input.InputSplit;
 import org.lorvik.formats.input.SplitSummary;
 import org.lorvik.storage.Storage;
@@ -27,19 +28,21 @@ final class InputSplits {
 
   /** Passes one split to a sink of the input's id type. */
   interface SplitReader {
-    SplitSummary readSplit(InputSplit split) throws IOException;
+    SplitSummary readSplit(Storage storage, InputSplit split) throws IOException;
   }
 
   private InputSplits() {}
 
   static NextStep planImport(TaskContext context, InputSpec input) throws IOException {
-    List<InputSplit> splits = planSplits(context.storage(), input, MAX_SPLIT_BYTES);
+    InputSnapshot snapshot = new InputSnapshot(context.storage());
+    List<InputSplit> splits =
+        snapshot.readFiles(storage -> planSplits(storage, input, MAX_SPLIT_BYTES));
     long totalBytes = splits.stream().mapToLong(InputSplit::length).sum();
     long edgeCount = totalBytes / ESTIMATED_BYTES_PER_EDGE;
     int taskCount = TaskBounds.chooseTaskCount(context, edgeCount);
     long splitBytes = totalBytes / ((long) taskCount * SPLITS_PER_TASK) + 1;
     if (taskCount > 1 && splitBytes < MAX_SPLIT_BYTES) {
-      splits = planSplits(context.storage(), input, splitBytes);
+      splits = snapshot.readFiles(storage -> planSplits(storage, input, splitBytes));
     }
     boolean hasStringIds =
         !splits.isEmpty() && GraphInput.getIdType(splits.getFirst()) == IdType.STRING;
@@ -55,7 +58,8 @@ final class InputSplits {
               .setLocation(split.location())
               .setOffset(split.offset())
               .setLength(split.length())
-              .setFormat(split.format()));
+              .setFormat(split.format())
+              .addAllFileVersions(snapshot.getVersions(split)));
     }
     return TaskBounds.assignTasks(
         context, state, splits.size(), index -> state.getSplits(index).getLength());
@@ -82,8 +86,13 @@ final class InputSplits {
 
   static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
       throws IOException {
-    for (InputSplit split : joinAdjacentSplits(task)) {
-      SplitSummary summary = reader.readSplit(split);
+    for (PreparationSplit planned : joinAdjacentSplits(task)) {
+      InputSplit split =
+          new InputSplit(
+              planned.getLocation(), planned.getOffset(), planned.getLength(), planned.getFormat());
+      InputSnapshot snapshot = new InputSnapshot(task.getStorage());
+      snapshot.pinVersions(split, planned.getFileVersionsList());
+      SplitSummary summary = snapshot.readFiles(storage -> reader.readSplit(storage, split));
       if (summary.declaredEdgeCount() >= 0) {
         result
             .addDeclaredSplitsBuilder()
@@ -101,17 +110,17 @@ final class InputSplits {
   /**
    * Returns the task's input as few splits, since each one opens its file and detects its format.
    */
-  private static List<InputSplit> joinAdjacentSplits(PreparationTask task) {
-    List<InputSplit> splits = new ArrayList<>();
+  private static List<PreparationSplit> joinAdjacentSplits(PreparationTask task) {
+    List<PreparationSplit> splits = new ArrayList<>();
     for (PreparationSplit split :
         task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
       // A split that does not start its file follows the file's previous split.
       long offset =
           split.getOffset() > 0 && !splits.isEmpty()
-              ? splits.removeLast().offset()
+              ? splits.removeLast().getOffset()
               : split.getOffset();
       long length = split.getOffset() + split.getLength() - offset;
-      splits.add(new InputSplit(split.getLocation(), offset, length, split.getFormat()));
+      splits.add(split.toBuilder().setOffset(offset).setLength(length).build());
     }
     return splits;
   }

@@ -54,7 +54,7 @@ final class InputStage implements PreparationStage {
                 ? new UnsignedIdSink(sink)
                 : sink;
         InputSplits.readSplits(
-            task, split -> GraphInput.readSplit(task.getStorage(), split, idSink), result);
+            task, (storage, split) -> GraphInput.readSplit(storage, split, idSink), result);
       }
       sink.finishInput();
       sampler.finishSamples(result);

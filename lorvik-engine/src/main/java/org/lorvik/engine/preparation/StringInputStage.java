@@ -34,7 +34,7 @@ final class StringInputStage implements PreparationStage {
         RecordSorter edges = new RecordSorter(task, 4)) {
       ChunkSink sink = new ChunkSink(task, ids, edges, result);
       InputSplits.readSplits(
-          task, split -> GraphInput.readSplit(task.getStorage(), split, sink), result);
+          task, (storage, split) -> GraphInput.readSplit(storage, split, sink), result);
       sink.finishChunk();
     }
     return result.build();

@@ -37,9 +37,13 @@ final class BvGraphReader extends BVGraph {
     }
   }
 
+  static String getPropertiesLocation(String graphLocation) {
+    return graphLocation.replaceFirst("\\.graph$", "") + PROPERTIES_SUFFIX;
+  }
+
   /** The library reads its parameters only from a local file that names the loading class. */
   private void loadProperties(InputFile file) throws IOException {
-    String location = file.location.replaceFirst("\\.graph$", "") + PROPERTIES_SUFFIX;
+    String location = getPropertiesLocation(file.location);
     if (file.storage.getStatus(location).isEmpty()) {
       throw file.createError(
           "a BVGraph needs " + location + "; for a text file, set the option format");
