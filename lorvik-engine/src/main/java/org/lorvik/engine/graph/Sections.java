@@ -49,6 +49,7 @@ public final class Sections {
       return buffer;
     } catch (IOException | RuntimeException exception) {
       buffer.close();
+      source.invalidateRange(location, offset, length);
       throw exception;
     }
   }

@@ -75,6 +75,11 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
     }
   }
 
+  @Override
+  public void invalidateRange(String location, long offset, long size) {
+    copies.remove(new Range(location, offset, size));
+  }
+
   /** Called after the last read. */
   @Override
   public void close() {

@@ -1,6 +1,7 @@
 package org.lorvik.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,9 +16,12 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StandbyShards;
 import org.lorvik.engine.log.FileLogDisk;
+import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.InMemoryStorage;
 
 class StandbyCopiesTest {
@@ -56,6 +60,28 @@ class StandbyCopiesTest {
       storage.replaceContent(LOCATION, new byte[] {1, 2});
 
       assertThat(readTwoBytes(copies, 0)).containsExactly(1, 2);
+    }
+  }
+
+  /** A preload reads through the copies while they are made, and handles its own failure. */
+  @Test
+  void keepsNoCopyThatFailedVerification(@TempDir Path directory) throws IOException {
+    InMemoryStorage storage = new InMemoryStorage();
+    storage.writeFile(LOCATION, new byte[16]);
+    try (StandbyCopies copies = new StandbyCopies(storage, new FileLogDisk(directory))) {
+      copies.copySections(
+          () ->
+              assertThatThrownBy(
+                      () ->
+                          Sections.readSection(copies, LOCATION, 0, 16, SectionKind.TARGETS, 0, 0))
+                  .isInstanceOf(CorruptFileException.class));
+      byte[] intactBytes = new byte[16];
+      intactBytes[0] = 1;
+      storage.replaceContent(LOCATION, intactBytes);
+
+      byte[] bytes = new byte[16];
+      copies.readRange(LOCATION, 0, MemorySegment.ofArray(bytes));
+      assertThat(bytes).isEqualTo(intactBytes);
     }
   }
 
