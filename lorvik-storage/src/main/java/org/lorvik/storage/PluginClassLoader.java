@@ -24,7 +24,7 @@ final class PluginClassLoader extends URLClassLoader {
   }
 
   /** One per process, since the libraries have static state and threads. */
-  private static @Nullable PluginClassLoader instance;
+  private static volatile @Nullable PluginClassLoader instance;
 
   private PluginClassLoader(List<URL> classPath) {
     super("lorvik-plugins", classPath.toArray(URL[]::new), getPlatformClassLoader());
@@ -35,20 +35,34 @@ final class PluginClassLoader extends URLClassLoader {
     if (instance == null) {
       instance = new PluginClassLoader(listClassPath());
     }
+    PluginClassLoader loader = instance;
+    return callWithContextLoader(() -> loader.instantiateBackend(className));
+  }
+
+  /**
+   * The libraries find resources and service providers through the context class loader, also long
+   * after their start: Hadoop loads its erasure codecs on the first read that needs one.
+   */
+  static <T> T callWithContextLoader(StorageExceptions.BackendCall<T> call) throws IOException {
     Thread thread = Thread.currentThread();
     ClassLoader previousLoader = thread.getContextClassLoader();
-    // The libraries find their resources and service providers through the context class loader.
-    thread.setContextClassLoader(instance);
+    thread.setContextClassLoader(instance == null ? previousLoader : instance);
     try {
-      return instance
-          .loadClass(STORAGE_PACKAGE + "." + className)
+      return call.call();
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
+  }
+
+  private Storage instantiateBackend(String className) throws IOException {
+    try {
+      return loadClass(STORAGE_PACKAGE + "." + className)
           .asSubclass(Storage.class)
           .getConstructor()
           .newInstance();
     } catch (ReflectiveOperationException | LinkageError exception) {
-      throw new IOException(exception.getCause() == null ? exception : exception.getCause());
-    } finally {
-      thread.setContextClassLoader(previousLoader);
+      throw new RejectedRequestException(
+          exception.getCause() == null ? exception : exception.getCause());
     }
   }
 
@@ -73,7 +87,7 @@ final class PluginClassLoader extends URLClassLoader {
       throw new IOException(exception);
     }
     if (!Files.isDirectory(directory)) {
-      throw new IOException(
+      throw new PermanentStorageException(
           "the directory of S3 and HDFS client jars, %s, is missing; set the system property %s"
               .formatted(directory, DIRECTORY_PROPERTY));
     }

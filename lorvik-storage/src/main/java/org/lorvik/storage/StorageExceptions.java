@@ -34,6 +34,8 @@ public final class StorageExceptions {
     }
   }
 
+  private static final FailureClassifier CLASSIFIER = new FailureClassifier(System::nanoTime);
+
   private StorageExceptions() {}
 
   public static NoSuchFileException createMissingFileException(String location) {
@@ -49,7 +51,7 @@ public final class StorageExceptions {
   public static <T> T callBackend(String operation, String location, BackendCall<T> call)
       throws IOException {
     try {
-      return call.call();
+      return PluginClassLoader.callWithContextLoader(call);
     } catch (MissingFileException | EndOfFileException exception) {
       throw exception;
     } catch (IOException | RuntimeException exception) {
@@ -71,6 +73,14 @@ public final class StorageExceptions {
 
   /** Adds the operation, such as "read", and the location to a backend's exception. */
   static IOException wrapException(String operation, String location, Exception cause) {
-    return new IOException("cannot " + operation + " " + location + ": " + cause, cause);
+    Throwable reason = cause.getCause() instanceof PermanentStorageException inner ? inner : cause;
+    boolean hasOwnMessage =
+        reason instanceof PermanentStorageException || reason instanceof RejectedRequestException;
+    String message =
+        "cannot %s %s: %s"
+            .formatted(operation, location, hasOwnMessage ? reason.getMessage() : reason);
+    return CLASSIFIER.recordFailure(cause)
+        ? new PermanentStorageException(message, cause)
+        : new IOException(message, cause);
   }
 }

@@ -169,7 +169,7 @@ final class StageDriver {
       }
       long failedStageNumber = stageNumber;
       job.context.scheduleCallback(
-          Failures.getRetryDelayMillis(failureCount),
+          Failures.getRetryDelayMillis(failureCount, taskIndex),
           () -> {
             if (stageNumber == failedStageNumber) {
               waitingTasks.add(taskIndex);

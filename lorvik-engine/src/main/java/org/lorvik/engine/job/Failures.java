@@ -6,10 +6,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.PermanentStorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +39,9 @@ public final class Failures {
       case CorruptFileException _, EOFException _ ->
           createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage());
       case IOException _ when throwable.getCause() instanceof AccessDeniedException cause ->
-          createFailure(Failure.Kind.JOB_FAILED, "permission denied: " + cause.getFile());
+          createFailure(Failure.Kind.JOB_FAILED, "permission denied: " + cause.getMessage());
+      case PermanentStorageException _ ->
+          createFailure(Failure.Kind.JOB_FAILED, throwable.getMessage());
       case IOException _ -> createFailure(Failure.Kind.STORAGE_UNAVAILABLE, throwable.getMessage());
       case CancellationException _ -> createFailure(Failure.Kind.JOB_FAILED, "the job has ended");
       default -> {
@@ -74,6 +78,13 @@ public final class Failures {
 
   public static long getRetryDelayMillis(int attemptCount) {
     return 50L << Math.min(attemptCount, 5);
+  }
+
+  /** Returns half to all of the delay, so that callers with different seeds retry apart. */
+  public static long getRetryDelayMillis(int attemptCount, long jitterSeed) {
+    long maxMillis = getRetryDelayMillis(attemptCount);
+    long seed = new SplittableRandom(jitterSeed).nextLong() + attemptCount;
+    return new SplittableRandom(seed).nextLong(maxMillis / 2, maxMillis + 1);
   }
 
   private static Failure createFailure(Failure.Kind kind, @Nullable String message) {

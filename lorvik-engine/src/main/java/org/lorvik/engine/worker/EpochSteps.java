@@ -101,7 +101,8 @@ final class EpochSteps {
       sendMessage(WorkerMessage.newBuilder().setFailure(failure));
     }
     if (shouldRetry) {
-      job.channel.scheduler.scheduleCallback(Failures.getRetryDelayMillis(attemptCount), retry);
+      job.channel.scheduler.scheduleCallback(
+          Failures.getRetryDelayMillis(attemptCount, job.channel.incarnation), retry);
     }
     return shouldRetry;
   }

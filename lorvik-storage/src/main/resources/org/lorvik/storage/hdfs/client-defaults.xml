@@ -29,4 +29,9 @@
   <property name="ipc.client.connect.max.retries" value="3"/>
   <property name="ipc.client.connect.max.retries.on.timeouts" value="3"/>
   <property name="ipc.client.rpc-timeout.ms" value="30000"/>
+
+  <!-- So does an HA nameservice without an active NameNode. Hadoop makes 15 attempts, up to 15 s apart. -->
+  <property name="dfs.client.failover.max.attempts" value="4"/>
+  <property name="dfs.client.failover.sleep.base.millis" value="200"/>
+  <property name="dfs.client.failover.sleep.max.millis" value="1000"/>
 </configuration>

@@ -1,0 +1,38 @@
+package org.lorvik.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.storage.PermanentStorageException;
+
+class StorageFailuresTest {
+  @Test
+  void onlyAnOutageIsRetried() {
+    Failure outage = Failures.classifyFailure(new IOException("connection refused"));
+    Failure permanent = Failures.classifyFailure(new PermanentStorageException("wrong region"));
+
+    assertThat(Failures.shouldRetry(outage, Integer.MAX_VALUE)).isTrue();
+    assertThat(Failures.shouldRetry(permanent, 1)).isFalse();
+    assertThat(permanent.getMessage()).isEqualTo("wrong region");
+  }
+
+  @Test
+  void deniedAccessKeepsItsReason() {
+    var exception = new IOException(new AccessDeniedException("hdfs:///a", null, "user=other"));
+
+    assertThat(Failures.classifyFailure(exception).getMessage())
+        .isEqualTo("permission denied: hdfs:///a: user=other");
+  }
+
+  @Test
+  void workersRetryAtDifferentTimes() {
+    assertThat(
+            LongStream.range(0, 300).map(seed -> Failures.getRetryDelayMillis(9, seed)).distinct())
+        .hasSizeGreaterThan(200)
+        .allMatch(delayMillis -> delayMillis >= 800 && delayMillis <= 1600);
+  }
+}
