@@ -40,3 +40,15 @@ Nanoseconds per edge at 2B vertices and 40B edges. A guide only: one thread on a
 |---|---|---|---|
 | web | 21 | 30 | 39 |
 | rmat | 20 | 25 | 49 |
+
+## A harder crawl
+
+`web` flattered every phase: dense ids skip a shuffle, sorted sources compress well, and its searches are shallow.
+
+| Need | Options | Choice |
+|---|---|---|
+| Hosts larger than a chunk, and sources in random order | A table of hosts, which every task would build for 2B pages; size classes | 48 size classes with equal page counts. Host sizes follow Zipf's law, and two divisions find a page's host. |
+| Checking jobs with URLs | A second checker with string ids; URLs that map back to integers | URLs start their host and path with the hex digits of the prefixed id, so both sort alike and one checker serves. Their other parts vary in length. |
+
+With 500,000 pages and 10M links, PageRank needs 83 iterations for a change of 1e-9, between `web` (68) and cnr-2000 (102), and a search from page 0 takes 714 supersteps.
+The URLs take 12.3 bytes per link with zstd. Thirty two-core machines wrote 4B links in 57 s with prefixed ids, and in 86 s with hashes (one run each).

@@ -35,7 +35,10 @@ public final class JobRequest {
     return new JobRequest(outputLocation).setField("import_graph.location", inputLocation);
   }
 
-  /** Generates a graph of the model {@code web}, {@code rmat}, {@code hub} or {@code grid}. */
+  /**
+   * Generates a graph of the model {@code web}, {@code rmat}, {@code hub}, {@code grid}, {@code
+   * crawl} or {@code road}.
+   */
   public static JobRequest createGenerate(
       String model, long vertexCount, long edgeCount, String outputLocation) {
     return new JobRequest(outputLocation)
