@@ -28,6 +28,12 @@ public final class JavaCommands {
   /** Below this memory limit, 2 MiB pages would waste a noticeable part of a worker's share. */
   private static final long HUGE_PAGE_MIN_MEMORY_BYTES = 1L << 30;
 
+  /**
+   * From 16 workers per core, the coordinators need priority over the workers. With fewer, the
+   * heartbeat timeout is too short for a worker that yields to every other process.
+   */
+  private static final int MIN_NICE_OVERSUBSCRIPTION = 4;
+
   /** C2 skips the libraries and the protocol, and C1 does not inline the off-heap accessors. */
   private static final String COMPILER_DIRECTIVES =
       """
@@ -85,6 +91,9 @@ public final class JavaCommands {
     if (isOversubscribed) {
       addOversubscriptionOptions(command, Path.of(optionsFile + ".directives"));
     }
+    if (settings.getOversubscription() >= MIN_NICE_OVERSUBSCRIPTION) {
+      command.addFirst("nice");
+    }
     command.addAll(getExtraOptions("LORVIK_WORKER_JAVA_OPTIONS"));
     command.addAll(List.of(WORKER_MAIN_CLASS, optionsFile.toString()));
     // Linux shares the CPU among sessions first, so a session per worker would starve the
@@ -128,7 +137,7 @@ public final class JavaCommands {
             "-XX:Tier4InvocationThreshold=500",
             "-XX:Tier3InvokeNotifyFreqLog=9"));
     // A batch thread does not preempt on wake-up, so it finds several frames when its turn comes.
-    command.addAll(0, List.of("nice", "chrt", "--batch", "0"));
+    command.addAll(0, List.of("chrt", "--batch", "0"));
   }
 
   private static List<String> createBaseCommand() {

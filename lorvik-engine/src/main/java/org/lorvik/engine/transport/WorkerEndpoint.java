@@ -64,6 +64,10 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
     return port;
   }
 
+  public long getHeartbeatTimeoutMillis() {
+    return transport.getHeartbeatTimeoutMillis();
+  }
+
   /** Starts to deliver events, and to search {@code coordinators} for the leader. */
   public void startDelivery(WorkerEvents workerEvents, List<InetSocketAddress> coordinators) {
     events = workerEvents;
