@@ -29,6 +29,9 @@ PageRank with 270,000 iterations on four vertices, one worker and a checkpoint i
 | Archiving, and a full collection after 64 MiB of growth or a doubling | 429 MiB, constant from 160,000 | The same |
 | Also with Ratis's retry cache cut from 60 s to 0.1 s | 493 MiB, constant from 165,000 | The same |
 
+After 100 such jobs of 1,000 iterations, release 0.1.0 had 555 MiB resident and a snapshot of 9.6 MB. The last version had 472 MiB and 0.35 MB.
+The archived events of the long job take 8.9 MB in storage.
+
 The guess that a bounded state gives bounded memory was wrong. The live heap was about 45 MB, but neither the serial nor the parallel collector ran a full
 collection while the old generation could still grow. G1 enlarged its heap to 5 GB. A small `-Xmx` would fail on a jar of 256 MiB.
 
