@@ -21,6 +21,7 @@ import org.lorvik.engine.protocol.Frame;
 final class FrameReceiver extends ChannelInboundHandlerAdapter {
   private static final int STAGING_BYTES = 8192;
 
+  private final InboundLinks.Connection connection;
   private final BufferPool bufferPool;
   private final Consumer<Frame> frameConsumer;
   private final Consumer<String> onMemoryExhausted;
@@ -34,7 +35,11 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
   private @Nullable ByteBuf destinationView;
 
   FrameReceiver(
-      BufferPool bufferPool, Consumer<Frame> frameConsumer, Consumer<String> onMemoryExhausted) {
+      InboundLinks.Connection connection,
+      BufferPool bufferPool,
+      Consumer<Frame> frameConsumer,
+      Consumer<String> onMemoryExhausted) {
+    this.connection = connection;
     this.bufferPool = bufferPool;
     this.frameConsumer = frameConsumer;
     this.onMemoryExhausted = onMemoryExhausted;
@@ -83,6 +88,11 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    connection.completeRead();
+  }
+
+  @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     if (frame != null) {
       frame.payload().close();
@@ -98,7 +108,12 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
         if (header.isWritable()) {
           return;
         }
+        if (connection.executeCommand(header)) {
+          header.clear();
+          continue;
+        }
         frame = FrameHeader.readHeader(header, bufferPool);
+        connection.addReceivedBytes(FrameHeader.SIZE_BYTES);
         destination = frame.payload().getSegment().asByteBuffer();
         header.clear();
       }
@@ -110,10 +125,15 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
 
   private void advanceDestination(int byteCount) {
     destination.position(destination.position() + byteCount);
+    connection.addReceivedBytes(byteCount);
     Frame completedFrame = frame;
     if (completedFrame != null && !destination.hasRemaining()) {
       frame = null;
-      frameConsumer.accept(completedFrame);
+      if (connection.completeFrame()) {
+        frameConsumer.accept(completedFrame);
+      } else {
+        completedFrame.payload().close();
+      }
     }
   }
 }

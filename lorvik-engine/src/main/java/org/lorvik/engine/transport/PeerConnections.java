@@ -1,49 +1,59 @@
 package org.lorvik.engine.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.transport.SendQueue.SharedFrame;
 
-/** A worker's outbound connections: one per peer incarnation, opened by the first frame. */
+/**
+ * The sending side of {@link LinkProtocol}: one link per peer incarnation, opened by the first
+ * frame. A link to another host replaces a failed connection and retransmits. A link within the
+ * host has no network that could fail, so it retains no payloads and needs fewer acknowledgements.
+ */
 final class PeerConnections {
-  // Frames beyond this wait in a connection's queue, where a new epoch can still drop them.
+  // Frames beyond this wait in a link's queue, where a new epoch can still drop them.
   private static final WriteBufferWaterMark WRITE_LIMITS =
       new WriteBufferWaterMark(256 << 10, 512 << 10);
 
   private final Transport transport;
+  private final String localHost;
   private final LongConsumer onPeerUnreachable;
-  private final Map<Long, Connection> connectionsByIncarnation = new ConcurrentHashMap<>();
+  private final Map<Long, Link> linksByIncarnation = new ConcurrentHashMap<>();
   private volatile long minEpoch = Long.MIN_VALUE;
 
-  PeerConnections(Transport transport, LongConsumer onPeerUnreachable) {
+  PeerConnections(Transport transport, String localHost, LongConsumer onPeerUnreachable) {
     this.transport = transport;
+    this.localHost = localHost;
     this.onPeerUnreachable = onPeerUnreachable;
   }
 
   /** Sends the frame and closes its payload. Thread-safe. */
   void sendFrame(WorkerInfo peer, Frame frame) {
-    // A connection that closed after the lookup has already been reported, so it cannot take the
+    // A link that closed after the lookup has already been reported, so it cannot take the
     // frame: the report has to follow the loss.
     while (!transport.isClosed()) {
-      Connection connection =
-          connectionsByIncarnation.computeIfAbsent(
-              peer.getIncarnation(), _ -> new Connection(peer, frame.epoch()));
-      if (connection.offerFrame(frame)) {
+      Link link =
+          linksByIncarnation.computeIfAbsent(
+              peer.getIncarnation(), _ -> new Link(peer, frame.epoch()));
+      if (link.offerFrame(frame)) {
         return;
       }
     }
@@ -53,27 +63,39 @@ final class PeerConnections {
   /** Drops the frames of earlier epochs that are not being written yet. */
   void discardFramesBefore(long epoch) {
     minEpoch = epoch;
-    connectionsByIncarnation.values().forEach(Connection::discardStaleFrames);
+    linksByIncarnation.values().forEach(Link::discardStaleFrames);
   }
 
   /** Releases the queued frames, after the transport has closed. */
   void discardFrames() {
-    connectionsByIncarnation.values().forEach(Connection::closeConnection);
+    linksByIncarnation.values().forEach(Link::closeLink);
   }
 
-  private final class Connection extends ChannelInboundHandlerAdapter {
+  private final class Link {
     private final WorkerInfo peer;
     private final long firstEpoch;
+    private final boolean retransmits;
+    private final long linkId = ThreadLocalRandom.current().nextLong();
     private final EventLoop eventLoop = transport.selectEventLoop();
-    private final Queue<Frame> queuedFrames = new ArrayDeque<>();
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
-    private boolean isClosed;
-    private boolean isConnecting;
     private volatile @Nullable Channel channel;
+    private volatile boolean isSuperseded;
 
-    Connection(WorkerInfo peer, long firstEpoch) {
+    // Guarded by this link's lock.
+    private final SendQueue queue;
+    private boolean isClosed;
+
+    // Confined to the event loop.
+    private int connectionCount;
+    private long connectionStartOffset;
+    private int stalledTickCount;
+    private boolean isTickScheduled;
+
+    Link(WorkerInfo peer, long firstEpoch) {
       this.peer = peer;
       this.firstEpoch = firstEpoch;
+      this.retransmits = !peer.getHost().equals(localHost);
+      this.queue = new SendQueue(retransmits);
     }
 
     boolean offerFrame(Frame frame) {
@@ -81,28 +103,36 @@ final class PeerConnections {
         if (isClosed) {
           return false;
         }
-        queuedFrames.add(frame);
+        queue.addFrame(frame);
       }
       scheduleFlush();
       return true;
     }
 
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-      if (context.channel().isWritable()) {
+    synchronized void discardStaleFrames() {
+      if (!queue.isIdle()) {
+        queue.discardFramesBefore(minEpoch);
         scheduleFlush();
       }
     }
 
-    synchronized void discardStaleFrames() {
-      while (!queuedFrames.isEmpty() && queuedFrames.element().epoch() < minEpoch) {
-        queuedFrames.remove().payload().close();
-      }
+    synchronized void closeLink() {
+      isClosed = true;
+      linksByIncarnation.remove(peer.getIncarnation(), this);
+      queue.releaseFrames();
     }
 
-    private synchronized @Nullable Frame pollFrame() {
-      discardStaleFrames();
-      return queuedFrames.poll();
+    private synchronized @Nullable SharedFrame pollFrame() {
+      queue.discardFramesBefore(minEpoch);
+      return queue.pollFrame();
+    }
+
+    private synchronized long pollRequest() {
+      return queue.pollRequest();
+    }
+
+    private synchronized boolean isIdle() {
+      return queue.isIdle();
     }
 
     private void scheduleFlush() {
@@ -110,7 +140,7 @@ final class PeerConnections {
         try {
           eventLoop.execute(this::flushFrames);
         } catch (RejectedExecutionException _) {
-          closeConnection();
+          closeLink();
         }
       }
     }
@@ -119,64 +149,137 @@ final class PeerConnections {
       isFlushScheduled.set(false);
       if (channel != null) {
         writeFrames(channel);
-      } else if (!isConnecting) {
-        isConnecting = true;
+      } else if (connectionCount == 0) {
         closeEarlierIncarnations();
-        transport.openConnection(
-            eventLoop,
-            InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
-            Transport.Protocol.FRAMES,
-            transport.getHandshakeTimeoutMillis(),
-            transport.getHandshakeTimeoutMillis(),
-            authenticatedChannel -> {
-              channel = authenticatedChannel;
-              authenticatedChannel.config().setWriteBufferWaterMark(WRITE_LIMITS);
-              Transport.addHandler(authenticatedChannel, this);
-              writeFrames(authenticatedChannel);
-            },
-            () -> {
-              closeConnection();
-              onPeerUnreachable.accept(peer.getIncarnation());
-            });
+        openConnection();
       }
+    }
+
+    private void openConnection() {
+      connectionCount++;
+      transport.openConnection(
+          eventLoop,
+          InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
+          Transport.Protocol.FRAMES,
+          transport.getHandshakeTimeoutMillis(),
+          transport.getHandshakeTimeoutMillis(),
+          this::onAuthenticated,
+          this::onConnectionClosed);
+    }
+
+    private void onAuthenticated(Channel target) {
+      channel = target;
+      stalledTickCount = 0;
+      target.config().setWriteBufferWaterMark(WRITE_LIMITS);
+      Transport.addHandler(target, new AcknowledgementHandler());
+      if (retransmits) {
+        writeCommand(target, LinkProtocol.OPEN_COMMAND, connectionStartOffset);
+      }
+      writeFrames(target);
+    }
+
+    private void onConnectionClosed() {
+      boolean canResume = retransmits && channel != null && !isSuperseded && !transport.isClosed();
+      channel = null;
+      synchronized (this) {
+        if (canResume && queue.isIdle()) {
+          closeLink();
+          return;
+        }
+        // A replacement connection that delivered no frame is not replaced again.
+        if (canResume
+            && (connectionCount == 1 || queue.getResumeOffset() > connectionStartOffset)) {
+          queue.rewindOffsets();
+          connectionStartOffset = queue.getResumeOffset();
+          eventLoop.execute(this::openConnection);
+          return;
+        }
+        closeLink();
+      }
+      onPeerUnreachable.accept(peer.getIncarnation());
     }
 
     /** An evicted process that rejoins would keep its old connections open indefinitely. */
     private void closeEarlierIncarnations() {
-      for (Connection other : connectionsByIncarnation.values()) {
+      for (Link other : linksByIncarnation.values()) {
+        Channel otherChannel = other.channel;
         if (other.firstEpoch < firstEpoch
-            && other.channel != null
+            && otherChannel != null
             && other.peer.getPort() == peer.getPort()
             && other.peer.getHost().equals(peer.getHost())) {
-          Transport.closeChannel(other.channel);
+          other.isSuperseded = true;
+          Transport.closeChannel(otherChannel);
         }
       }
     }
 
-    /** Writes queued frames with one system call, without copying their payloads. */
+    /** Writes the admitted frames with one system call, without copying their payloads. */
     private void writeFrames(Channel target) {
       while (target.isWritable()) {
-        Frame frame = pollFrame();
-        if (frame == null) {
+        SharedFrame shared = pollFrame();
+        if (shared == null) {
           break;
         }
-        var payload = frame.payload();
-        var _ =
-            target.write(
-                FrameHeader.writeHeader(frame, target.alloc().ioBuffer(FrameHeader.SIZE_BYTES)));
+        ByteBuf header = target.alloc().ioBuffer(FrameHeader.SIZE_BYTES);
+        var _ = target.write(FrameHeader.writeHeader(shared.frame, header));
         target
-            .write(Unpooled.wrappedBuffer(payload.getSegment().asByteBuffer()))
-            .addListener(_ -> payload.close())
+            .write(Unpooled.wrappedBuffer(shared.frame.payload().getSegment().asByteBuffer()))
+            .addListener(_ -> shared.release())
             .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       }
+      for (long offset = pollRequest(); offset != SendQueue.NO_REQUEST; offset = pollRequest()) {
+        writeCommand(target, LinkProtocol.REQUEST_COMMAND, offset);
+      }
       target.flush();
+      scheduleTick();
     }
 
-    synchronized void closeConnection() {
-      isClosed = true;
-      connectionsByIncarnation.remove(peer.getIncarnation(), this);
-      for (Frame frame = queuedFrames.poll(); frame != null; frame = queuedFrames.poll()) {
-        frame.payload().close();
+    private void writeCommand(Channel target, int type, long offset) {
+      var _ = target.write(LinkProtocol.encodeCommand(target.alloc(), type, linkId, offset));
+    }
+
+    private void scheduleTick() {
+      if (!isTickScheduled && !isIdle()) {
+        isTickScheduled = true;
+        long delayMillis = LinkProtocol.getTickMillis(transport);
+        var _ = eventLoop.schedule(this::checkProgress, delayMillis, MILLISECONDS);
+      }
+    }
+
+    private void checkProgress() {
+      isTickScheduled = false;
+      Channel target = channel;
+      if (target == null || isIdle()) {
+        stalledTickCount = 0;
+      } else if (++stalledTickCount >= LinkProtocol.TICKS_PER_TIMEOUT) {
+        Transport.closeChannel(target);
+      } else {
+        scheduleTick();
+      }
+    }
+
+    private final class AcknowledgementHandler extends ByteToMessageDecoder {
+      @Override
+      protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        if (!context.channel().isActive()) {
+          input.skipBytes(input.readableBytes());
+        } else if (input.isReadable(LinkProtocol.ACKNOWLEDGEMENT_BYTES)) {
+          synchronized (Link.this) {
+            if (queue.applyAcknowledgement(input.readLong(), input.readLong())) {
+              stalledTickCount = 0;
+            }
+            if (!queue.isIdle()) {
+              scheduleFlush();
+            }
+          }
+        }
+      }
+
+      @Override
+      public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (context.channel().isWritable()) {
+          scheduleFlush();
+        }
       }
     }
   }

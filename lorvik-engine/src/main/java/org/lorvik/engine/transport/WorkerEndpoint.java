@@ -44,15 +44,21 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
     peers =
         new PeerConnections(
             transport,
+            advertisedHost,
             incarnation ->
                 eventThread.execute(() -> requireNonNull(events).onPeerUnreachable(incarnation)));
+    var inboundLinks = new InboundLinks(() -> LinkProtocol.getTickMillis(transport));
     port =
         transport.bindPort(
             bindAddress,
             Transport.Protocol.FRAMES,
             channel -> {
               FrameReceiver receiver =
-                  new FrameReceiver(bufferPool, this::deliverFrame, this::reportExhaustedMemory);
+                  new FrameReceiver(
+                      inboundLinks.addConnection(channel),
+                      bufferPool,
+                      this::deliverFrame,
+                      this::reportExhaustedMemory);
               if (!transport.usesTls()) {
                 channel.config().setRecvByteBufAllocator(receiver.createReadAllocator());
               }

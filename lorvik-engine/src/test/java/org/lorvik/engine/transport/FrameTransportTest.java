@@ -75,9 +75,15 @@ class FrameTransportTest {
         frame.payload().close();
       }
       stream.writerIndex(stream.writerIndex() - 1);
-      var channel =
-          new EmbeddedChannel(
-              new FrameReceiver(worker.bufferPool, worker::onFrame, worker::onMemoryExhausted));
+      var channel = new EmbeddedChannel();
+      channel
+          .pipeline()
+          .addLast(
+              new FrameReceiver(
+                  new InboundLinks(() -> 1000).addConnection(channel),
+                  worker.bufferPool,
+                  worker::onFrame,
+                  worker::onMemoryExhausted));
       while (stream.isReadable()) {
         channel.writeInbound(
             stream.readRetainedSlice(Math.min(chunkBytes, stream.readableBytes())));

@@ -1,0 +1,143 @@
+package org.lorvik.engine.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The receiving side of {@link LinkProtocol} for all inbound connections of a worker. */
+final class InboundLinks {
+  /** A grant without any received byte for this many ticks stops blocking other senders. */
+  private static final int RESERVATION_TICK_COUNT = 3;
+
+  private final ReceiveWindow window = new ReceiveWindow();
+  // Entries are never removed, because a paused sender may retransmit at any later time.
+  private final Map<Long, AtomicLong> deliveredOffsetsByLinkId = new ConcurrentHashMap<>();
+  private final LongSupplier tickMillis;
+
+  InboundLinks(LongSupplier tickMillis) {
+    this.tickMillis = tickMillis;
+  }
+
+  Connection addConnection(Channel channel) {
+    Connection connection = new Connection(channel);
+    channel.closeFuture().addListener(_ -> window.requestGrant(connection.credit, 0));
+    return connection;
+  }
+
+  /** The offsets of one connection. Confined to its event loop. */
+  final class Connection {
+    private final Channel channel;
+    private final ReceiveWindow.Credit credit = new ReceiveWindow.Credit(this::scheduleGrant);
+
+    /** Null unless the sender retransmits. Shared with the link's other connections. */
+    private @Nullable AtomicLong deliveredOffset;
+
+    private long receivedOffset;
+    private long acknowledgedOffset;
+    private long frameEndOffset;
+    private long requestedOffset;
+    private int stalledTickCount;
+    private boolean isTickScheduled;
+
+    private Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    /** Executes the command in {@code header}, or returns false if it is a frame's header. */
+    boolean executeCommand(ByteBuf header) {
+      long offset = header.getLong(Integer.BYTES + Long.BYTES);
+      switch (header.getInt(0)) {
+        case LinkProtocol.OPEN_COMMAND -> {
+          long linkId = header.getLong(Integer.BYTES);
+          deliveredOffset = deliveredOffsetsByLinkId.computeIfAbsent(linkId, _ -> new AtomicLong());
+          receivedOffset = offset;
+          acknowledgedOffset = offset;
+        }
+        case LinkProtocol.REQUEST_COMMAND -> {
+          requestedOffset = offset;
+          window.recordReceivedOffset(credit, receivedOffset);
+          window.requestGrant(credit, offset);
+        }
+        default -> {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    void addReceivedBytes(int byteCount) {
+      boolean hasRequest = receivedOffset < requestedOffset;
+      receivedOffset += byteCount;
+      stalledTickCount = 0;
+      if (hasRequest) {
+        window.recordReceivedOffset(credit, receivedOffset);
+      }
+    }
+
+    /** Records the end of a frame, and returns false if the frame is a duplicate. */
+    boolean completeFrame() {
+      frameEndOffset = receivedOffset;
+      return deliveredOffset == null
+          || deliveredOffset.getAndAccumulate(frameEndOffset, Math::max) < frameEndOffset;
+    }
+
+    /**
+     * Acknowledges at once if that frees the sender's payloads or window, else at the next tick.
+     */
+    void completeRead() {
+      if ((deliveredOffset != null && frameEndOffset > acknowledgedOffset)
+          || frameEndOffset - acknowledgedOffset >= LinkProtocol.UNSCHEDULED_BYTES / 2) {
+        sendAcknowledgement();
+      }
+      scheduleTick();
+    }
+
+    private boolean isSenderWaiting() {
+      return acknowledgedOffset < Math.max(receivedOffset, requestedOffset) && channel.isActive();
+    }
+
+    private void scheduleTick() {
+      if (!isTickScheduled && isSenderWaiting()) {
+        isTickScheduled = true;
+        var _ = channel.eventLoop().schedule(this::onTick, tickMillis.getAsLong(), MILLISECONDS);
+      }
+    }
+
+    private void onTick() {
+      isTickScheduled = false;
+      if (window.getGrantedOffset(credit) > receivedOffset
+          && ++stalledTickCount >= RESERVATION_TICK_COUNT) {
+        window.releaseReservation(credit);
+      }
+      if (isSenderWaiting()) {
+        sendAcknowledgement();
+      }
+      scheduleTick();
+    }
+
+    private void scheduleGrant() {
+      try {
+        channel.eventLoop().execute(this::sendAcknowledgement);
+      } catch (RejectedExecutionException _) {
+        // The transport has closed, and this connection with it.
+      }
+    }
+
+    private void sendAcknowledgement() {
+      acknowledgedOffset = receivedOffset;
+      ByteBuf message = channel.alloc().ioBuffer(LinkProtocol.ACKNOWLEDGEMENT_BYTES);
+      channel
+          .writeAndFlush(
+              message.writeLong(receivedOffset).writeLong(window.getGrantedOffset(credit)))
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.lorvik.engine.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import org.lorvik.engine.protocol.Frame;
+
+/**
+ * The acknowledgements and flow control of a link, which carries frames in one direction.
+ *
+ * <p>An offset counts the link's header and payload bytes, across reconnections. Between frames,
+ * the sender may write a command as long as a frame header: a type, a link id and an offset. The
+ * receiver writes acknowledgements: the received offset, then the granted offset.
+ */
+final class LinkProtocol {
+  /** Starts a connection of a link that retransmits, with the offset of its first frame. */
+  static final int OPEN_COMMAND = 0x4f50454e;
+
+  /** Requests a grant up to the offset, replacing the previous request. */
+  static final int REQUEST_COMMAND = 0x52515354;
+
+  static final int ACKNOWLEDGEMENT_BYTES = 2 * Long.BYTES;
+
+  /** The unacknowledged bytes that a link may have without a grant. */
+  static final int UNSCHEDULED_BYTES = 64 << 10;
+
+  /** The unacknowledged bytes that a link may have with a grant. Exceeds the largest frame. */
+  static final int MAX_GRANT_BYTES = 3 << 20;
+
+  /** Timeouts count timer ticks, so that a pause of the local process counts as one tick. */
+  static final int TICKS_PER_TIMEOUT = 10;
+
+  private LinkProtocol() {}
+
+  static ByteBuf encodeCommand(ByteBufAllocator allocator, int type, long linkId, long offset) {
+    ByteBuf command = allocator.ioBuffer(FrameHeader.SIZE_BYTES);
+    command.writeInt(type).writeLong(linkId).writeLong(offset);
+    return command.writeZero(FrameHeader.SIZE_BYTES - command.readableBytes());
+  }
+
+  static long getEncodedBytes(Frame frame) {
+    return FrameHeader.SIZE_BYTES + frame.payload().getSize();
+  }
+
+  static long getTickMillis(Transport transport) {
+    return transport.getHandshakeTimeoutMillis() / TICKS_PER_TIMEOUT;
+  }
+}

@@ -1,0 +1,155 @@
+package org.lorvik.engine.transport;
+
+import static org.lorvik.engine.transport.LinkProtocol.getEncodedBytes;
+
+import io.netty.util.AbstractReferenceCounted;
+import io.netty.util.ReferenceCounted;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.protocol.Frame;
+
+/** A link's unsent and unacknowledged frames, and its offsets. Not thread-safe. */
+final class SendQueue {
+  static final long NO_REQUEST = -1;
+
+  /** A frame that this queue and socket writes share. The last release closes its payload. */
+  static final class SharedFrame extends AbstractReferenceCounted {
+    final Frame frame;
+
+    private SharedFrame(Frame frame) {
+      this.frame = frame;
+    }
+
+    @Override
+    protected void deallocate() {
+      frame.payload().close();
+    }
+
+    @Override
+    public ReferenceCounted touch(Object hint) {
+      return this;
+    }
+  }
+
+  private final boolean retransmits;
+  private final Deque<SharedFrame> unsentFrames = new ArrayDeque<>();
+  private final Deque<SharedFrame> retainedFrames = new ArrayDeque<>();
+  private long unsentBytes;
+  private long retainedBytes;
+  private long sentOffset;
+  private long acknowledgedOffset;
+  private long grantedOffset;
+  private long requestedOffset;
+  private boolean isRequestStale;
+
+  SendQueue(boolean retransmits) {
+    this.retransmits = retransmits;
+  }
+
+  void addFrame(Frame frame) {
+    unsentFrames.add(new SharedFrame(frame));
+    unsentBytes += getEncodedBytes(frame);
+  }
+
+  boolean isIdle() {
+    return unsentFrames.isEmpty() && acknowledgedOffset == sentOffset;
+  }
+
+  /** Returns the offset of the first frame that a new connection would send. */
+  long getResumeOffset() {
+    return sentOffset - retainedBytes;
+  }
+
+  /** Returns the next frame if flow control admits it. The caller releases it. */
+  @Nullable SharedFrame pollFrame() {
+    SharedFrame next = unsentFrames.peek();
+    if (next == null || sentOffset + getEncodedBytes(next.frame) > getLimitOffset()) {
+      return null;
+    }
+    long byteCount = getEncodedBytes(unsentFrames.remove().frame);
+    unsentBytes -= byteCount;
+    sentOffset += byteCount;
+    if (retransmits) {
+      next.retain();
+      retainedFrames.add(next);
+      retainedBytes += byteCount;
+    }
+    return next;
+  }
+
+  /** Returns an offset to request, or {@link #NO_REQUEST}. A lower one returns an unused grant. */
+  long pollRequest() {
+    if (isRequestStale) {
+      isRequestStale = false;
+      requestedOffset = sentOffset;
+      grantedOffset = Math.min(grantedOffset, sentOffset);
+      return requestedOffset;
+    }
+    // A grant that ends inside a frame would reserve window that this link cannot use.
+    long offset = sentOffset;
+    for (SharedFrame unsent : unsentFrames) {
+      long frameEndOffset = offset + getEncodedBytes(unsent.frame);
+      if (frameEndOffset > acknowledgedOffset + LinkProtocol.MAX_GRANT_BYTES) {
+        break;
+      }
+      offset = frameEndOffset;
+    }
+    if (offset <= Math.max(requestedOffset, getLimitOffset())) {
+      return NO_REQUEST;
+    }
+    requestedOffset = offset;
+    return offset;
+  }
+
+  private long getLimitOffset() {
+    return Math.max(grantedOffset, acknowledgedOffset + LinkProtocol.UNSCHEDULED_BYTES);
+  }
+
+  /**
+   * Returns whether the acknowledgement proves that the link works: either more bytes have arrived,
+   * or all have and the receiver only withholds its grant.
+   */
+  boolean applyAcknowledgement(long receivedOffset, long newGrantedOffset) {
+    boolean hasProgress =
+        receivedOffset > acknowledgedOffset
+            || (receivedOffset == sentOffset && newGrantedOffset <= sentOffset);
+    acknowledgedOffset = receivedOffset;
+    grantedOffset = Math.min(newGrantedOffset, requestedOffset);
+    while (!retainedFrames.isEmpty()
+        && getResumeOffset() + getEncodedBytes(retainedFrames.element().frame) <= receivedOffset) {
+      retainedBytes -= getEncodedBytes(retainedFrames.element().frame);
+      retainedFrames.remove().release();
+    }
+    return hasProgress;
+  }
+
+  /** Queues the unacknowledged frames again, for a new connection. */
+  void rewindOffsets() {
+    while (!retainedFrames.isEmpty()) {
+      unsentFrames.addFirst(retainedFrames.removeLast());
+    }
+    sentOffset -= retainedBytes;
+    unsentBytes += retainedBytes;
+    retainedBytes = 0;
+    acknowledgedOffset = sentOffset;
+    grantedOffset = 0;
+    requestedOffset = 0;
+  }
+
+  /** Drops the unsent frames before {@code minEpoch}. */
+  void discardFramesBefore(long minEpoch) {
+    while (!unsentFrames.isEmpty() && unsentFrames.element().frame.epoch() < minEpoch) {
+      unsentBytes -= getEncodedBytes(unsentFrames.element().frame);
+      unsentFrames.remove().release();
+      isRequestStale = requestedOffset > sentOffset;
+    }
+  }
+
+  void releaseFrames() {
+    rewindOffsets();
+    unsentFrames.forEach(SharedFrame::release);
+    unsentFrames.clear();
+    unsentBytes = 0;
+  }
+}
