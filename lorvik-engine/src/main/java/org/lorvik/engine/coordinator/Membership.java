@@ -49,6 +49,7 @@ final class Membership {
   private final Map<Long, Member> membersByConnection = new HashMap<>();
   private final Map<String, Long> quarantineEndMillis = new HashMap<>();
   private final SequencedSet<Long> exitedIncarnations = new LinkedHashSet<>();
+  private final HeartbeatBackoff backoff = new HeartbeatBackoff();
   private long version;
   private long lastJoinMillis;
   private long lastExitMillis = Long.MIN_VALUE;
@@ -272,10 +273,12 @@ final class Membership {
     boolean areAllSilent = members.size() > 1 && shortestSilence > timeout / 2;
     long limit = areAllSilent ? TOTAL_SILENCE_FACTOR * timeout : timeout;
     for (Member member : List.copyOf(members.values())) {
-      if (now - member.lastHeardMillis > limit) {
+      long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
+      if (now - member.lastHeardMillis > memberLimit) {
+        backoff.recordEviction(member.info, now);
         evictWorker(
             member.info.getIncarnation(),
-            "no heartbeat for " + limit + " ms",
+            "no heartbeat for " + memberLimit + " ms",
             /* hasExited= */ false);
       }
     }

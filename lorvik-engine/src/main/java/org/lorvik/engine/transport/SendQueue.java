@@ -35,7 +35,6 @@ final class SendQueue {
   private final boolean retransmits;
   private final Deque<SharedFrame> unsentFrames = new ArrayDeque<>();
   private final Deque<SharedFrame> retainedFrames = new ArrayDeque<>();
-  private long unsentBytes;
   private long retainedBytes;
   private long sentOffset;
   private long acknowledgedOffset;
@@ -49,7 +48,6 @@ final class SendQueue {
 
   void addFrame(Frame frame) {
     unsentFrames.add(new SharedFrame(frame));
-    unsentBytes += getEncodedBytes(frame);
   }
 
   boolean isIdle() {
@@ -68,7 +66,6 @@ final class SendQueue {
       return null;
     }
     long byteCount = getEncodedBytes(unsentFrames.remove().frame);
-    unsentBytes -= byteCount;
     sentOffset += byteCount;
     if (retransmits) {
       next.retain();
@@ -130,7 +127,6 @@ final class SendQueue {
       unsentFrames.addFirst(retainedFrames.removeLast());
     }
     sentOffset -= retainedBytes;
-    unsentBytes += retainedBytes;
     retainedBytes = 0;
     acknowledgedOffset = sentOffset;
     grantedOffset = 0;
@@ -140,7 +136,6 @@ final class SendQueue {
   /** Drops the unsent frames before {@code minEpoch}. */
   void discardFramesBefore(long minEpoch) {
     while (!unsentFrames.isEmpty() && unsentFrames.element().frame.epoch() < minEpoch) {
-      unsentBytes -= getEncodedBytes(unsentFrames.element().frame);
       unsentFrames.remove().release();
       isRequestStale = requestedOffset > sentOffset;
     }
@@ -150,6 +145,5 @@ final class SendQueue {
     rewindOffsets();
     unsentFrames.forEach(SharedFrame::release);
     unsentFrames.clear();
-    unsentBytes = 0;
   }
 }
