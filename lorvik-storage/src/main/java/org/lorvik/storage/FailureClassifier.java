@@ -31,6 +31,10 @@ final class FailureClassifier {
   private static final Set<String> PATH_ERROR_REASONS =
       Set.of("Not a directory", "Is a directory", "File name too long");
 
+  /** Excludes a missing Kerberos ticket, which has the same exception and can be renewed. */
+  private static final Set<String> HDFS_DENIAL_PREFIXES =
+      Set.of("Permission denied", "SIMPLE authentication is not enabled");
+
   private record FailureSeries(long firstNanos, long lastNanos, long failureCount) {}
 
   private final LongSupplier nanoClock;
@@ -68,6 +72,9 @@ final class FailureClassifier {
 
   private static boolean isRejection(Throwable cause) {
     return cause instanceof RejectedRequestException
+        || (cause.getClass().getSimpleName().equals("AccessControlException")
+            && HDFS_DENIAL_PREFIXES.stream()
+                .anyMatch(String.valueOf(cause.getMessage())::startsWith))
         || PATH_EXCEPTION_NAMES.contains(cause.getClass().getSimpleName())
         || (cause instanceof FileSystemException exception
             && PATH_ERROR_REASONS.contains(String.valueOf(exception.getReason())));

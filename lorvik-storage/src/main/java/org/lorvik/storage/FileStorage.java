@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -18,9 +17,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The {@code file:} scheme: a local or shared POSIX file system. */
@@ -33,10 +32,16 @@ public final class FileStorage implements Storage {
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
     try {
-      var attributes = Files.readAttributes(toPath(location), BasicFileAttributes.class);
-      boolean isDirectory = attributes.isDirectory();
-      return Optional.of(
-          new FileStatus(location, isDirectory ? 0 : attributes.size(), isDirectory));
+      var attributes =
+          Files.readAttributes(toPath(location), "unix:isDirectory,size,lastModifiedTime,ctime");
+      if (Boolean.TRUE.equals(attributes.get("isDirectory"))) {
+        return Optional.of(new FileStatus(location, 0, true));
+      }
+      // cp -p restores the mtime but not the ctime. Inode numbers can differ between mounts.
+      String version =
+          "mtime " + attributes.get("lastModifiedTime") + ", ctime " + attributes.get("ctime");
+      long size = (long) Objects.requireNonNull(attributes.get("size"));
+      return Optional.of(new FileStatus(location, size, false, version));
     } catch (NoSuchFileException exception) {
       return Optional.empty();
     } catch (IOException exception) {
@@ -153,12 +158,9 @@ public final class FileStorage implements Storage {
     try {
       for (String name : listNames(path)) {
         if (TemporaryNames.isTemporary(name)) {
-          // Unlike Files.delete, this skips another user's file in a directory such as /tmp.
-          var _ = path.resolve(name).toFile().delete();
+          Files.deleteIfExists(path.resolve(name));
         }
       }
-    } catch (AccessDeniedException _) {
-      // Writing to a directory does not require the permission to list it.
     } catch (IOException exception) {
       throw wrapException("delete uncommitted files in", directory, exception);
     }

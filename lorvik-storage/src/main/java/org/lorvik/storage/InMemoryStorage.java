@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 
 /**
  * Deterministic storage on the heap, for simulation. It accepts any scheme. As in an object store,
@@ -40,7 +41,10 @@ public final class InMemoryStorage implements Storage {
   public synchronized Optional<FileStatus> getStatus(String location) {
     byte[] content = files.get(location);
     if (content != null) {
-      return Optional.of(new FileStatus(location, content.length, false));
+      CRC32C checksum = new CRC32C();
+      checksum.update(content);
+      return Optional.of(
+          new FileStatus(location, content.length, false, "CRC32C " + checksum.getValue()));
     }
     return getDescendants(location).isEmpty()
         ? Optional.empty()

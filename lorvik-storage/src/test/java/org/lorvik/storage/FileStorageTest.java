@@ -59,6 +59,15 @@ class FileStorageTest extends StorageContract {
   }
 
   @Test
+  void failedDeletionOfUncommittedFileIsReported(@TempDir Path root) throws IOException {
+    // Not even root can unlink a directory that has a child.
+    Files.createDirectories(root.resolve(TemporaryNames.createName()).resolve("child"));
+    assertThatThrownBy(() -> storage.deleteUncommittedFiles("file:" + root))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("file:" + root);
+  }
+
+  @Test
   void unknownSchemeIsRejected() {
     assertThatThrownBy(() -> storage.getStatus("gs://bucket/key"))
         .isInstanceOf(IOException.class)

@@ -84,7 +84,7 @@ public abstract class StorageContract {
       }
       output.commit();
     }
-    assertThat(storage.getStatus(file)).contains(new FileStatus(file, LARGE_SIZE, false));
+    assertThat(storage.getStatus(file)).contains(createExpectedStatus(file, LARGE_SIZE));
     assertThat(storage.readFile(file)).isEqualTo(content);
     assertThat(readRange(file, 5, LARGE_SIZE - 9))
         .isEqualTo(Arrays.copyOfRange(content, 5, LARGE_SIZE - 4));
@@ -100,7 +100,7 @@ public abstract class StorageContract {
     storage.writeFile(file, createContent(3));
     try (StorageOutput output = storage.createFile(file, Durability.DURABLE)) {
       output.write(createContent(size));
-      assertThat(storage.listDirectory(directory)).containsExactly(new FileStatus(file, 3, false));
+      assertThat(storage.listDirectory(directory)).containsExactly(createExpectedStatus(file, 3));
     }
     assertThat(storage.readFile(file)).isEqualTo(createContent(3));
     storage.writeFile(file, createContent(size));
@@ -187,9 +187,9 @@ public abstract class StorageContract {
     assertThat(storage.listDirectory(directory))
         .containsExactly(
             new FileStatus(directory + "/a", 0, true),
-            new FileStatus(directory + "/a-1", 2, false),
-            new FileStatus(directory + "/a.txt", 2, false),
-            new FileStatus(directory + "/b", 2, false));
+            createExpectedStatus(directory + "/a-1", 2),
+            createExpectedStatus(directory + "/a.txt", 2),
+            createExpectedStatus(directory + "/b", 2));
     assertThat(storage.getStatus(directory)).contains(new FileStatus(directory, 0, true));
   }
 
@@ -200,7 +200,7 @@ public abstract class StorageContract {
     storage.moveFiles(directory + "/source", directory + "/" + name, List.of(name));
     String target = directory + "/" + name + "/" + name;
     assertThat(storage.listDirectory(directory + "/" + name))
-        .containsExactly(new FileStatus(target, 4, false));
+        .containsExactly(createExpectedStatus(target, 4));
     assertThat(storage.readFile(target)).isEqualTo(createContent(4));
   }
 
@@ -262,6 +262,22 @@ public abstract class StorageContract {
     }
     storage.deleteRecursively(target);
     assertThat(listNames(target)).isEmpty();
+  }
+
+  @Test
+  void versionChangesOnlyWithTheContent() throws IOException {
+    storage.writeFile(file, createContent(LARGE_SIZE));
+    FileStatus listed = storage.listDirectory(directory).getFirst();
+    storage.readFile(file);
+    assertThat(storage.getStatus(file)).contains(listed);
+
+    storage.writeFile(file, new byte[LARGE_SIZE]);
+    assertThat(storage.getStatus(file).orElseThrow().version()).isNotEqualTo(listed.version());
+  }
+
+  private FileStatus createExpectedStatus(String location, long size) throws IOException {
+    return new FileStatus(
+        location, size, false, storage.getStatus(location).orElseThrow().version());
   }
 
   /** Nine files in ten are empty, which keeps the test fast. */

@@ -10,24 +10,31 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.NotDirectoryException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.crypto.CryptoInputStream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DFSStripedInputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
+import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RemoteStorage;
 import org.lorvik.storage.Segments;
 import org.lorvik.storage.StorageOutput;
@@ -39,6 +46,8 @@ public final class HdfsStorage extends RemoteStorage {
   // which spreads a reload over all replicas (journal/recovery-path.md).
   private static final long MIN_REOPENING_BYTES = 512 << 10;
 
+  private static final int MAX_STRIPED_READ_BYTES = 1 << 20;
+
   private final Configuration configuration = new HdfsConfiguration();
   private final Map<String, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
 
@@ -49,7 +58,7 @@ public final class HdfsStorage extends RemoteStorage {
     String directory = System.getenv("HADOOP_CONF_DIR");
     if (directory != null && !directory.isEmpty()) {
       if (!new File(directory).isDirectory()) {
-        throw new IOException("HADOOP_CONF_DIR " + directory + " is not a directory");
+        throw new PermanentStorageException("HADOOP_CONF_DIR " + directory + " is not a directory");
       }
       for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
         configuration.addResource(new Path(new File(directory, name).toURI()));
@@ -62,11 +71,11 @@ public final class HdfsStorage extends RemoteStorage {
   protected Optional<FileStatus> fetchStatus(String location) throws IOException {
     try {
       var status = getFileSystem(location).getFileStatus(toPath(location));
-      return Optional.of(new FileStatus(location, status.getLen(), status.isDirectory()));
+      return Optional.of(convertStatus(location, status));
     } catch (FileNotFoundException exception) {
       return Optional.empty();
     } catch (AccessControlException exception) {
-      throw new AccessDeniedException(location, null, exception.getMessage());
+      throw translateDenial(location, exception);
     }
   }
 
@@ -77,15 +86,15 @@ public final class HdfsStorage extends RemoteStorage {
     try {
       for (var child : getFileSystem(location).listStatus(directory)) {
         if (child.getPath().depth() == directory.depth()) {
-          throw new IOException("not a directory");
+          throw new NotDirectoryException(location);
         }
         String childLocation = location + "/" + child.getPath().getName();
-        children.add(new FileStatus(childLocation, child.getLen(), child.isDirectory()));
+        children.add(convertStatus(childLocation, child));
       }
     } catch (FileNotFoundException exception) {
       return List.of();
     } catch (AccessControlException exception) {
-      throw new AccessDeniedException(location, null, exception.getMessage());
+      throw translateDenial(location, exception);
     }
     return children;
   }
@@ -132,7 +141,8 @@ public final class HdfsStorage extends RemoteStorage {
   @Override
   protected void prepareMove(String sourceDirectory, String targetDirectory) throws IOException {
     if (!Locations.getAuthority(sourceDirectory).equals(Locations.getAuthority(targetDirectory))) {
-      throw new IOException("the source " + sourceDirectory + " has a different NameNode");
+      throw new PermanentStorageException(
+          "the source " + sourceDirectory + " has a different NameNode");
     }
     getFileSystem(targetDirectory).mkdirs(toPath(targetDirectory));
   }
@@ -175,8 +185,28 @@ public final class HdfsStorage extends RemoteStorage {
   /** Returns false if the file ends before {@code destination} is full. */
   static boolean fillSegment(FSDataInputStream input, long offset, MemorySegment destination)
       throws IOException {
+    InputStream stream = input.getWrappedStream();
+    InputStream blocks =
+        stream instanceof CryptoInputStream crypto ? crypto.getWrappedStream() : stream;
     return Segments.fillSegment(
-        (buffer, position) -> input.read(position, buffer), offset, destination);
+        (buffer, position) ->
+            blocks instanceof DFSStripedInputStream
+                ? readStripes(input, position, buffer)
+                : input.read(position, buffer),
+        offset,
+        destination);
+  }
+
+  /**
+   * Reads an erasure-coded file through a new array. Hadoop fills it on other threads, and one
+   * whose DataNode is slow may still write to it after the read has returned.
+   */
+  private static int readStripes(FSDataInputStream input, long offset, ByteBuffer destination)
+      throws IOException {
+    byte[] bytes = new byte[Math.min(destination.remaining(), MAX_STRIPED_READ_BYTES)];
+    int byteCount = input.read(offset, bytes, 0, bytes.length);
+    destination.put(bytes, 0, Math.max(0, byteCount));
+    return byteCount;
   }
 
   private FSDataInputStream openFile(String location) throws IOException {
@@ -185,7 +215,7 @@ public final class HdfsStorage extends RemoteStorage {
     } catch (FileNotFoundException exception) {
       throw createMissingFileException(location);
     } catch (AccessControlException exception) {
-      throw new AccessDeniedException(location, null, exception.getMessage());
+      throw translateDenial(location, exception);
     }
   }
 
@@ -198,21 +228,42 @@ public final class HdfsStorage extends RemoteStorage {
               ? FileSystem.getDefaultUri(configuration)
               : URI.create("hdfs://" + authority);
       if (!"hdfs".equals(uri.getScheme())) {
-        throw new IOException("no NameNode: use hdfs://host:port/path, or set fs.defaultFS");
+        throw new PermanentStorageException(
+            "no NameNode: use hdfs://host:port/path, or set fs.defaultFS");
       }
       fileSystem = new DistributedFileSystem();
-      Thread thread = Thread.currentThread();
-      ClassLoader previousLoader = thread.getContextClassLoader();
-      // Hadoop's static initializers find resources through the context class loader.
-      thread.setContextClassLoader(HdfsStorage.class.getClassLoader());
-      try {
-        fileSystem.initialize(uri, configuration);
-      } finally {
-        thread.setContextClassLoader(previousLoader);
-      }
+      fileSystem.initialize(uri, configuration);
       fileSystemsByAuthority.put(authority, fileSystem);
     }
     return fileSystem;
+  }
+
+  private static FileStatus convertStatus(String location, org.apache.hadoop.fs.FileStatus status) {
+    if (status.isDirectory()) {
+      return new FileStatus(location, 0, true);
+    }
+    String version =
+        "inode "
+            + ((HdfsFileStatus) status).getFileId()
+            + ", mtime "
+            + Instant.ofEpochMilli(status.getModificationTime());
+    return new FileStatus(location, status.getLen(), false, version);
+  }
+
+  /** Hadoop has one exception for a denied permission and for a failed authentication. */
+  static IOException translateDenial(String location, AccessControlException denial) {
+    String reason = String.valueOf(denial.getMessage()).lines().findFirst().orElse("");
+    if (reason.contains("SIMPLE authentication is not enabled")) {
+      return new PermanentStorageException(
+          "the NameNode requires Kerberos; set hadoop.security.authentication to kerberos in"
+              + " HADOOP_CONF_DIR/core-site.xml",
+          denial);
+    }
+    // A ticket can be renewed, so the job pauses.
+    return reason.contains("Client cannot authenticate")
+        ? new IOException(
+            "Kerberos authentication failed; the process has no valid ticket: " + reason, denial)
+        : new AccessDeniedException(location, null, reason);
   }
 
   private static Path toPath(String location) {

@@ -9,7 +9,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Gives each error response that is not an outage a cause that says so. The type is unchanged. */
+/** Gives each error response that is not an outage a cause that says so. */
 final class ErrorInterceptor implements ExecutionInterceptor {
   /** Excludes errors of credentials, which a provider renews, and of throttling and timeouts. */
   private static final Set<String> REJECTION_CODES =
@@ -43,7 +43,12 @@ final class ErrorInterceptor implements ExecutionInterceptor {
               .flatMap(response -> response.firstMatchingHeader("x-amz-bucket-region"))
               .orElse("the bucket's region");
       String message = "the bucket is in another region (status 301); set AWS_REGION to " + region;
-      return failure.toBuilder().cause(new PermanentStorageException(message)).build();
+      // The SDK drops the cause of a HEAD request's exception that has no error message.
+      var details = failure.awsErrorDetails().toBuilder().errorMessage(message).build();
+      return failure.toBuilder()
+          .awsErrorDetails(details)
+          .cause(new PermanentStorageException(message))
+          .build();
     }
     return REJECTION_CODES.contains(String.valueOf(failure.awsErrorDetails().errorCode()))
         ? failure.toBuilder().cause(new RejectedRequestException(failure)).build()

@@ -15,11 +15,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.RejectedRequestException;
 import org.lorvik.storage.RemoteStorage;
 import org.lorvik.storage.StorageOutput;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -59,9 +61,8 @@ public final class S3Storage extends RemoteStorage {
     try (S3Client defaultClient = S3Client.builder().httpClient(httpClient).build()) {
       boolean hasEndpoint =
           defaultClient.serviceClientConfiguration().endpointOverride().isPresent();
-      client = S3Client.builder().httpClient(httpClient).forcePathStyle(hasEndpoint).build();
-      downloadClient =
-          S3Client.builder().httpClient(downloadHttpClient).forcePathStyle(hasEndpoint).build();
+      client = createClient(httpClient, hasEndpoint);
+      downloadClient = createClient(downloadHttpClient, hasEndpoint);
     } catch (RuntimeException exception) {
       httpClient.close();
       downloadHttpClient.close();
@@ -77,7 +78,8 @@ public final class S3Storage extends RemoteStorage {
       return Optional.empty();
     } catch (S3Exception exception) {
       checkNotDenied(location, exception);
-      if (exception.statusCode() == HttpURLConnection.HTTP_FORBIDDEN) {
+      if (exception.statusCode() == HttpURLConnection.HTTP_FORBIDDEN
+          || exception.statusCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
         // The answer to HEAD has no error code, and expired credentials also get this status.
         S3Download.openRange(client, location, 0, 1).close();
       }
@@ -96,7 +98,8 @@ public final class S3Storage extends RemoteStorage {
     ObjectName name = ObjectName.parseLocation(location);
     Optional<HeadObjectResponse> metadata = fetchMetadata(client, name);
     if (metadata.isPresent()) {
-      return Optional.of(new FileStatus(location, metadata.get().contentLength(), false));
+      return Optional.of(
+          createFileStatus(location, metadata.get().contentLength(), metadata.get().eTag()));
     }
     return hasDescendants(name) || name.key().isEmpty()
         ? Optional.of(new FileStatus(location, 0, true))
@@ -112,7 +115,7 @@ public final class S3Storage extends RemoteStorage {
       for (var object : page.contents()) {
         // Other tools mark a directory with an empty object whose key is the prefix.
         if (!object.key().endsWith("/")) {
-          children.add(new FileStatus(root + object.key(), object.size(), false));
+          children.add(createFileStatus(root + object.key(), object.size(), object.eTag()));
         }
       }
       for (var directory : page.commonPrefixes()) {
@@ -210,7 +213,11 @@ public final class S3Storage extends RemoteStorage {
             client.deleteObjects(
                 b -> b.bucket(name.bucket()).delete(d -> d.objects(objects).quiet(true)));
         if (!response.errors().isEmpty()) {
-          throw new IOException(response.errors().getFirst().toString());
+          var error = response.errors().getFirst();
+          IOException failure = new IOException(error.toString());
+          throw "AccessDenied".equals(error.code())
+              ? new RejectedRequestException(failure)
+              : failure;
         }
       }
     }
@@ -280,6 +287,21 @@ public final class S3Storage extends RemoteStorage {
 
   private void deleteObject(ObjectName name) {
     client.deleteObject(b -> b.bucket(name.bucket()).key(name.key()));
+  }
+
+  private static FileStatus createFileStatus(String location, long size, String etag) {
+    // Some servers quote an ETag in a header but not in a listing.
+    return new FileStatus(location, size, false, ("ETag " + etag).replace("\"", ""));
+  }
+
+  private static S3Client createClient(SdkHttpClient httpClient, boolean hasEndpoint) {
+    return S3Client.builder()
+        .httpClient(httpClient)
+        .forcePathStyle(hasEndpoint)
+        .overrideConfiguration(b -> b.addExecutionInterceptor(new ErrorInterceptor()))
+        // Older MinIO and Dell ECS reject a batch deletion without Content-MD5.
+        .addPlugin(LegacyMd5Plugin.create())
+        .build();
   }
 
   private static Apache5HttpClient.Builder configureHttpClient() {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
@@ -16,6 +19,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,8 +27,10 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.storage.Durability;
+import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.StorageContract;
 import org.lorvik.storage.StorageOutput;
@@ -96,11 +102,68 @@ class HdfsStorageTest extends StorageContract {
     assertThat(storage.getStatus(file)).isPresent();
   }
 
+  @Test
+  void erasureCodedFileIsReadAndCommitIsReplicated() throws IOException {
+    var fileSystem = cluster.getFileSystem();
+    var path = new org.apache.hadoop.fs.Path(file);
+    byte[] content = createContent(LARGE_SIZE);
+    writeErasureCodedFile(file, content);
+
+    assertThat(storage.readFile(file)).isEqualTo(content);
+    assertThat(readRange(file, 3, 5 << 20))
+        .isEqualTo(Arrays.copyOfRange(content, 3, 3 + (5 << 20)));
+    byte[] range = new byte[100];
+    storage.readImmutableRange(file, LARGE_SIZE - 100, MemorySegment.ofArray(range));
+    assertThat(range).isEqualTo(Arrays.copyOfRange(content, LARGE_SIZE - 100, LARGE_SIZE));
+
+    // DataNodes sync only replicated blocks.
+    storage.writeFile(file, createContent(100));
+    assertThat(fileSystem.getFileStatus(path).isErasureCoded()).isFalse();
+    assertThat(fileSystem.getFileStatus(path).getReplication()).isEqualTo((short) 3);
+  }
+
+  /** With Hadoop's defaults, the write blocks for minutes. */
+  @Test
+  @Timeout(60)
+  void nameserviceWithoutNameNodeIsAnOutage() throws IOException {
+    // A socket that is bound but does not listen refuses connections.
+    try (Socket first = new Socket();
+        Socket second = new Socket()) {
+      first.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      second.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      System.setProperty("test.first.port", String.valueOf(first.getLocalPort()));
+      System.setProperty("test.second.port", String.valueOf(second.getLocalPort()));
+
+      assertThatThrownBy(() -> storage.writeFile("hdfs://stopped/file", createContent(1)))
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContainingAll("hdfs://stopped/file", "Connection refused");
+    }
+  }
+
+  @Test
+  void kerberosFailureIsNamed() {
+    assertThat(
+            HdfsStorage.translateDenial(
+                file,
+                new AccessControlException(
+                    "SIMPLE authentication is not enabled.  Available:[TOKEN, KERBEROS]")))
+        .isInstanceOf(PermanentStorageException.class)
+        .hasMessageContaining("requires Kerberos");
+    assertThat(
+            HdfsStorage.translateDenial(
+                file,
+                new AccessControlException("Client cannot authenticate via:[TOKEN, KERBEROS]")))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("no valid ticket");
+  }
+
   /** Runs last, since it removes a DataNode that is in every pipeline. */
   @Test
   @Order(Integer.MAX_VALUE)
   void writerAndReaderSurviveDataNodeFailure() throws IOException {
     byte[] content = createContent(LARGE_SIZE);
+    String stripedFile = directory + "/striped/file";
+    writeErasureCodedFile(stripedFile, content);
     InetSocketAddress address = cluster.getDataNodes().getFirst().getXferAddress();
     try (StorageOutput output = storage.createFile(file, Durability.DURABLE)) {
       // More than the client can queue, so the pipeline is open when the DataNode stops.
@@ -110,6 +173,8 @@ class HdfsStorageTest extends StorageContract {
       output.commit();
     }
     assertThat(storage.readFile(file)).isEqualTo(content);
+    assertThat(storage.readFile(stripedFile)).isEqualTo(content);
+    assertThat(readRange(stripedFile, 0, LARGE_SIZE)).isEqualTo(content);
 
     // Connections to this socket are established and never answered.
     try (ServerSocket silentDataNode = new ServerSocket()) {
@@ -121,6 +186,18 @@ class HdfsStorageTest extends StorageContract {
         assertThat(readRange(file, 0, 100)).isEqualTo(Arrays.copyOf(content, 100));
       } while (!hasPendingConnection(silentDataNode));
     }
+  }
+
+  private void writeErasureCodedFile(String location, byte[] content) throws IOException {
+    var fileSystem = cluster.getFileSystem();
+    var path = new org.apache.hadoop.fs.Path(location);
+    fileSystem.mkdirs(path.getParent());
+    fileSystem.enableErasureCodingPolicy("XOR-2-1-1024k");
+    fileSystem.setErasureCodingPolicy(path.getParent(), "XOR-2-1-1024k");
+    try (var output = fileSystem.create(path)) {
+      output.write(content);
+    }
+    assertThat(fileSystem.getFileStatus(path).isErasureCoded()).isTrue();
   }
 
   private static boolean hasPendingConnection(ServerSocket listener) throws IOException {

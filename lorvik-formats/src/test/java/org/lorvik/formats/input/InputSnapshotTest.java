@@ -1,0 +1,111 @@
+package org.lorvik.formats.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import org.apache.commons.io.function.IOFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.lorvik.storage.FileStorage;
+import org.lorvik.storage.Storage;
+
+class InputSnapshotTest {
+  enum Change {
+    RENAME,
+    OVERWRITE,
+    OVERWRITE_WITH_SAME_MTIME,
+    APPEND,
+    TRUNCATE,
+    DELETE
+  }
+
+  private Path file;
+  private Path replacement;
+  private String location;
+
+  @BeforeEach
+  void writeFiles(@TempDir Path directory) throws IOException {
+    file =
+        Files.writeString(Files.createDirectory(directory.resolve("in")).resolve("edges"), "1 2\n");
+    location = "file:" + file;
+    replacement = Files.createDirectory(directory.resolve("next")).resolve("edges");
+    // Waits for the file system's clock to advance.
+    do {
+      Files.writeString(replacement, "3 4\n");
+    } while (Files.getLastModifiedTime(replacement).equals(Files.getLastModifiedTime(file)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void detectsChangeAfterListing(Change change) {
+    assertChangeIsDetected(
+        storage -> {
+          storage.listDirectory("file:" + file.getParent());
+          changeFile(change);
+          storage.readFully(location, 0, MemorySegment.ofArray(new byte[4]));
+          return true;
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void detectsChangeOfOpenFile(Change change) {
+    assertChangeIsDetected(
+        storage -> {
+          try (InputStream input = storage.openStream(location, 0)) {
+            assertThat(input.read()).isEqualTo('1');
+            changeFile(change);
+            return input.readAllBytes();
+          }
+        });
+  }
+
+  @Test
+  void detectsUndoneDirectorySwapThatTheReaderIgnores() {
+    assertChangeIsDetected(
+        storage -> {
+          storage.getStatus(location);
+          swapDirectories();
+          assertThatThrownBy(() -> storage.readFile(location))
+              .isInstanceOf(InvalidInputException.class);
+          swapDirectories();
+          return true;
+        });
+  }
+
+  private void swapDirectories() throws IOException {
+    Path temporary = Files.move(file.getParent(), file.getParent().resolveSibling("temporary"));
+    Files.move(replacement.getParent(), file.getParent());
+    Files.move(temporary, replacement.getParent());
+  }
+
+  private void changeFile(Change change) throws IOException {
+    FileTime mtime = Files.getLastModifiedTime(file);
+    switch (change) {
+      case RENAME -> Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+      case OVERWRITE -> Files.writeString(file, "3 4\n");
+      case OVERWRITE_WITH_SAME_MTIME ->
+          Files.setLastModifiedTime(Files.writeString(file, "3 4\n"), mtime);
+      case APPEND -> Files.writeString(file, "3 4\n", StandardOpenOption.APPEND);
+      case TRUNCATE -> Files.writeString(file, "");
+      case DELETE -> Files.delete(file);
+    }
+  }
+
+  private void assertChangeIsDetected(IOFunction<Storage, Object> reader) {
+    assertThatThrownBy(() -> new InputSnapshot(new FileStorage()).readFiles(reader))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageStartingWith(location + ": the file changed during the import");
+  }
+}

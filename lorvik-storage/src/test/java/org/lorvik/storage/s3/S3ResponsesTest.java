@@ -1,0 +1,115 @@
+package org.lorvik.storage.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.storage.PermanentStorageException;
+import org.lorvik.storage.RejectedRequestException;
+import org.lorvik.storage.RoutingStorage;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** Uses a mock server for the responses that SeaweedFS never sends. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class S3ResponsesTest {
+  private final RoutingStorage storage = new RoutingStorage();
+  private HttpServer server;
+
+  @BeforeAll
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+    System.setProperty("aws.endpointUrlS3", "http://localhost:" + server.getAddress().getPort());
+    System.setProperty("aws.region", "us-east-1");
+    System.setProperty("aws.accessKeyId", SeaweedServer.ACCESS_KEY);
+    System.setProperty("aws.secretAccessKey", SeaweedServer.SECRET_KEY);
+  }
+
+  @AfterAll
+  void stopServer() {
+    storage.close();
+    server.stop(0);
+  }
+
+  @Test
+  void bucketInAnotherRegionIsPermanent() {
+    server.createContext(
+        "/moved",
+        exchange -> {
+          exchange.getResponseHeaders().add("x-amz-bucket-region", "eu-west-1");
+          sendResponse(exchange, 301, "<Error><Code>PermanentRedirect</Code></Error>");
+        });
+    String location = "s3://moved/edges";
+    for (ThrowingCallable request :
+        List.<ThrowingCallable>of(
+            () -> storage.getStatus(location),
+            () -> storage.listDirectory(location),
+            () -> storage.readFile(location),
+            () -> storage.writeFile(location, new byte[1]))) {
+      assertThatThrownBy(request)
+          .isInstanceOf(PermanentStorageException.class)
+          .hasMessageContainingAll(location, "set AWS_REGION to eu-west-1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "403, InvalidObjectState, true",
+    "400, ExpiredToken, false",
+    "500, InternalError, false"
+  })
+  void onlyAnInvalidRequestIsRejected(int status, String code, boolean isRejected) {
+    server.createContext(
+        "/errors/" + code,
+        exchange -> sendResponse(exchange, status, "<Error><Code>" + code + "</Code></Error>"));
+
+    assertThatThrownBy(() -> storage.readFile("s3://errors/" + code))
+        .cause()
+        .matches(cause -> (cause.getCause() instanceof RejectedRequestException) == isRejected);
+  }
+
+  @Test
+  void batchDeletionHasContentMd5() throws IOException {
+    AtomicBoolean hasValidMd5 = new AtomicBoolean();
+    server.createContext(
+        "/legacy",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            String md5 = Md5Utils.md5AsBase64(exchange.getRequestBody().readAllBytes());
+            hasValidMd5.set(md5.equals(exchange.getRequestHeaders().getFirst("Content-MD5")));
+          }
+          sendResponse(exchange, 200, "<Result><Contents><Key>a/b</Key></Contents></Result>");
+        });
+
+    storage.deleteRecursively("s3://legacy/a");
+
+    assertThat(hasValidMd5).isTrue();
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, String body)
+      throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(status, -1);
+      } else {
+        exchange.sendResponseHeaders(status, body.length());
+        exchange.getResponseBody().write(body.getBytes(UTF_8));
+      }
+    }
+  }
+}
