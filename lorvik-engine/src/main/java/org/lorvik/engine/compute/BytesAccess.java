@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.program.FailureLatch;
 import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
@@ -17,7 +18,8 @@ final class BytesAccess {
   private final WordCodec[] codecs;
   private final @Nullable BytesEndpoint[] endpoints;
 
-  BytesAccess(StoredGraph graph, ProgramSchema schema, ChannelReader[] readers) {
+  BytesAccess(
+      StoredGraph graph, ProgramSchema schema, ChannelReader[] readers, FailureLatch latch) {
     this.propertyNames = schema.getBytesPropertyNames();
     this.codecs =
         Stream.generate(WordCodec::new).limit(propertyNames.size()).toArray(WordCodec[]::new);
@@ -29,7 +31,7 @@ final class BytesAccess {
             key == null
                 ? List.of()
                 : StoredGraph.splitDirection(graph.normalizeKey(key).getDirection());
-        endpoints[channel] = new BytesEndpoint(reader, directions);
+        endpoints[channel] = new BytesEndpoint(reader, directions, latch);
       }
     }
   }

@@ -9,6 +9,7 @@ import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.program.FailureLatch;
 import org.lorvik.engine.proto.EdgeDirection;
 
 /**
@@ -20,12 +21,14 @@ final class BytesEndpoint implements BytesMessages {
   private final UncombinedReader reader;
   private final ChannelSpec spec;
   private final EdgeDirection[] directions;
+  private final FailureLatch latch;
   private final WordCodec codec = new WordCodec();
   private long receivedWords;
   private int[] messageOffsets = new int[64];
   private int messageCount;
 
-  BytesEndpoint(UncombinedReader reader, List<EdgeDirection> directions) {
+  BytesEndpoint(UncombinedReader reader, List<EdgeDirection> directions, FailureLatch latch) {
+    this.latch = latch;
     this.reader = reader;
     this.spec = reader.channel.spec();
     this.directions = directions.toArray(new EdgeDirection[0]);
@@ -76,7 +79,12 @@ final class BytesEndpoint implements BytesMessages {
   @Override
   public ByteBuffer getBytes(int index) {
     int offset = messageOffsets[Objects.checkIndex(index, messageCount)];
-    return codec.copyWords(receivedWords + (offset + 1L) * Long.BYTES, getLengthAt(offset));
+    try {
+      return codec.copyWords(receivedWords + (offset + 1L) * Long.BYTES, getLengthAt(offset));
+    } catch (Throwable failure) {
+      latch.recordFailure(failure);
+      throw failure;
+    }
   }
 
   private int getLengthAt(int offset) {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.program.FailureLatch;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.SuperstepRecord;
 
@@ -16,6 +17,7 @@ public final class PartitionRunner implements AutoCloseable {
   private final VertexLoop loop;
   private final ChannelReader[] readers;
   private final BytesAccess bytesAccess;
+  private final FailureLatch latch;
 
   /** Creates a runner that owns {@code instance}. */
   public PartitionRunner(
@@ -29,7 +31,8 @@ public final class PartitionRunner implements AutoCloseable {
     this.loop = VertexLoop.COPIES.get(instance.program().getClass());
     this.readers =
         channels.stream().map(PartitionRunner::createReader).toArray(ChannelReader[]::new);
-    this.bytesAccess = new BytesAccess(graph, instance.schema(), readers);
+    this.latch = new FailureLatch(instance.program());
+    this.bytesAccess = new BytesAccess(graph, instance.schema(), readers, latch);
   }
 
   /**
@@ -57,7 +60,7 @@ public final class PartitionRunner implements AutoCloseable {
     }
     VertexCursor cursor =
         new VertexCursor(
-            graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess);
+            graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess, latch);
     if (computedVertexCount > 0) {
       computeVertices(partition, cursor);
     }
@@ -98,11 +101,15 @@ public final class PartitionRunner implements AutoCloseable {
   }
 
   private void computeVertices(Partition partition, VertexCursor cursor) {
-    try {
-      CompilationBarrier.runSeparately(loop.createLoop(instance.program(), cursor, partition));
-    } catch (JobFailedException | PartitionTopology.EdgeLoadException exception) {
-      throw exception;
-    } catch (Throwable throwable) {
+    Throwable throwable =
+        latch.runProgram(
+            () ->
+                CompilationBarrier.runSeparately(
+                    loop.createLoop(instance.program(), cursor, partition)));
+    if (throwable instanceof JobFailedException
+        || throwable instanceof PartitionTopology.EdgeLoadException) {
+      throw (RuntimeException) throwable;
+    } else if (throwable != null) {
       throw ProgramClass.describeFailure(
           "computeVertex for vertex "
               + partition.getTopology().formatId(cursor.getId())

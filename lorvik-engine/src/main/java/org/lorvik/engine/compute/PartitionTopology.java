@@ -148,6 +148,8 @@ public final class PartitionTopology implements AutoCloseable {
         return graph.loadAdjacency(partition, direction, withWeights);
       } catch (IOException exception) {
         if (!retryPolicy.awaitRetry(exception, attemptCount)) {
+          // A program that catches the exception must not wait for the retries in every call.
+          retryPolicy = ReadRetryPolicy.NONE;
           throw new EdgeLoadException(exception);
         }
       }

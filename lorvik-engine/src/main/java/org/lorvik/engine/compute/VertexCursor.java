@@ -25,6 +25,7 @@ import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.FailureLatch;
 import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.program.SuperstepValues;
@@ -34,6 +35,9 @@ import org.lorvik.engine.proto.SuperstepRecord;
 /**
  * The flyweight that a program sees: one object per partition and superstep. It sends every NaN
  * with the same bits; see {@link Reducer#canonicalizeNan}.
+ *
+ * <p>Every method that allocates, reads storage or enforces a limit must call {@link
+ * #recordFailure}.
  */
 final class VertexCursor extends SuperstepValues implements Vertex {
   private final PartitionTopology topology;
@@ -50,6 +54,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private final long[] contributions;
   private final Partition partition;
   private final BytesAccess bytesAccess;
+  private final FailureLatch latch;
   private final long jobSeed;
   private final VertexRandom random = new VertexRandom();
   private long bytesDigest;
@@ -64,7 +69,8 @@ final class VertexCursor extends SuperstepValues implements Vertex {
       @Nullable SuperstepRecord previous,
       Partition partition,
       ChannelReader[] readers,
-      BytesAccess bytesAccess) {
+      BytesAccess bytesAccess,
+      FailureLatch latch) {
     super(schema, graph.getVertexCount(), graph.getEdgeCount(), previous);
     this.topology = partition.getTopology();
     this.ids = topology.getVertices().getIdsAddress();
@@ -87,6 +93,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     this.contributions = schema.createAggregates();
     this.partition = partition;
     this.bytesAccess = bytesAccess;
+    this.latch = latch;
     this.jobSeed = jobSeed;
   }
 
@@ -120,8 +127,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public double getEdgeWeight(int edgeIndex) {
-    Adjacency edges = topology.getEdges(EdgeDirection.OUT, true);
-    return edges.getWeight(findEdge(edges, edgeIndex));
+    try {
+      Adjacency edges = topology.getEdges(EdgeDirection.OUT, true);
+      return edges.getWeight(findEdge(edges, edgeIndex));
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
@@ -136,7 +148,12 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public ByteBuffer getValue(BytesProperty property) {
-    return bytesAccess.getValue(partition, property.index(), vertex);
+    try {
+      return bytesAccess.getValue(partition, property.index(), vertex);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
@@ -153,8 +170,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public void setValue(BytesProperty property, ByteBuffer value) {
-    long hash = bytesAccess.setValue(partition, property.index(), vertex, value);
-    bytesDigest = Digests.addToHash(Digests.addToHash(bytesDigest, vertex), hash);
+    try {
+      long hash = bytesAccess.setValue(partition, property.index(), vertex, value);
+      bytesDigest = Digests.addToHash(Digests.addToHash(bytesDigest, vertex), hash);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
@@ -176,69 +198,129 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public DoubleMessages getMessages(DoubleChannel channel) {
-    return listMessages(channel.index());
+    try {
+      return listMessages(channel.index());
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public LongMessages getMessages(LongChannel channel) {
-    return listMessages(channel.index());
+    try {
+      return listMessages(channel.index());
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public BytesMessages getMessages(BytesChannel channel) {
-    return bytesAccess.getEndpoint(channel).selectVertex(vertex);
+    try {
+      return bytesAccess.getEndpoint(channel).selectVertex(vertex);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendToNeighbors(DoubleChannel channel, double value) {
-    writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), doubleToLongBits(value));
+    try {
+      writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), doubleToLongBits(value));
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendToNeighbors(LongChannel channel, long value) {
-    writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), value);
+    try {
+      writers[channel.index()].sendToNeighbors(vertex, getOutDegree(), value);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendToNeighbors(BytesChannel channel, ByteBuffer value) {
-    bytesAccess
-        .getEndpoint(channel)
-        .sendToNeighbors(writers[channel.index()], topology, vertex, value);
+    try {
+      bytesAccess
+          .getEndpoint(channel)
+          .sendToNeighbors(writers[channel.index()], topology, vertex, value);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
-    writers[channel.index()].sendMessage(
-        KeySpace.INDEX, getEdgeTarget(edgeIndex), doubleToLongBits(value));
+    try {
+      writers[channel.index()].sendMessage(
+          KeySpace.INDEX, getEdgeTarget(edgeIndex), doubleToLongBits(value));
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendAlongEdge(LongChannel channel, int edgeIndex, long value) {
-    writers[channel.index()].sendMessage(KeySpace.INDEX, getEdgeTarget(edgeIndex), value);
+    try {
+      writers[channel.index()].sendMessage(KeySpace.INDEX, getEdgeTarget(edgeIndex), value);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendAlongEdge(BytesChannel channel, int edgeIndex, ByteBuffer value) {
-    bytesAccess
-        .getEndpoint(channel)
-        .sendMessage(writers[channel.index()], KeySpace.INDEX, getEdgeTarget(edgeIndex), value);
+    try {
+      bytesAccess
+          .getEndpoint(channel)
+          .sendMessage(writers[channel.index()], KeySpace.INDEX, getEdgeTarget(edgeIndex), value);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendMessage(DoubleChannel channel, long targetId, double value) {
-    writers[channel.index()].sendMessage(KeySpace.ID, targetId, doubleToLongBits(value));
+    try {
+      writers[channel.index()].sendMessage(KeySpace.ID, targetId, doubleToLongBits(value));
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendMessage(LongChannel channel, long targetId, long value) {
-    writers[channel.index()].sendMessage(KeySpace.ID, targetId, value);
+    try {
+      writers[channel.index()].sendMessage(KeySpace.ID, targetId, value);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void sendMessage(BytesChannel channel, long targetId, ByteBuffer value) {
-    bytesAccess
-        .getEndpoint(channel)
-        .sendMessage(writers[channel.index()], KeySpace.ID, targetId, value);
+    try {
+      bytesAccess
+          .getEndpoint(channel)
+          .sendMessage(writers[channel.index()], KeySpace.ID, targetId, value);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
@@ -266,13 +348,22 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     NativeMemory.setLong(activeBits, vertex >>> 6, bits & ~(1L << vertex));
   }
 
+  /** Clearing the active bits ends the vertex loop, which therefore needs no check of its own. */
+  private void recordFailure(Throwable failure) {
+    latch.recordFailure(failure);
+    NativeMemory.fillLongs(activeBits, partition.getWordCount(), 0);
+  }
+
   private void checkImprovement(int property, long bits) {
     MonotoneChannel channel = monotoneChannels[property];
     if (channel != null) {
       long oldBits = NativeMemory.getLong(properties[property], vertex);
       if (channel.isBetter(oldBits, bits)) {
-        throw channel.describeViolation(
-            topology, vertex, getSuperstep(), bits, "its previous value", oldBits);
+        RuntimeException violation =
+            channel.describeViolation(
+                topology, vertex, getSuperstep(), bits, "its previous value", oldBits);
+        recordFailure(violation);
+        throw violation;
       }
     }
   }

@@ -32,6 +32,7 @@ final class ActiveJob {
   final JobDataOrBuilder data;
   final ComputeCounts computeCounts;
   final WorkerSpeeds speeds = new WorkerSpeeds();
+  final ShardRevocations revocations = new ShardRevocations(this);
   final MoveCosts moveCosts = new MoveCosts();
   private @Nullable PartitionCosts partitionCosts;
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
@@ -111,10 +112,17 @@ final class ActiveJob {
     return replicated.equals(context.state.getActiveJob());
   }
 
-  /** Records that the worker's partitions did not fit, although their estimate did. */
-  void lowerMemoryLimit(WorkerInfo worker) {
-    memoryLimits.put(
-        getWorkerSize(worker), replicated.getMemoryBytesOn(worker.getIncarnation()) * 3 / 4);
+  /**
+   * Records that the worker's partitions did not fit, although their estimate did. The new limit is
+   * a quarter below their size, or {@code revokedBytes} if that is less.
+   */
+  void lowerMemoryLimit(WorkerInfo worker, long revokedBytes) {
+    long usedBytes = replicated.getMemoryBytesOn(worker.getIncarnation());
+    memoryLimits.put(getWorkerSize(worker), Math.max(usedBytes - revokedBytes, usedBytes * 3 / 4));
+  }
+
+  boolean hasLoweredMemoryLimit(WorkerInfo worker) {
+    return memoryLimits.containsKey(getWorkerSize(worker));
   }
 
   JobLocations getLocations() {

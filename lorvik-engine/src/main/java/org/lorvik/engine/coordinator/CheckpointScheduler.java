@@ -1,7 +1,6 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointManifest;
@@ -10,8 +9,6 @@ import org.lorvik.engine.proto.CommitCheckpoint;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.TimeCategory;
-import org.lorvik.storage.FileStatus;
-import org.lorvik.storage.Storage;
 
 /**
  * Decides at each barrier of one epoch whether to take a checkpoint, and whether to wait for it.
@@ -74,7 +71,10 @@ final class CheckpointScheduler {
     moves.updatePlan(isDue && pending == null);
     if (pending == null
         && superstep > lastStartedSuperstep
-        && (isDue || moves.needsCheckpoint() || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
+        && (isDue
+            || moves.needsCheckpoint()
+            || job.revocations.needsCheckpoint()
+            || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
       startCheckpoint(superstep);
       moves.countCheckpoint();
       isDue = false;
@@ -83,6 +83,12 @@ final class CheckpointScheduler {
         pending != null || lastStartedSuperstep == superstep
             ? TimeCategory.TIME_CHECKPOINTS
             : moves.hasPreloads() ? TimeCategory.TIME_MOVES : TimeCategory.TIME_NONE;
+    if (job.revocations.needsCheckpoint()) {
+      if (pending == null) {
+        job.revocations.confirmCheckpoint();
+      }
+      return false;
+    }
     if (lastStartedSuperstep == superstep && !isOverdue() && moves.isPreloadAwaited()) {
       return false;
     }
@@ -104,7 +110,10 @@ final class CheckpointScheduler {
     job.proposeCommand(
         Command.newBuilder()
             .setCommitCheckpoint(
-                CommitCheckpoint.newBuilder().setEpoch(owners.getEpoch()).setManifest(manifest)),
+                CommitCheckpoint.newBuilder()
+                    .setEpoch(owners.getEpoch())
+                    .setManifest(manifest)
+                    .setKeepsPrevious(true)),
         () -> {
           pending = null;
           logPressure = 0;
@@ -112,16 +121,13 @@ final class CheckpointScheduler {
               (double) (job.context.getNowMillis() - pendingStartMillis));
           if (job.data.getCheckpoint().equals(manifest)) {
             owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
-            deleteOlderCheckpoints(manifest.getDirectory());
+            CheckpointRetention.deleteObsoleteCheckpoints(job);
           }
         });
   }
 
   private void startCheckpoint(int superstep) {
-    // Names sort in commit order, so a deposed leader cannot delete a newer checkpoint.
-    String directory =
-        getDirectoryPrefix()
-            + String.format(Locale.ROOT, "%019d-%010d", owners.getEpoch(), superstep);
+    String directory = CheckpointRetention.getDirectory(job, owners.getEpoch(), superstep);
     pending = CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
     pendingStartMillis = job.context.getNowMillis();
     isFailing = false;
@@ -130,25 +136,5 @@ final class CheckpointScheduler {
         job.createMessage()
             .setTakeCheckpoint(
                 TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory)));
-  }
-
-  private String getDirectoryPrefix() {
-    return job.getLocations().jobDirectory() + "/checkpoint-";
-  }
-
-  private void deleteOlderCheckpoints(String committedDirectory) {
-    Storage storage = job.context.storage;
-    String jobDirectory = job.getLocations().jobDirectory();
-    String prefix = getDirectoryPrefix();
-    job.context.runCleanup(
-        () -> {
-          for (FileStatus child : storage.listDirectory(jobDirectory)) {
-            String location = child.location();
-            if (location.startsWith(prefix) && location.compareTo(committedDirectory) < 0) {
-              storage.deleteRecursively(location);
-            }
-          }
-          return true;
-        });
   }
 }

@@ -81,14 +81,33 @@ final class EpochDriver {
       damagedCheckpoint = failure.getMessage();
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
-        && (job.data.getNextShardId() > job.data.getShardsCount()
-            || moves.hasPreloads()
-            || job.getOtherJobsBytes() > 0)) {
-      // A recovery, a move or a paused job took this worker's memory, so another placement may fit.
-      job.lowerMemoryLimit(worker);
-      job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
+        || failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
+      handleMemoryShortage(current, worker, failure);
     } else {
       job.failJob(failure.getMessage());
+    }
+  }
+
+  /** Takes from {@code worker} what it adopted or preloaded. It keeps its other shards. */
+  private void handleMemoryShortage(EpochBarrier current, WorkerInfo worker, Failure failure) {
+    // If a recovery, a move or a paused job took the memory, another placement may fit.
+    boolean isFirstPlacement =
+        job.data.getNextShardId() == job.data.getShardsCount()
+            && !moves.hasPreloads()
+            && job.getOtherJobsBytes() == 0;
+    if (current.isRecovering() && job.revocations.revokeRecoveringShards(worker)) {
+      barrier = null;
+    } else if (isFirstPlacement || failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
+      job.failJob(failure.getMessage());
+    } else if (moves.isGainingPartitions(worker)) {
+      // The next epoch drops the preloads that exceed the limit.
+      job.lowerMemoryLimit(worker, /* revokedBytes= */ 0);
+      barrier = null;
+    } else {
+      job.revocations.revokeAfterCheckpoint(worker);
+      if (failure.getBlocksSuperstep()) {
+        barrier = null;
+      }
     }
   }
 
@@ -102,7 +121,10 @@ final class EpochDriver {
       return;
     }
     List<ShardAssignment> movedShards = current.getReadyMove();
-    if (!movedShards.isEmpty()) {
+    if (job.revocations.hasRevokedShards()) {
+      barrier = null;
+      planEpoch();
+    } else if (!movedShards.isEmpty()) {
       moves.countMove();
       proposeEpoch(StartEpoch.newBuilder().addAllShards(movedShards));
     } else if (!current.getPauseReason().isEmpty()) {
@@ -146,9 +168,18 @@ final class EpochDriver {
       }
       return;
     }
-    boolean isRecovery = !shards.isEmpty() && (hasLostShard || restoresAll);
+    boolean isRecovery =
+        !shards.isEmpty()
+            && (hasLostShard
+                || restoresAll
+                || job.data.getRecoveringShardsList().stream()
+                    .anyMatch(job.revocations::isRevoked));
     if (!damagedCheckpoint.isEmpty()) {
-      recoveryReason = "recomputing every partition from the input: " + damagedCheckpoint;
+      recoveryReason =
+          "recomputing every partition from "
+              + CheckpointRetention.describeFallback(job.data)
+              + ": "
+              + damagedCheckpoint;
     }
     if (isRecovery) {
       job.proposeState(JobState.RECOVERING, recoveryReason);
@@ -186,6 +217,7 @@ final class EpochDriver {
     }
     barrier = null;
     isEpochProposed = true;
+    job.revocations.startEpoch(start.getShardsList());
     long startNanos = job.context.scheduler.getMonotonicNanos();
     job.proposeCommand(
         Command.newBuilder().setStartEpoch(start),

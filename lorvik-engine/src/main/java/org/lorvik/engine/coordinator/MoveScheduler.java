@@ -75,6 +75,15 @@ final class MoveScheduler {
     return !futureShards.isEmpty();
   }
 
+  /** Returns whether the planned move gives {@code worker} more partitions than it has. */
+  boolean isGainingPartitions(WorkerInfo worker) {
+    long incarnation = worker.getIncarnation();
+    List<ShardAssignment> shards =
+        plannedShards.isEmpty() ? getAssignments(reservedShards) : plannedShards;
+    return countPartitions(shards, incarnation)
+        > countPartitions(job.data.getShardsList(), incarnation);
+  }
+
   void confirmPreload(FutureShard shard) {
     preloads.confirmPreload(shard);
   }

@@ -154,6 +154,7 @@ final class ReplicatedJob {
                 : List.of())
         .setOutcome(data.getOutcome().toBuilder().clearOutput())
         .clearStage()
+        .clearPreviousCheckpoint()
         .clearCrashedShards();
     if (data.hasGraph()) {
       data.setGraph(
@@ -188,7 +189,7 @@ final class ReplicatedJob {
       data.addAllFirstShards(newShards);
     }
     if (start.getDiscardsCheckpoint()) {
-      data.clearCheckpoint();
+      CheckpointRetention.discardCheckpoint(data);
     }
     Map<Integer, Integer> restoredSupersteps = new TreeMap<>();
     for (ShardAssignment shard : start.getShardsList()) {
@@ -242,7 +243,7 @@ final class ReplicatedJob {
       return;
     }
     CheckpointManifest manifest = commit.getManifest();
-    data.setCheckpoint(manifest);
+    CheckpointRetention.addCheckpoint(data, commit);
     long bytes = manifest.getBlocksList().stream().mapToLong(CheckpointBlock::getSize).sum();
     addEvent(
         timeMs,

@@ -72,7 +72,11 @@ final class ShardPlanner {
     List<Placement> kept = new ArrayList<>();
     List<Placement> unplaced = new ArrayList<>();
     for (ShardAssignment shard : job.data.getShardsList()) {
-      Placement run = convertShard(shard);
+      Placement run =
+          job.revocations.isRevoked(shard)
+              ? new Placement(
+                  shard.getFirstPartition(), shard.getPartitionCount(), Placement.NO_WORKER)
+              : convertShard(shard);
       (run.worker() == Placement.NO_WORKER ? unplaced : kept).add(run);
     }
     if (job.data.getShardsCount() == 0) {
@@ -215,6 +219,14 @@ final class ShardPlanner {
   private String describeFailure(List<Placement> unplaced, List<Placement> kept) {
     if (capacities.stream().noneMatch(WorkerCapacity::acceptsWork)) {
       return "every live worker is draining";
+    }
+    List<String> fullWorkerIds =
+        workers.stream().filter(job::hasLoweredMemoryLimit).map(WorkerInfo::getId).toList();
+    if (!fullWorkerIds.isEmpty()) {
+      return "not enough memory: %d partitions fit on no worker, after %s ran out of memory for adopted partitions; add workers"
+          .formatted(
+              unplaced.stream().mapToInt(Placement::partitionCount).sum(),
+              String.join(", ", fullWorkerIds));
     }
     int usableCount = 0;
     long availableBytes = 0;

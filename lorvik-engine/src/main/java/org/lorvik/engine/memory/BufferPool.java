@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reuses short-lived buffers, which avoids page faults in every superstep. Thread-safe. */
@@ -14,6 +15,9 @@ public final class BufferPool {
 
   private final Map<Long, ArrayDeque<Long>> freeAddressesByCapacity = new HashMap<>();
 
+  private final NativeBuffer.Recycler recycler = this::recycleBlock;
+  // The blocks outside the spill file, used or not.
+  private final AtomicLong memoryBytes = new AtomicLong();
   private final @Nullable SpillFile spillFile;
 
   /** Creates a pool whose requests fail once the memory limit is reached. */
@@ -28,13 +32,13 @@ public final class BufferPool {
 
   /** Returns an uninitialized buffer. Closing it returns it to this pool. */
   public NativeBuffer acquireBuffer(long size) {
-    long capacity = Long.highestOneBit(Math.max(size, MIN_CAPACITY) * 2 - 1);
+    long capacity = roundCapacity(size);
     Long address;
     synchronized (this) {
       address = getFreeAddresses(capacity).pollLast();
     }
     return new NativeBuffer(
-        address != null ? address : allocateBlock(capacity), capacity, size, this);
+        address != null ? address : allocateBlock(capacity), capacity, size, recycler);
   }
 
   /** Takes a truncated buffer, and returns it or a copy in a smaller block. */
@@ -68,7 +72,30 @@ public final class BufferPool {
     }
   }
 
+  static long roundCapacity(long size) {
+    return Long.highestOneBit(Math.max(size, MIN_CAPACITY) * 2 - 1);
+  }
+
+  long getMemoryBytes() {
+    return memoryBytes.get();
+  }
+
+  /** Returns the spill file, which this pool's monitor guards. */
+  @Nullable SpillFile getSpillFile() {
+    return spillFile;
+  }
+
+  synchronized void freeUnusedMemory() {
+    freeAddressesByCapacity.forEach(
+        (capacity, addresses) -> {
+          addresses.forEach(address -> NativeAllocator.freeBytes(address, capacity));
+          memoryBytes.addAndGet(-capacity * addresses.size());
+        });
+    freeAddressesByCapacity.clear();
+  }
+
   private long allocateBlock(long capacity) {
+    MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
     long requiredBytes =
         capacity + (spillFile == null ? 0 : NativeAllocator.getLimitBytes() / RESERVE_DIVISOR);
     if (!NativeAllocator.canAllocateBytes(requiredBytes)) {
@@ -76,18 +103,22 @@ public final class BufferPool {
         // Buffers of other sizes must not fail a job.
         freeUnusedMemory();
         if (spillFile != null && !NativeAllocator.canAllocateBytes(requiredBytes)) {
-          return spillFile.acquireBlock(capacity);
+          long address =
+              overdraft == null
+                  ? spillFile.acquireBlock(capacity)
+                  : overdraft.trySpillBlock(spillFile, capacity);
+          if (address != 0) {
+            return address;
+          }
         }
       }
     }
-    return NativeAllocator.allocateBytes(capacity);
-  }
-
-  private void freeUnusedMemory() {
-    freeAddressesByCapacity.forEach(
-        (capacity, addresses) ->
-            addresses.forEach(address -> NativeAllocator.freeBytes(address, capacity)));
-    freeAddressesByCapacity.clear();
+    long address =
+        overdraft == null
+            ? NativeAllocator.allocateBytes(capacity)
+            : overdraft.allocateBytes(capacity);
+    memoryBytes.addAndGet(capacity);
+    return address;
   }
 
   private ArrayDeque<Long> getFreeAddresses(long capacity) {

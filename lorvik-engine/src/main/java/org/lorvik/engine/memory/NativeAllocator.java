@@ -61,7 +61,10 @@ public final class NativeAllocator {
   }
 
   static long allocateBytes(long size) {
-    long limit = limitBytes;
+    return allocateBytes(size, limitBytes);
+  }
+
+  static long allocateBytes(long size, long limit) {
     // A refused request is never counted, so it cannot fail another thread's request.
     long usedBytes =
         ALLOCATED_BYTES.getAndUpdate(bytes -> size <= limit - bytes ? bytes + size : bytes);
@@ -90,7 +93,7 @@ public final class NativeAllocator {
     FREED_BYTES.addAndGet(size);
   }
 
-  private static MemoryLimitException createException(long requiredBytes, long availableBytes) {
+  static MemoryLimitException createException(long requiredBytes, long availableBytes) {
     return new MemoryLimitException(
         "not enough memory: a worker requires at least %d bytes, but %d bytes are available"
             .formatted(requiredBytes, availableBytes));

@@ -3,12 +3,18 @@ package org.lorvik.engine.memory;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.MemoryLimitException;
 
 /** Uninitialized off-heap bytes with one owner, which must close them after the last access. */
 public final class NativeBuffer implements AutoCloseable {
+  /** Takes back the block of a closed buffer. */
+  interface Recycler {
+    void recycleBlock(long address, long capacity);
+  }
+
   private final long address;
   private final long capacity;
-  private final @Nullable BufferPool pool;
+  private final @Nullable Recycler recycler;
   // The buffer whose memory this one is a slice of.
   private @Nullable NativeBuffer parent;
   // This buffer and its open slices.
@@ -16,16 +22,24 @@ public final class NativeBuffer implements AutoCloseable {
   private long size;
   private boolean closed;
 
-  NativeBuffer(long address, long capacity, long size, @Nullable BufferPool pool) {
+  NativeBuffer(long address, long capacity, long size, @Nullable Recycler recycler) {
     this.address = address;
     this.capacity = capacity;
     this.size = size;
-    this.pool = pool;
+    this.recycler = recycler;
   }
 
   /** Allocates a long-lived buffer. Short-lived ones come from a {@link BufferPool}. */
   public static NativeBuffer allocate(long size) {
-    return new NativeBuffer(NativeAllocator.allocateBytes(size), size, size, null);
+    try {
+      return new NativeBuffer(NativeAllocator.allocateBytes(size), size, size, null);
+    } catch (MemoryLimitException refusal) {
+      MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
+      if (overdraft == null) {
+        throw refusal;
+      }
+      return overdraft.allocateLongLived(size);
+    }
   }
 
   /** Allocates {@code count} longs that equal {@code value}. */
@@ -80,10 +94,10 @@ public final class NativeBuffer implements AutoCloseable {
     }
     if (parent != null) {
       parent.releaseReference();
-    } else if (pool == null) {
+    } else if (recycler == null) {
       NativeAllocator.freeBytes(address, capacity);
     } else {
-      pool.recycleBlock(address, capacity);
+      recycler.recycleBlock(address, capacity);
     }
   }
 }

@@ -47,17 +47,26 @@ final class SpillFile {
 
   /** Returns the address of a block, followed by {@link NativeAllocator#PADDING_BYTES}. */
   long acquireBlock(long capacity) {
+    return acquireBlock(capacity, limitBytes);
+  }
+
+  /** Like {@link #acquireBlock(long)}, but lets the file grow to {@code maxFileSize}. */
+  long acquireBlock(long capacity, long maxFileSize) {
     Long address = getFreeAddresses(capacity).pollLast();
     if (address == null) {
       long size = capacity + NativeAllocator.PADDING_BYTES;
       if (size > endAddress - nextAddress) {
-        mapRegion(Math.max(size, Math.min(MIN_REGION_BYTES, limitBytes - fileSize)));
+        mapRegion(Math.max(size, Math.min(MIN_REGION_BYTES, maxFileSize - fileSize)), maxFileSize);
       }
       address = nextAddress;
       nextAddress += size;
     }
     usedBlockCount++;
     return address;
+  }
+
+  long getLimitBytes() {
+    return limitBytes;
   }
 
   /** Takes a block back, and returns false if it is not from this file. */
@@ -90,9 +99,9 @@ final class SpillFile {
   }
 
   @SuppressWarnings("MustBeClosedChecker") // deleteIfUnused closes the arena.
-  private void mapRegion(long size) {
-    if (size > limitBytes - fileSize) {
-      throw createException(size, "its limit is " + limitBytes + " bytes");
+  private void mapRegion(long size, long maxFileSize) {
+    if (size > maxFileSize - fileSize) {
+      throw createException(size, "its limit is " + maxFileSize + " bytes");
     }
     try {
       if (channel == null || arena == null) {

@@ -206,6 +206,16 @@ public final class ProgramSchema implements Schema {
     Set<LayoutKey> layouts = new LinkedHashSet<>();
     Set<LayoutKey> edgeLists = new LinkedHashSet<>(bytesEdgeLists.values());
     int columnCount = propertyCount + 2 * bytesPropertyNames.size();
+    // The first call of getEdgeWeight or sendAlongEdge loads the out-edges.
+    LayoutKey outEdges = LayoutKey.newBuilder().setDirection(EdgeDirection.OUT).build();
+    if (requirements.getNonNegativeWeights()) {
+      edgeLists.add(outEdges.toBuilder().setWeighted(true).build());
+    } else if (channels.stream()
+            .filter(channel -> channel.layoutKey() == null && channel.monotone() == null)
+            .count()
+        > bytesEdgeLists.size()) {
+      edgeLists.add(outEdges);
+    }
     for (ChannelSpec channel : channels) {
       ChannelSpec.Monotone monotone = channel.monotone();
       if (monotone != null) {

@@ -27,12 +27,14 @@ public final class RecordBuilder extends SuperstepValues implements Master {
   private static final int EXTENSION_FACTOR = 512;
 
   private final ProgramClass.Instance instance;
+  private final FailureLatch latch;
   private final SuperstepRecord.Builder record = SuperstepRecord.newBuilder();
 
   private RecordBuilder(
       ProgramClass.Instance instance, PreparedGraph graph, @Nullable SuperstepRecord previous) {
     super(instance.schema(), graph.getVertexCount(), graph.getEdgeCount(), previous);
     this.instance = instance;
+    this.latch = new FailureLatch(instance.program());
   }
 
   /**
@@ -78,7 +80,12 @@ public final class RecordBuilder extends SuperstepValues implements Master {
 
   @Override
   public void setSummary(String name, String value) {
-    record.putSummary(name, value);
+    try {
+      record.putSummary(name, value);
+    } catch (Throwable failure) {
+      latch.recordFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
@@ -150,9 +157,16 @@ public final class RecordBuilder extends SuperstepValues implements Master {
   }
 
   private void runMaster(@Nullable SuperstepRecord previous) {
-    try (var _ = ProgramWatchdog.limitDuration(instance.program().getClass(), MAX_MASTER_SECONDS)) {
-      instance.program().computeMaster(this);
-    } catch (Throwable throwable) {
+    Throwable throwable =
+        latch.runProgram(
+            () -> {
+              try (var _ =
+                  ProgramWatchdog.limitDuration(
+                      instance.program().getClass(), MAX_MASTER_SECONDS)) {
+                instance.program().computeMaster(this);
+              }
+            });
+    if (throwable != null) {
       throw ProgramClass.describeFailure(describeCall(previous), throwable);
     }
     for (long bits : globals) {

@@ -37,6 +37,7 @@ final class WorkerJob {
   final ShardSet shards;
   double lastBusyMillis;
   private final ShardPreloader preloader = new ShardPreloader(this);
+  private final OverdraftReporter overdrafts = new OverdraftReporter(this);
   private final FrameGate gate;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
@@ -162,8 +163,15 @@ final class WorkerJob {
     }
   }
 
+  /** Ends the epoch and suspends its superstep, so that the shards allocate nothing more. */
+  void suspendEpoch() {
+    closeEpoch();
+    runStep(() -> true, _ -> {}, WorkerJob::rethrowFailure);
+  }
+
   /** Ends the epoch for another job's sake. The shards and the log stay for the next epoch. */
   void deactivateJob() {
+    overdrafts.disableOverdraft();
     closeEpoch();
     preloader.retainPreloads(List.of());
   }
@@ -189,6 +197,7 @@ final class WorkerJob {
     retainSubscriptions(new BitSet());
     loader.retainLoads(List.of());
     preloader.retainPreloads(List.of());
+    overdrafts.disableOverdraft();
     runCleanup(shards::close);
   }
 
@@ -208,6 +217,7 @@ final class WorkerJob {
     closeEpoch();
     WorkerEpoch newEpoch = new WorkerEpoch(this, message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
+    overdrafts.startEpoch(newEpoch);
     List<ShardAssignment> oldShards = announcedShards;
     announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
@@ -236,6 +246,7 @@ final class WorkerJob {
     closeEpoch();
     retainSubscriptions(new BitSet());
     announceShards(List.of());
+    overdrafts.disableOverdraft();
     runCleanup(shards::dropShards);
   }
 

@@ -117,9 +117,6 @@ final class Cluster {
               Fault.RESET_PEER_CONNECTION,
               Fault.ISOLATE_WORKER,
               Fault.POWER_OFF_WORKER);
-    } else if (cause.startsWith("not enough memory")) {
-      explanations = List.of(Fault.FAIL_ALLOCATION);
-      countEvent("eviction for memory");
     } else if (cause.contains("simulated outage")) {
       // Edge lists that a program did not declare are read during a superstep. A real worker blocks
       // until storage returns, but simulated work cannot.

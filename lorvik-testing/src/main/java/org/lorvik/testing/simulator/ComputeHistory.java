@@ -2,17 +2,26 @@ package org.lorvik.testing.simulator;
 
 import static org.lorvik.testing.simulator.Violation.checkThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
@@ -24,12 +33,20 @@ final class ComputeHistory {
   /** {@code rollbackEpoch} is the last permitted rollback of every partition before the call. */
   private record Execution(JobResult.Call call, long rollbackEpoch) {}
 
+  /** The worker that made a call, and the epoch in which it started that work. */
+  private record Caller(long incarnation, long epoch) {}
+
   private final Cluster cluster;
   private final Scenario.JobPlan plan;
   private final @Nullable JobResult expected;
   private final JobResult.@Nullable Call failingCall;
   private final Map<JobResult.Call, Long> values = new HashMap<>();
-  private final Map<Execution, Long> incarnations = new HashMap<>();
+  private final Map<Execution, List<Caller>> callers = new HashMap<>();
+  // The shards of the running recovery.
+  private final Set<ShardAssignment> adoptedShards = new HashSet<>();
+  // The epoch in which a live worker lost a shard that it had not yet recovered.
+  private final Map<ShardAssignment, Long> revocationEpochs = new HashMap<>();
+  private long[] firstVertexIds = {};
   private final TreeSet<Long> rollbackEpochs = new TreeSet<>(List.of(0L));
   private final BitSet recoveringPartitions = new BitSet();
   private List<ShardAssignment> shards = List.of();
@@ -109,6 +126,9 @@ final class ComputeHistory {
                   + " workers");
     } else if (command.hasCompleteRecovery()) {
       isRecovering = false;
+      adoptedShards.clear();
+    } else if (command.hasSetGraph()) {
+      readFirstVertexIds(command.getSetGraph());
     } else if (command.hasStartEpoch()) {
       observeEpoch(command.getStartEpoch());
     } else if (command.hasRemoveWorker()) {
@@ -133,8 +153,12 @@ final class ComputeHistory {
     WorkerNode worker = cluster.getComputingWorker();
     if (cluster.members.contains(worker.incarnation)) {
       long rollbackEpoch = Objects.requireNonNull(rollbackEpochs.floor(worker.process.workEpoch));
-      Long earlier = incarnations.put(new Execution(call, rollbackEpoch), worker.incarnation);
-      if (earlier != null && cluster.members.contains(earlier)) {
+      List<Caller> allCallers =
+          callers.computeIfAbsent(new Execution(call, rollbackEpoch), _ -> new ArrayList<>());
+      allCallers.add(new Caller(worker.incarnation, worker.process.workEpoch));
+      allCallers.removeIf(
+          caller -> !cluster.members.contains(caller.incarnation()) || isRevoked(caller, vertexId));
+      if (allCallers.size() > 1) {
         violation =
             new Violation(
                 Invariant.CONFINED_RECOVERY,
@@ -176,7 +200,50 @@ final class ComputeHistory {
                   ? "recovery"
                   : shards.equals(start.getShardsList()) ? "redelivery" : "move");
     }
+    for (ShardAssignment shard : shards) {
+      if (adoptedShards.contains(shard)
+          && !mayRollBack
+          && !isLost(shard)
+          && !start.getShardsList().contains(shard)) {
+        checkThat(
+            cluster.getEventCount(Fault.FAIL_ALLOCATION.name()) > 0,
+            Invariant.CONFINED_RECOVERY,
+            () -> "shard " + shard.getId() + " was revoked from a worker with enough memory");
+        cluster.countEvent("revoked shard");
+        revocationEpochs.put(shard, cluster.log.getLastEpoch());
+        markRecovering(shard);
+      }
+    }
+    if (start.getIsRecovery()) {
+      start.getShardsList().stream()
+          .filter(shard -> !shards.contains(shard))
+          .forEach(adoptedShards::add);
+    }
     shards = start.getShardsList();
+  }
+
+  private void readFirstVertexIds(PreparedGraph graph) {
+    try {
+      StoredGraph stored = StoredGraph.open(cluster.storage.files, graph.getGraphDescriptor());
+      firstVertexIds = Arrays.copyOf(stored.getFirstVertexIds(), stored.getPartitionCount());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private boolean isRevoked(Caller caller, long vertexId) {
+    return !revocationEpochs.isEmpty()
+        && revocationEpochs.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey().getIncarnation() == caller.incarnation()
+                        && caller.epoch() < entry.getValue()
+                        && PartitionRange.of(entry.getKey())
+                            .containsPartition(findPartition(vertexId)));
+  }
+
+  private int findPartition(long vertexId) {
+    return (int) Arrays.stream(firstVertexIds).skip(1).filter(id -> id <= vertexId).count();
   }
 
   private boolean isLost(ShardAssignment shard) {

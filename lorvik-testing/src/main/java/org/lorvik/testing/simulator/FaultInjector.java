@@ -139,6 +139,14 @@ final class FaultInjector {
       }
       case FAIL_ALLOCATION -> {
         worker.process.limitNextComputation(queue.drawDuration(1, 20_000));
+        if (directions > 1) {
+          // A second failure falls into the recovery of another worker's partitions, or after it.
+          restartWorker(queue.drawElement(cluster.workers), duration);
+          queue.scheduleEvent(
+              queue.drawDuration(10 * EventQueue.MILLISECOND, EventQueue.SECOND / 2),
+              () -> worker.process.limitNextComputation(1));
+          scheduleStart(duration, cluster::addWorker);
+        }
         // The engine lowers that worker's share, so the job may need another one.
         scheduleStart(duration, cluster::addWorker);
       }

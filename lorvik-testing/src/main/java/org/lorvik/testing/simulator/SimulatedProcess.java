@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.protocol.Scheduler;
 
@@ -23,6 +25,8 @@ final class SimulatedProcess implements Scheduler {
   private long actionCount;
   private boolean isWorking;
   private long allowedBytes;
+  // Simulated processes share the JVM, so each enables its own during its work.
+  private @Nullable MemoryOverdraft overdraft;
   private long pauseEndTime;
   private boolean isAlive = true;
 
@@ -142,6 +146,7 @@ final class SimulatedProcess implements Scheduler {
         () -> {
           workEpoch = submissionEpoch;
           isWorking = true;
+          MemoryOverdraft.setEnabled(overdraft);
           if (lane == Lane.COMPUTE && allowedBytes > 0) {
             NativeAllocator.setLimitBytes(NativeAllocator.getAllocatedBytes() + allowedBytes);
             allowedBytes = 0;
@@ -153,6 +158,8 @@ final class SimulatedProcess implements Scheduler {
             callback[0] = () -> onFailure.accept(exception);
           }
           isWorking = false;
+          overdraft = MemoryOverdraft.getEnabled();
+          MemoryOverdraft.setEnabled(null);
           NativeAllocator.setLimitBytes(Long.MAX_VALUE);
         });
     addPendingAction(endTime - now, () -> callback[0].run());

@@ -1,0 +1,73 @@
+package org.lorvik.engine.worker;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.MemoryOverdraft;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each epoch of a job a {@link MemoryOverdraft}, and reports its first use. */
+final class OverdraftReporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OverdraftReporter.class);
+
+  private final WorkerJob job;
+  private @Nullable MemoryOverdraft overdraft;
+  private @Nullable WorkerEpoch openEpoch;
+  // The own shards of the last epoch that an overdraft stopped.
+  private List<ShardAssignment> stoppedShards = List.of();
+
+  OverdraftReporter(WorkerJob job) {
+    this.job = job;
+  }
+
+  /** Takes effect on the compute lane, so that the previous epoch's work is not reported. */
+  void startEpoch(WorkerEpoch epoch) {
+    AtomicBoolean isReported = new AtomicBoolean();
+    MemoryOverdraft next =
+        new MemoryOverdraft(
+            job.resources.pool(),
+            refusal -> {
+              if (!isReported.getAndSet(true)) {
+                job.channel.scheduler.scheduleCallback(
+                    0, () -> reportOverdraft(epoch, String.valueOf(refusal.getMessage())));
+              }
+            });
+    overdraft = next;
+    openEpoch = epoch;
+    job.runCleanup(() -> MemoryOverdraft.setEnabled(next));
+  }
+
+  /** Disables the overdraft once the work that is on the compute lane has ended. */
+  void disableOverdraft() {
+    openEpoch = null;
+    if (overdraft != null) {
+      job.runCleanup(overdraft::disableOverdraft);
+      overdraft = null;
+    }
+  }
+
+  private void reportOverdraft(WorkerEpoch epoch, String message) {
+    if (!epoch.equals(openEpoch)) {
+      return;
+    }
+    LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, epoch.getNumber(), message);
+    // If the same shards run again, the coordinator needs them to reach a checkpoint or the end.
+    boolean stopsEpoch = !stoppedShards.equals(epoch.getPeers().getOwnShards());
+    if (stopsEpoch) {
+      stoppedShards = epoch.getPeers().getOwnShards();
+      job.suspendEpoch();
+    }
+    job.channel.sendMessage(
+        WorkerMessage.newBuilder()
+            .setEpoch(epoch.getNumber())
+            .setFailure(
+                Failure.newBuilder()
+                    .setKind(Failure.Kind.MEMORY_OVERDRAFT)
+                    .setMessage(message)
+                    .setBlocksSuperstep(stopsEpoch)));
+  }
+}

@@ -1,0 +1,130 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+
+/** One of two workers exits, and the other lacks memory or finds a damaged checkpoint. */
+class SecondFaultTest {
+  private static final int CHECKPOINT_INTERVAL = 2;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3})
+  void adopterGivesUpRecoveringShard(long seed) {
+    Cluster result =
+        runWithCrash(
+            seed,
+            2,
+            cluster ->
+                runWhen(
+                    cluster,
+                    status -> status.getState() == JobState.RECOVERING,
+                    () -> exhaustMemory(cluster)));
+    assertThat(result.eventCounts).containsKeys("revoked shard", "checked pause", "COMPLETED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3})
+  void adopterGivesUpRecoveredShardWithoutRedo(long seed) throws IOException {
+    Cluster result =
+        runWithCrash(
+            seed,
+            2,
+            cluster ->
+                runWhen(
+                    cluster, status -> status.getSuperstep() == 6, () -> exhaustMemory(cluster)));
+    assertThat(result.eventCounts).containsKeys("move", "checked pause", "COMPLETED");
+    assertThat(listRestoredCheckpoints(result)).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 6 4", "[46], 6 4 -1"})
+  void damagedCheckpointIsReplacedByPreviousOne(String damagedPattern, String expectedCheckpoints)
+      throws IOException {
+    Cluster result =
+        runWithCrash(
+            0,
+            6,
+            cluster -> {
+              cluster.countEvent(Fault.DAMAGE_CHECKPOINT.name());
+              cluster.storage.files.listAllFiles().stream()
+                  .filter(
+                      location -> location.matches(".*/checkpoint-.*-0+" + damagedPattern + "/.*"))
+                  .forEach(cluster.storage.files::deleteRecursively);
+            });
+    assertThat(listRestoredCheckpoints(result))
+        .map(String::valueOf)
+        .containsExactly(expectedCheckpoints.split(" ", -1));
+  }
+
+  /** Refuses the survivor's allocations until the job pauses, and later adds workers. */
+  private static void exhaustMemory(Cluster cluster) {
+    if (cluster.getEventCount("PAUSED without memory") == 0) {
+      cluster.countEvent(Fault.FAIL_ALLOCATION.name());
+      cluster.workers.getFirst().pool.freeUnusedBuffers();
+      cluster.workers.getFirst().process.limitNextComputation(1);
+      cluster.queue.scheduleEvent(MILLISECOND, () -> exhaustMemory(cluster));
+      return;
+    }
+    cluster.workers.getFirst().process.limitNextComputation(0);
+    cluster.queue.scheduleEvent(
+        5 * SECOND,
+        () -> {
+          cluster.checkPause("not enough memory");
+          cluster.addWorker();
+        });
+  }
+
+  private static Cluster runWithCrash(
+      long seed, int checkpointSuperstep, Consumer<Cluster> secondFault) {
+    Scenario.JobPlan job =
+        Scenario.JobPlan.createDefault(
+            new Workload(Workload.Program.API, Workload.MEDIUM_GRAPH), CHECKPOINT_INTERVAL);
+    Scenario scenario =
+        Scenario.createWithoutFaults(2, 50 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job);
+    return Simulation.runScenario(
+        new EventQueue(seed, false),
+        scenario,
+        cluster ->
+            runWhen(
+                cluster,
+                status -> status.getCheckpointSuperstep() == checkpointSuperstep,
+                () -> {
+                  cluster.workers.getLast().killProcess();
+                  secondFault.accept(cluster);
+                }));
+  }
+
+  private static void runWhen(Cluster cluster, Predicate<JobStatus> condition, Runnable action) {
+    CoordinatorNode leader = cluster.log.findLeader();
+    if (leader != null && leader.coordinator.listJobs().stream().anyMatch(condition)) {
+      action.run();
+    } else {
+      cluster.queue.scheduleEvent(MILLISECOND, () -> runWhen(cluster, condition, action));
+    }
+  }
+
+  private static List<Integer> listRestoredCheckpoints(Cluster cluster) throws IOException {
+    CoordinatorNode leader = Objects.requireNonNull(cluster.log.findLeader());
+    return leader
+        .coordinator
+        .getJobEvents(leader.coordinator.listJobs().getFirst().getId(), 0)
+        .readEvents(Integer.MAX_VALUE)
+        .stream()
+        .filter(JobEvent::hasRecoveryStarted)
+        .map(event -> event.getRecoveryStarted().getCheckpointSuperstep())
+        .toList();
+  }
+}
