@@ -17,12 +17,13 @@ final class InboundLinks {
   /** A grant without any received byte for this many ticks stops blocking other senders. */
   private static final int RESERVATION_TICK_COUNT = 3;
 
-  private final ReceiveWindow window = new ReceiveWindow();
+  private final ReceiveWindow window;
   // Entries are never removed, because a paused sender may retransmit at any later time.
   private final Map<Long, AtomicLong> deliveredOffsetsByLinkId = new ConcurrentHashMap<>();
   private final LongSupplier tickMillis;
 
-  InboundLinks(LongSupplier tickMillis) {
+  InboundLinks(LongSupplier tickMillis, LongSupplier nanoClock) {
+    this.window = new ReceiveWindow(nanoClock);
     this.tickMillis = tickMillis;
   }
 

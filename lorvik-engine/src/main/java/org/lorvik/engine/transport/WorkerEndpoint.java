@@ -47,7 +47,8 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
             advertisedHost,
             incarnation ->
                 eventThread.execute(() -> requireNonNull(events).onPeerUnreachable(incarnation)));
-    var inboundLinks = new InboundLinks(() -> LinkProtocol.getTickMillis(transport));
+    var inboundLinks =
+        new InboundLinks(() -> LinkProtocol.getTickMillis(transport), System::nanoTime);
     port =
         transport.bindPort(
             bindAddress,

@@ -20,6 +20,8 @@ import org.lorvik.engine.protocol.Frame;
 class FlowControlTest {
   private static final int MEBIBYTE = 1 << 20;
 
+  private long nowNanos;
+
   /** An inbound connection with a manual clock. */
   private static final class TestConnection {
     final EmbeddedChannel channel = new EmbeddedChannel();
@@ -57,33 +59,53 @@ class FlowControlTest {
   void limitsConcurrentSendersAndServesAllInOrder(
       @ForAll @IntRange(min = 100_000, max = LinkProtocol.MAX_GRANT_BYTES) int requestBytes) {
     List<TestConnection> senders = createRequests(100, requestBytes);
-    long expectedCount = Math.ceilDiv(ReceiveWindow.CAPACITY_BYTES, requestBytes);
+    long expectedCount =
+        Math.max(
+            ReceiveWindow.MIN_SENDER_COUNT,
+            Math.ceilDiv(ReceiveWindow.MIN_CAPACITY_BYTES, requestBytes));
     for (TestConnection sender : senders) {
       assertThat(sender.hasGrant()).isTrue();
       assertThat(senders.stream().filter(TestConnection::hasGrant).count())
           .isEqualTo(Math.min(expectedCount++, senders.size()));
+      nowNanos += 2 * ReceiveWindow.TARGET_LATENCY_NANOS;
       sender.connection.addReceivedBytes(requestBytes);
     }
   }
 
   @Test
+  void adaptsCapacityToGrantLatency() {
+    int requestBytes = MEBIBYTE / 8;
+    List<TestConnection> senders = createRequests(300, requestBytes);
+    senders.subList(0, 100).forEach(sender -> sender.connection.addReceivedBytes(requestBytes));
+    assertThat(senders.stream().skip(100).filter(TestConnection::hasGrant).count())
+        .isEqualTo(ReceiveWindow.MAX_CAPACITY_BYTES / requestBytes);
+
+    for (TestConnection sender : senders.subList(100, 200)) {
+      nowNanos += 2 * ReceiveWindow.TARGET_LATENCY_NANOS;
+      sender.connection.addReceivedBytes(requestBytes);
+    }
+    assertThat(senders.stream().skip(200).filter(TestConnection::hasGrant).count())
+        .isEqualTo(ReceiveWindow.MIN_CAPACITY_BYTES / requestBytes);
+  }
+
+  @Test
   void answersWaitingSenderAndReclaimsGrantsOfStalledAndClosedOnes() {
     List<TestConnection> senders = createRequests(10, MEBIBYTE);
-    senders.get(8).runTicks(20);
-    assertThat(senders.get(8).hasGrant()).isFalse();
-    assertThat(senders.get(8).acknowledgementCount).isEqualTo(20);
+    senders.get(4).runTicks(20);
+    assertThat(senders.get(4).hasGrant()).isFalse();
+    assertThat(senders.get(4).acknowledgementCount).isEqualTo(20);
 
     senders.get(0).runTicks(3);
-    assertThat(senders.get(8).hasGrant()).isTrue();
-    assertThat(senders.get(9).hasGrant()).isFalse();
+    assertThat(senders.get(4).hasGrant()).isTrue();
+    assertThat(senders.get(5).hasGrant()).isFalse();
 
     senders.get(1).channel.finishAndReleaseAll();
-    assertThat(senders.get(9).hasGrant()).isTrue();
+    assertThat(senders.get(5).hasGrant()).isTrue();
   }
 
   @Test
   void rejectsFrameThatEarlierConnectionDelivered() {
-    var links = new InboundLinks(() -> 1000);
+    var links = new InboundLinks(() -> 1000, () -> nowNanos);
     var first = new TestConnection(links, OPEN_COMMAND, 0).connection;
     first.addReceivedBytes(100);
     assertThat(first.completeFrame()).isTrue();
@@ -130,8 +152,8 @@ class FlowControlTest {
     queue.releaseFrames();
   }
 
-  private static List<TestConnection> createRequests(int senderCount, int requestBytes) {
-    var links = new InboundLinks(() -> 1000);
+  private List<TestConnection> createRequests(int senderCount, int requestBytes) {
+    var links = new InboundLinks(() -> 1000, () -> nowNanos);
     return Stream.generate(() -> new TestConnection(links, REQUEST_COMMAND, requestBytes))
         .limit(senderCount)
         .toList();

@@ -80,7 +80,7 @@ class FrameTransportTest {
           .pipeline()
           .addLast(
               new FrameReceiver(
-                  new InboundLinks(() -> 1000).addConnection(channel),
+                  new InboundLinks(() -> 1000, () -> 0).addConnection(channel),
                   worker.bufferPool,
                   worker::onFrame,
                   worker::onMemoryExhausted));
