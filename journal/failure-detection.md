@@ -45,7 +45,7 @@ the first timeout is now 10 s. A connection after a failure first kept 3 s, so t
 300 machines (`separate-machines.md`), so it has 10 s too.
 
 In a network namespace that dropped one worker's frame traffic, outages of 5, 7 and 9 s evicted nobody, and a longer one evicted that worker after 13.8 s.
-That was with the 3 s; the present 21 s are computed.
+That was with the 3 s; a link now also reconnects first, which makes 31 s (`link-flow-control.md`).
 
 ## Memory
 
@@ -60,9 +60,20 @@ the worker had already left that connection for a deposed leader. Now only a hea
 
 ## False evictions on two overloaded cores
 
-**Not fixed.** The whole suite passed on 2 cores at 1dac599, in one run. At c481625, `ManyWorkersTest` failed there, because a fault-free job lost a worker with
-`no heartbeat for 4000 ms`. With `-Dtest=ManyWorkersTest,ClusterLifecycleTest` under `taskset` on 2 cores, 9 of 12 simultaneous runs failed in the same way.
-1dac599 was not run like that, so it is not known whether this is a regression.
+At c481625, `ManyWorkersTest` lost a worker with `no heartbeat for 4000 ms` in 9 of 12 simultaneous runs on 2 cores. Eight workers on 2 cores beside busy loops reproduce it, and controls confirmed two causes.
 
-The one log that we read shows no activity of that worker until 5.7 s after its eviction. With four or more per core, local workers run under `nice` and `SCHED_BATCH`, so the test's other
-processes may starve them; that is not verified. JUnit also ran up to three classes at once on those 2 cores, where its configuration intends one.
+| Cause | Remedy | Rejected |
+|---|---|---|
+| `nice` gives a worker a ninth of another process's share | It applies only from 16 workers per core, where the timeout is at least 16 s | Removing it. Without autogroups, it is what protects the coordinators of 1,000 workers. |
+| An idle worker's full collection paused for 4 to 6 s | The worker first spins for 16 ms of CPU time, and skips the collection if ten times that duration exceeds a quarter of the timeout | Removing the collection, which returns an idle worker's heap. The load average, which ignores affinity and quotas. |
+
+Ten PageRank iterations on 50,000 edges, one run each. The remedies were not measured apart.
+
+| Build | Busy loops | Evictions | Job |
+|---|---|---|---|
+| 0.1.0 | 64 | 11 | Incomplete after 200 s |
+| Both remedies | 64 | 0 | Complete |
+| Both remedies | 96 | 0 | Complete, with the same output |
+
+Some load exceeds any fixed timeout, and then every incarnation loses its work. So the leader doubles the timeout of a process that rejoins after an eviction for silence, up to 16 times,
+for ten minutes. A restarted process has another pid and keeps the short timeout. The factors are not replicated, so a new leader learns them again.
