@@ -19,6 +19,7 @@ import org.lorvik.engine.proto.JobStatus;
 /** One of two workers exits, and the other lacks memory or finds a damaged checkpoint. */
 class SecondFaultTest {
   private static final int CHECKPOINT_INTERVAL = 2;
+  private static final String LOST_PARTITION = "lost partition";
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2, 3})
@@ -82,7 +83,8 @@ class SecondFaultTest {
     cluster.queue.scheduleEvent(
         5 * SECOND,
         () -> {
-          cluster.checkPause("not enough memory");
+          cluster.checkPause(
+              "not enough memory: " + cluster.getEventCount(LOST_PARTITION) + " partitions fit");
           cluster.addWorker();
         });
   }
@@ -102,9 +104,20 @@ class SecondFaultTest {
                 cluster,
                 status -> status.getCheckpointSuperstep() == checkpointSuperstep,
                 () -> {
-                  cluster.workers.getLast().killProcess();
+                  killLastWorker(cluster);
                   secondFault.accept(cluster);
                 }));
+  }
+
+  private static void killLastWorker(Cluster cluster) {
+    WorkerNode worker = cluster.workers.getLast();
+    Objects.requireNonNull(cluster.log.findLeader()).coordinator.listWorkers().stream()
+        .filter(status -> status.getInfo().getId().equals(worker.getId()))
+        .flatMap(status -> status.getShardsList().stream())
+        .forEach(
+            shard ->
+                cluster.eventCounts.merge(LOST_PARTITION, shard.getPartitionCount(), Integer::sum));
+    worker.killProcess();
   }
 
   private static void runWhen(Cluster cluster, Predicate<JobStatus> condition, Runnable action) {
