@@ -123,12 +123,17 @@ final class Registrar {
             context.proposeCommand(
                 Command.newBuilder().setInitializeCluster(name),
                 () -> retryRegistrations(_ -> true)),
-        (failure, _) -> {
+        (failure, isTransient) -> {
           LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
           ReplicatedJob job = context.state.getActiveJob();
           if (job != null) {
-            new ActiveJob(context, membership, job)
-                .proposeState(JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
+            ActiveJob activeJob = new ActiveJob(context, membership, job);
+            if (isTransient) {
+              activeJob.proposeState(
+                  JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
+            } else {
+              activeJob.failJob(failure.getMessage());
+            }
           }
           context.scheduleCallback(1000, () -> initializeCluster(name));
           return false;

@@ -265,7 +265,8 @@ final class WorkerJob {
             }
           });
     }
-    return channel.scheduler.sleepInWork(Failures.getRetryDelayMillis(attemptCount));
+    return channel.scheduler.sleepInWork(
+        Failures.getRetryDelayMillis(attemptCount, channel.incarnation));
   }
 
   private void closeEpoch() {
