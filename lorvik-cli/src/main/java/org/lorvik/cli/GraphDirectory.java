@@ -8,6 +8,7 @@ import org.lorvik.client.LorvikException;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
@@ -15,6 +16,7 @@ import org.lorvik.storage.Storage;
 record GraphDirectory(Storage storage, String location) {
   private static final String MANIFEST_NAME = StoredGraph.GRAPH_NAME + ".manifest";
   private static final String LAYOUTS_NAME = "layouts";
+  private static final String LAYOUT_FILE_PATTERN = ".+(\\.manifest|-\\d{5,}-[0-9a-f]{16}-.+)";
 
   /** {@code bytes} includes the layouts. */
   record Summary(
@@ -45,10 +47,14 @@ record GraphDirectory(Storage storage, String location) {
         StoredGraph.listFileNames(StoredGraph.readManifest(storage, getManifestLocation())));
     List<FileStatus> children = storage.listDirectory(location);
     for (FileStatus child : children) {
-      if (!ownNames.contains(child.getName())) {
-        throw new LorvikException(
-            child.location() + " is not part of the stored graph; move or delete it first");
-      }
+      checkOwnFile(child, ownNames.contains(child.getName()));
+    }
+    for (FileStatus child : storage.listDirectory(location + "/" + LAYOUTS_NAME)) {
+      checkOwnFile(
+          child,
+          child.isDirectory()
+              ? child.getName().startsWith(FencedDirectories.NAME_PREFIX)
+              : child.getName().matches(LAYOUT_FILE_PATTERN));
     }
     // The manifest is deleted last, so that an interrupted deletion can be repeated.
     for (FileStatus child : children) {
@@ -57,6 +63,13 @@ record GraphDirectory(Storage storage, String location) {
       }
     }
     storage.deleteRecursively(location);
+  }
+
+  private static void checkOwnFile(FileStatus file, boolean isOwn) {
+    if (!isOwn) {
+      throw new LorvikException(
+          file.location() + " is not part of the stored graph; move or delete it first");
+    }
   }
 
   private String getManifestLocation() {

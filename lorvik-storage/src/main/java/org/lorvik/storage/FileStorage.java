@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -106,7 +107,7 @@ public final class FileStorage implements Storage {
       try {
         return new FileOutput(location, path, durability, directorySync);
       } catch (NoSuchFileException exception) {
-        Files.createDirectories(path.getParent());
+        createParents(location);
         return new FileOutput(location, path, durability, directorySync);
       }
     } catch (IOException exception) {
@@ -120,7 +121,10 @@ public final class FileStorage implements Storage {
     Path source = toPath(sourceDirectory);
     Path target = toPath(targetDirectory);
     try {
-      Files.createDirectories(target);
+      // A delayed move out of a deleted child must not recreate its parent.
+      if (!source.startsWith(target)) {
+        Files.createDirectories(target);
+      }
       for (String name : names) {
         try {
           Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
@@ -163,6 +167,28 @@ public final class FileStorage implements Storage {
       }
     } catch (IOException exception) {
       throw wrapException("delete uncommitted files in", directory, exception);
+    }
+  }
+
+  @Override
+  public void deleteEmptyDirectory(String location) {
+    if (Files.isDirectory(toPath(location), LinkOption.NOFOLLOW_LINKS)) {
+      var _ = toPath(location).toFile().delete();
+    }
+  }
+
+  private static void createParents(String location) throws IOException {
+    Optional<String> fence = FencedDirectories.findFence(location);
+    if (fence.isEmpty()) {
+      Files.createDirectories(toPath(location).getParent());
+      return;
+    }
+    for (String parent : FencedDirectories.listParents(fence.get(), location)) {
+      try {
+        Files.createDirectory(toPath(parent));
+      } catch (FileAlreadyExistsException _) {
+        // Another writer created it.
+      }
     }
   }
 

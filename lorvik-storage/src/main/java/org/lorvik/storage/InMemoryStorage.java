@@ -88,6 +88,7 @@ public final class InMemoryStorage implements Storage {
           @Override
           protected void publishContent() throws IOException {
             synchronized (InMemoryStorage.this) {
+              FencedDirectories.checkFence(InMemoryStorage.this, location);
               if (locationsByOpenOutput.remove(this) == null) {
                 throw new IOException("the uncommitted file of " + location + " was deleted");
               }

@@ -8,20 +8,13 @@ import static org.lorvik.storage.StorageExceptions.runBackend;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 /** Builds the {@link Storage} contract on the primitives of a network client. */
 public abstract class RemoteStorage implements Storage, Closeable {
-  private static final int MOVE_THREAD_COUNT = 32;
 
   protected abstract Optional<FileStatus> fetchStatus(String location) throws IOException;
 
@@ -86,31 +79,13 @@ public abstract class RemoteStorage implements Storage, Closeable {
       throws IOException {
     runBackend(
         "move files to", targetDirectory, () -> prepareMove(sourceDirectory, targetDirectory));
-    try (ExecutorService executor = Executors.newFixedThreadPool(MOVE_THREAD_COUNT)) {
-      List<Future<?>> moves = new ArrayList<>();
-      for (String name : names) {
-        moves.add(
-            executor.submit(
-                () -> {
-                  moveUnlessMoved(sourceDirectory + "/" + name, targetDirectory + "/" + name);
-                  return null;
-                }));
-      }
-      try {
-        for (Future<?> move : moves) {
-          move.get();
-        }
-      } catch (ExecutionException exception) {
-        throw exception.getCause() instanceof IOException cause
-            ? cause
-            : new IOException(exception.getCause());
-      } catch (InterruptedException exception) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while moving files to " + targetDirectory);
-      } finally {
-        executor.shutdownNow();
-      }
-    }
+    ConcurrentRequests.sendRequests(
+        targetDirectory,
+        names,
+        name -> {
+          moveUnlessMoved(sourceDirectory + "/" + name, targetDirectory + "/" + name);
+          return true;
+        });
   }
 
   @Override

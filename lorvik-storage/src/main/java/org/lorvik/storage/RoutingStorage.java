@@ -69,6 +69,29 @@ public final class RoutingStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public List<PreparedMove> prepareMoves(
+      String sourceDirectory, String targetDirectory, List<String> names) throws IOException {
+    return getBackend(targetDirectory).prepareMoves(sourceDirectory, targetDirectory, names);
+  }
+
+  @Override
+  public void completeMoves(
+      String sourceDirectory, String targetDirectory, List<PreparedMove> moves) throws IOException {
+    getBackend(targetDirectory).completeMoves(sourceDirectory, targetDirectory, moves);
+  }
+
+  @Override
+  public void abortMoves(String fence, String targetDirectory, List<PreparedMove> moves)
+      throws IOException {
+    getBackend(targetDirectory).abortMoves(fence, targetDirectory, moves);
+  }
+
+  @Override
+  public void deleteEmptyDirectory(String location) throws IOException {
+    getBackend(location).deleteEmptyDirectory(location);
+  }
+
+  @Override
   public void deleteRecursively(String location) throws IOException {
     getBackend(location).deleteRecursively(location);
   }

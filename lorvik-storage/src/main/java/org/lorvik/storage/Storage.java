@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Thread-safe access to files by location.
@@ -36,7 +38,10 @@ public interface Storage {
     readFully(location, offset, destination);
   }
 
-  /** Starts a file, creating its parent directories. It appears or is replaced on commit. */
+  /**
+   * Starts a file, creating its parent directories except {@link FencedDirectories}. It appears or
+   * is replaced on commit.
+   */
   StorageOutput createFile(String location, Durability durability) throws IOException;
 
   /**
@@ -46,14 +51,52 @@ public interface Storage {
   void moveFiles(String sourceDirectory, String targetDirectory, List<String> names)
       throws IOException;
 
+  /**
+   * Prepares moves without a visible change. Throws NoSuchFileException if a file is in neither
+   * directory.
+   */
+  default List<PreparedMove> prepareMoves(
+      String sourceDirectory, String targetDirectory, List<String> names) throws IOException {
+    Set<String> sourceNames =
+        listDirectory(sourceDirectory).stream()
+            .map(FileStatus::getName)
+            .collect(Collectors.toSet());
+    for (String name : names) {
+      if (!sourceNames.contains(name) && getStatus(targetDirectory + "/" + name).isEmpty()) {
+        throw StorageExceptions.createMissingFileException(sourceDirectory + "/" + name);
+      }
+    }
+    return names.stream().map(name -> new PreparedMove(name, "")).toList();
+  }
+
+  /**
+   * Like {@link #moveFiles}, but the sources may remain. Once a call has succeeded and {@code
+   * sourceDirectory} is deleted, no delayed request for the same moves has an effect.
+   */
+  default void completeMoves(
+      String sourceDirectory, String targetDirectory, List<PreparedMove> moves) throws IOException {
+    moveFiles(sourceDirectory, targetDirectory, moves.stream().map(PreparedMove::name).toList());
+  }
+
+  /**
+   * Aborts the uploads of {@code moves}, and other uploads to their names that began while the
+   * fenced directory {@code fence} existed. A rename holds no resource, so the default is empty.
+   */
+  default void abortMoves(String fence, String targetDirectory, List<PreparedMove> moves)
+      throws IOException {}
+
+  /** Deletes {@code location} if it is an empty directory, which an object store never has. */
+  default void deleteEmptyDirectory(String location) throws IOException {}
+
   /** Deletes a file or a directory tree. A missing location is not an error. */
   void deleteRecursively(String location) throws IOException;
 
   /**
    * Deletes the uncommitted files directly in {@code directory}, which a crash or an outage leaves,
-   * as far as permissions allow. A writer that is still open there fails to commit.
+   * as far as permissions allow. A writer that is still open there fails to commit, so {@code
+   * directory} must belong to one cluster.
    */
-  default void deleteUncommittedFiles(String directory) throws IOException {}
+  void deleteUncommittedFiles(String directory) throws IOException;
 
   /** Returns how many concurrent requests one client needs to hide the latency at a location. */
   default int getRequestConcurrency(String location) {

@@ -49,6 +49,49 @@ public abstract class StorageContract {
     file = directory + "/file";
   }
 
+  @Test
+  void deletedFencedDirectoryIsNotRecreated() throws IOException {
+    String fence = directory + "/_staging-a.claim";
+    FencedDirectories.createDirectory(storage, fence);
+    try (StorageOutput output = storage.createFile(fence + "/a/b/part", Durability.DURABLE)) {
+      FencedDirectories.deleteDirectory(storage, fence);
+      assertThatThrownBy(output::commit).isInstanceOf(IOException.class);
+    }
+    for (String name : List.of("/part", "/a/b/part")) {
+      assertThatThrownBy(() -> storage.writeFile(fence + name, createContent(1)))
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(storage.listDirectory(directory)).isEmpty();
+    storage.deleteEmptyDirectory(directory);
+    assertThat(storage.getStatus(directory)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void preparedMoveTakesEffectOnce(int size) throws IOException {
+    String fence = directory + "/_staging-a.claim";
+    FencedDirectories.createDirectory(storage, fence);
+    storage.writeFile(fence + "/file", createContent(size));
+    assertThatThrownBy(() -> storage.prepareMoves(fence, directory, List.of("missing")))
+        .isInstanceOf(NoSuchFileException.class);
+    List<PreparedMove> moves = storage.prepareMoves(fence, directory, List.of("file"));
+    assertThat(storage.getStatus(file)).isEmpty();
+    storage.completeMoves(fence, directory, moves);
+    storage.completeMoves(fence, directory, moves);
+    assertThat(storage.readFile(file)).isEqualTo(createContent(size));
+
+    storage.deleteRecursively(directory);
+    assertThatThrownBy(() -> storage.completeMoves(fence, directory, moves))
+        .isInstanceOf(NoSuchFileException.class);
+    assertThat(storage.getStatus(directory)).isEmpty();
+
+    storage.writeFile(file, createContent(7));
+    storage.completeMoves(fence, directory, moves);
+    storage.abortMoves(fence, directory, moves);
+    storage.deleteEmptyDirectory(directory);
+    assertThat(storage.readFile(file)).isEqualTo(createContent(7));
+  }
+
   protected static byte[] createContent(int size) {
     byte[] content = new byte[size];
     new Random(size).nextBytes(content);

@@ -7,13 +7,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
-import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.OutputClaim;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.RoutingStorage;
+import org.lorvik.storage.Storage;
 
 /**
  * A local cluster that lasts as long as one command.
@@ -82,12 +85,33 @@ public final class TemporaryCluster implements AutoCloseable {
     List<JobStatus> jobs = cancelJobs(directory);
     new LocalCluster(new ClusterDirectory(directory)).stopCluster();
     try (RoutingStorage storage = new RoutingStorage()) {
+      List<OutputClaim> claims = jobs.isEmpty() ? List.of() : listClaims(storage, directory, jobs);
       storage.deleteRecursively(Locations.normalizeLocation(directory.toString()));
-      for (JobStatus job : jobs) {
-        storage.deleteRecursively(
-            JobLocations.forJob("", job.id(), job.output()).stagingDirectory());
+      for (OutputClaim claim : claims) {
+        claim.releaseClaims();
       }
     }
+  }
+
+  private static List<OutputClaim> listClaims(Storage storage, Path directory, List<JobStatus> jobs)
+      throws IOException {
+    List<OutputClaim> claims = new ArrayList<>();
+    for (FileStatus child :
+        storage.listDirectory(
+            Locations.normalizeLocation(ClusterFile.readFile(directory).storage()))) {
+      if (child.getName().startsWith("cluster-")) {
+        for (JobStatus job : jobs) {
+          claims.add(
+              new OutputClaim(
+                  storage,
+                  Objects.requireNonNullElse(job.input(), ""),
+                  job.output(),
+                  child.getName(),
+                  job.id()));
+        }
+      }
+    }
+    return claims;
   }
 
   /** Returns all jobs. A job that is publishing its output gets a short time to complete. */

@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.WorkerMessage;
 /** Takes a started job through its phases: stages, supersteps, and publication or cleanup. */
 final class JobDriver {
   private final ActiveJob job;
+  private final OutputClaimer claimer;
   private final JobFinisher finisher;
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
@@ -20,6 +21,7 @@ final class JobDriver {
   JobDriver(ActiveJob job) {
     this.job = job;
     this.lastUnblockedMillis = job.context.getNowMillis();
+    this.claimer = new OutputClaimer(job);
     this.finisher = new JobFinisher(job);
     if (job.data.getState().getState() == JobState.QUEUED) {
       job.proposeState(JobState.LOADING, "");
@@ -41,10 +43,13 @@ final class JobDriver {
 
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
+    boolean canProceed = claimer.advanceClaim();
     if (job.data.hasOutcome()) {
       closeMaster();
-      finisher.advanceCleanup();
-    } else if (!job.isOutcomeProposed() && stages != null) {
+      if (canProceed) {
+        finisher.advanceCleanup();
+      }
+    } else if (canProceed && !job.isOutcomeProposed() && stages != null) {
       int liveCount = job.membership.getLiveCount();
       int minWorkers = job.replicated.getMinWorkerCount();
       if (liveCount < minWorkers) {

@@ -5,6 +5,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobDataOrBuilder;
@@ -55,8 +56,21 @@ final class LeaderContext {
   }
 
   JobLocations getJobLocations(JobDataOrBuilder job) {
-    return JobLocations.forJob(
-        getClusterDirectory(), job.getId(), job.getSpec().getOutputLocation());
+    String output = job.getSpec().getOutputLocation();
+    JobLocations locations = JobLocations.forJob(getClusterDirectory(), job.getId(), output);
+    return job.hasClaim()
+        ? new JobLocations(
+            locations.jobDirectory(), output + "/" + job.getClaim().getDirectoryName())
+        : locations;
+  }
+
+  OutputClaim getOutputClaim(JobDataOrBuilder job) {
+    return new OutputClaim(
+        storage,
+        job.getSpec().getRun().getInput().getLocation(),
+        job.getSpec().getOutputLocation(),
+        state.getClusterName(),
+        job.getId());
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {

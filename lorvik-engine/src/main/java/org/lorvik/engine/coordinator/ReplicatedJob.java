@@ -108,6 +108,9 @@ final class ReplicatedJob {
   /** Applies a command. {@code newEpoch} is the number of the epoch that it starts, if it does. */
   void applyCommand(Command command, long newEpoch) {
     long timeMs = command.getTimeMs();
+    if (applyOutputCommand(command)) {
+      return;
+    }
     // After the outcome is decided, only its publication can still pause or finish.
     if (data.hasOutcome() && !command.hasFinishJob() && !command.hasSetState()) {
       return;
@@ -128,6 +131,26 @@ final class ReplicatedJob {
     if (command.hasSetGraph() || command.hasDecideOutcome()) {
       timeBreakdown.enterState(data.getState().getState(), timeMs);
     }
+  }
+
+  /** Returns whether {@code command} concerns the output. The first of each kind takes effect. */
+  private boolean applyOutputCommand(Command command) {
+    switch (command.getTypeCase()) {
+      case CLAIM_OUTPUT ->
+          data.setClaim(data.hasClaim() ? data.getClaim() : command.getClaimOutput());
+      case PREPARE_PUBLICATION ->
+          data.setPublication(
+              data.hasPublication() ? data.getPublication() : command.getPreparePublication());
+      case END_PUBLICATION ->
+          data.setPublicationResult(
+              data.hasPublicationResult()
+                  ? data.getPublicationResult()
+                  : command.getEndPublication());
+      default -> {
+        return false;
+      }
+    }
+    return true;
   }
 
   void recordLostWorker(WorkerInfo worker, Command removal) {
@@ -153,6 +176,7 @@ final class ReplicatedJob {
                 ? data.getOutcome().getOutput().getTopValuesList()
                 : List.of())
         .setOutcome(data.getOutcome().toBuilder().clearOutput())
+        .clearPublication()
         .clearStage()
         .clearPreviousCheckpoint()
         .clearCrashedShards();

@@ -4,8 +4,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.JobDataOrBuilder;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /**
@@ -34,12 +34,12 @@ final class StorageSweeper {
   static Callable<Boolean> prepareDeletion(LeaderContext context, JobDataOrBuilder job) {
     Storage storage = context.storage;
     JobLocations locations = context.getJobLocations(job);
-    String input = job.getSpec().getRun().getInput().getLocation();
+    OutputClaim claim = context.getOutputClaim(job);
     return () -> {
-      storage.deleteRecursively(locations.jobDirectory());
-      storage.deleteRecursively(locations.stagingDirectory());
-      if (!input.isEmpty() && storage.getStatus(input).map(FileStatus::isDirectory).orElse(false)) {
-        storage.deleteRecursively(locations.getLayoutStagingDirectory(input));
+      try {
+        claim.releaseClaims();
+      } finally {
+        storage.deleteRecursively(locations.jobDirectory());
       }
       return true;
     };

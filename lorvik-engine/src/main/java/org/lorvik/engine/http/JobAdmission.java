@@ -20,17 +20,15 @@ final class JobAdmission {
   /** Returns why storage shows the output as used, or empty if it does not or cannot be read. */
   static Optional<String> findOutputConflict(Storage storage, String location)
       throws InterruptedException {
-    FutureTask<Boolean> check =
+    FutureTask<Optional<String>> check =
         new FutureTask<>(
             () -> {
               OutputChecks.checkDirectory(storage, location);
-              OutputChecks.checkEmpty(storage, location, "");
-              return true;
+              return OutputChecks.findConflict(storage, location, _ -> false);
             });
     Thread.startVirtualThread(check);
     try {
-      check.get(STORAGE_TIMEOUT_MILLIS, MILLISECONDS);
-      return Optional.empty();
+      return check.get(STORAGE_TIMEOUT_MILLIS, MILLISECONDS);
     } catch (ExecutionException | TimeoutException exception) {
       return exception.getCause() instanceof JobFailedException cause
           ? Optional.ofNullable(cause.getMessage())

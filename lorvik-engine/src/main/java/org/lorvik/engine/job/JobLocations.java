@@ -7,7 +7,10 @@ package org.lorvik.engine.job;
  * @param stagingDirectory is inside the output location, and is deleted when the job ends
  */
 public record JobLocations(String jobDirectory, String stagingDirectory) {
-  /** Returns the locations of one job in the cluster's directory in storage. */
+  public static final String SUCCESS_NAME = "_SUCCESS";
+  public static final String GRAPH_MANIFEST_NAME = "graph.manifest";
+
+  /** Returns the locations of a job without an {@link OutputClaim}. */
   public static JobLocations forJob(String clusterDirectory, String jobId, String outputLocation) {
     return new JobLocations(clusterDirectory + "/" + jobId, outputLocation + "/_staging-" + jobId);
   }

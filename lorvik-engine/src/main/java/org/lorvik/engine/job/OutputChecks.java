@@ -1,10 +1,13 @@
 package org.lorvik.engine.job;
 
 import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
-/** Throws JobFailedException for an output location that is in use. */
+/** Detects an output location that is in use. */
 public final class OutputChecks {
   private OutputChecks() {}
 
@@ -15,14 +18,24 @@ public final class OutputChecks {
     }
   }
 
-  /** Ignores the job's own {@code stagingDirectory}, which is empty before its submission. */
-  public static void checkEmpty(Storage storage, String location, String stagingDirectory)
-      throws IOException {
+  /** Returns why the output is in use, ignoring the children that {@code isOwnName} accepts. */
+  public static Optional<String> findConflict(
+      Storage storage, String location, Predicate<String> isOwnName) throws IOException {
     for (FileStatus child : storage.listDirectory(location)) {
-      if (!stagingDirectory.endsWith("/" + child.getName())) {
-        throw new JobFailedException(
-            "output %s is not empty: it contains %s".formatted(location, child.getName()));
+      String name = child.getName();
+      if (isOwnName.test(name)) {
+        continue;
+      }
+      if (!FencedDirectories.isFencedName(name)) {
+        return Optional.of("output %s is not empty: it contains %s".formatted(location, name));
+      }
+      if (FencedDirectories.hasMarker(storage, child.location())) {
+        return Optional.of(
+            ("output %s is claimed by another job; choose another output, or, if that job's cluster"
+                    + " was killed or deleted, delete %s")
+                .formatted(location, child.location()));
       }
     }
+    return Optional.empty();
   }
 }

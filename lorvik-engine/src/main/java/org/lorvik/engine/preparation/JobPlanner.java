@@ -14,7 +14,7 @@ import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
-/** Checks a job's locations and options, and plans its first stage. */
+/** Checks a job's input and options, and plans its first stage. */
 final class JobPlanner {
   private static final String GRAPH_FILE_PATTERN = "graph-(ids|edges)-\\d{5}-[0-9a-f]{16}-.*";
 
@@ -29,7 +29,7 @@ final class JobPlanner {
           "--partitions must be between 1 and %d, but is %d"
               .formatted(PartitionSampler.MAX_PARTITION_COUNT, partitionCount));
     }
-    OutputValidator.validateOutput(context);
+
     if (spec.hasGenerate()) {
       return GenerateStage.planGeneration(context);
     }

@@ -21,6 +21,8 @@ import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.StorageOutput;
 
 /** Checks a graph against a program's requirements, and plans the next missing layout. */
 final class LayoutPlanner {
@@ -161,9 +163,9 @@ final class LayoutPlanner {
   }
 
   private boolean isSharedDirectoryWritable() {
-    String location = OutputValidator.getProbeLocation(context, getStagingDirectory());
-    try {
-      OutputValidator.writeProbe(context, location);
+    String location = getStagingDirectory() + "/_probe-" + context.attemptName();
+    try (StorageOutput probe = context.storage().createFile(location, Durability.TEMPORARY)) {
+      probe.commit();
       context.storage().deleteRecursively(location);
       return true;
     } catch (IOException _) {

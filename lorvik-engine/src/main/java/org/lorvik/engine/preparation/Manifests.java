@@ -21,6 +21,7 @@ import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.StagePlan;
 import org.lorvik.storage.Durability;
+import org.lorvik.storage.Storage;
 
 /** Assembles, locates and writes the manifests of a graph and its layouts. */
 final class Manifests {
@@ -100,24 +101,25 @@ final class Manifests {
         manifest.hasProperties() ? computeIdentity(manifest) : state.getGraph().getGraphIdentity());
     ManifestReference.Builder reference = state.getDestination().toBuilder();
     String attemptDirectory = reference.getDataDirectory() + "/" + context.attemptName();
+    String fileName = getFileName(manifest.getName());
+    Storage storage = context.storage();
+    Sections.writeMessageFile(
+        storage,
+        attemptDirectory + "/" + fileName,
+        Durability.DURABLE,
+        SectionKind.MANIFEST,
+        manifest.build());
     if (reference.getLocation().isEmpty()) {
-      reference.setLocation(attemptDirectory + "/" + getFileName(manifest.getName()));
+      reference.setLocation(attemptDirectory + "/" + fileName);
     } else {
       // Only the files of accepted attempts become shared. Another job may read them from now on.
       String directory =
           JobLocations.getLayoutDirectory(context.spec().getRun().getInput().getLocation());
-      context
-          .storage()
-          .moveFiles(reference.getDataDirectory(), directory, StoredGraph.listFileNames(manifest));
-      context.storage().deleteUncommittedFiles(directory);
+      shareFiles(
+          storage, reference.getDataDirectory(), directory, StoredGraph.listFileNames(manifest));
+      shareFiles(storage, attemptDirectory, directory, List.of(fileName));
       reference.setDataDirectory(directory);
     }
-    Sections.writeMessageFile(
-        context.storage(),
-        reference.getLocation(),
-        Durability.DURABLE,
-        SectionKind.MANIFEST,
-        manifest.build());
     GraphDescriptor graph =
         state.getGraph().toBuilder()
             .setGraphIdentity(manifest.getGraphIdentity())
@@ -129,6 +131,16 @@ final class Manifests {
     OutputManifest output =
         describeOutput(context, graph, StoredGraph.listFileNames(manifest), attemptDirectory);
     return new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
+  }
+
+  /** Fails once the graph is deleted, which deletes the sources and aborts their S3 uploads. */
+  private static void shareFiles(
+      Storage storage, String sourceDirectory, String layoutDirectory, List<String> names)
+      throws IOException {
+    storage.completeMoves(
+        sourceDirectory,
+        layoutDirectory,
+        storage.prepareMoves(sourceDirectory, layoutDirectory, names));
   }
 
   /** Returns the summary and the staged files of a job whose output is {@code graph}. */

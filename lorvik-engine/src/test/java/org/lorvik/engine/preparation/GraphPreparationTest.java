@@ -275,17 +275,6 @@ class GraphPreparationTest {
   }
 
   @Test
-  void usedOutputIsRejected() throws IOException {
-    InputSpec input = cluster.writeInput("1 2\n");
-    cluster.files.writeFile("mem:/output/_staging-job0/part", new byte[1]);
-    assertThat(cluster.prepareGraph(input, REQUIREMENTS).getVertexCount()).isEqualTo(2);
-    assertRejected(input, REQUIREMENTS, "output mem:/output is not empty");
-    cluster.files.deleteRecursively("mem:/output");
-    cluster.files.writeFile("mem:/output", new byte[1]);
-    assertRejected(input, REQUIREMENTS, "output mem:/output is a file");
-  }
-
-  @Test
   void unmetRequirementsAreRejectedForTextAndStoredGraphs() throws IOException {
     InputSpec text = cluster.writeInput("1 2 0.5\n2 4 -1\n");
     for (InputSpec input : List.of(text, cluster.importGraph(text))) {

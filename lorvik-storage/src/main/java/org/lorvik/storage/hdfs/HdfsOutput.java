@@ -18,13 +18,17 @@ final class HdfsOutput extends AtomicOutput {
   private final FSDataOutputStream stream;
   private final byte[] buffer = new byte[64 << 10];
 
-  HdfsOutput(String location, DistributedFileSystem fileSystem, Path path) throws IOException {
+  HdfsOutput(String location, DistributedFileSystem fileSystem, Path path, boolean createsParents)
+      throws IOException {
     super(location);
     this.fileSystem = fileSystem;
     this.path = path;
     temporaryPath = new Path(path.getParent(), TemporaryNames.createName());
     // An erasure-coded file is never synced, so the file is replicated in any directory.
-    var builder = fileSystem.createFile(temporaryPath).recursive().replicate();
+    var builder = fileSystem.createFile(temporaryPath).replicate();
+    if (createsParents) {
+      builder.recursive();
+    }
     // Each DataNode syncs a block before it acknowledges the block's end, so close needs no hsync.
     stream = builder.syncBlock().build();
   }

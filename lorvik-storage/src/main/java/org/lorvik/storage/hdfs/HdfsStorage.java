@@ -26,12 +26,14 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSStripedInputStream;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
@@ -135,7 +137,29 @@ public final class HdfsStorage extends RemoteStorage {
 
   @Override
   protected StorageOutput openOutput(String location) throws IOException {
-    return new HdfsOutput(location, getFileSystem(location), toPath(location));
+    DistributedFileSystem fileSystem = getFileSystem(location);
+    Optional<String> fence = FencedDirectories.findFence(location);
+    try {
+      return new HdfsOutput(location, fileSystem, toPath(location), fence.isEmpty());
+    } catch (FileNotFoundException exception) {
+      for (String parent :
+          FencedDirectories.listParents(fence.orElseThrow(() -> exception), location)) {
+        // Unlike mkdirs, this requires the parent's parent to exist.
+        fileSystem.mkdir(toPath(parent), FsPermission.getDirDefault());
+      }
+      return new HdfsOutput(location, fileSystem, toPath(location), /* createsParents= */ false);
+    }
+  }
+
+  @Override
+  public void deleteEmptyDirectory(String location) throws IOException {
+    if (getStatus(location).map(FileStatus::isDirectory).orElse(false)
+        && listDirectory(location).isEmpty()) {
+      callBackend(
+          "delete",
+          location,
+          () -> getFileSystem(location).delete(toPath(location), /* recursive= */ false));
+    }
   }
 
   @Override
@@ -144,7 +168,10 @@ public final class HdfsStorage extends RemoteStorage {
       throw new PermanentStorageException(
           "the source " + sourceDirectory + " has a different NameNode");
     }
-    getFileSystem(targetDirectory).mkdirs(toPath(targetDirectory));
+    // A delayed move out of a deleted child must not recreate its parent.
+    if (!sourceDirectory.startsWith(targetDirectory + "/")) {
+      getFileSystem(targetDirectory).mkdirs(toPath(targetDirectory));
+    }
   }
 
   @Override

@@ -30,23 +30,57 @@ final class MultipartUpload {
     return new MultipartUpload(client, name, response.uploadId());
   }
 
-  /** Aborts the uploads below {@code directory} whose keys match {@code keyFilter}. */
-  static void abortUploads(S3Client client, ObjectName directory, Predicate<String> keyFilter) {
+  /** Returns the uploads below {@code directory} whose keys match {@code keyFilter}. */
+  static List<MultipartUpload> listUploads(
+      S3Client client, ObjectName directory, Predicate<String> keyFilter) {
     String bucket = directory.bucket();
     try {
-      var pages =
-          client.listMultipartUploadsPaginator(b -> b.bucket(bucket).prefix(directory.getPrefix()));
-      for (var upload : pages.uploads()) {
-        if (keyFilter.test(upload.key())) {
-          new MultipartUpload(client, new ObjectName(bucket, upload.key()), upload.uploadId())
-              .abortUpload();
-        }
-      }
+      return client
+          .listMultipartUploadsPaginator(b -> b.bucket(bucket).prefix(directory.getPrefix()))
+          .uploads()
+          .stream()
+          .filter(upload -> keyFilter.test(upload.key()))
+          .map(
+              upload ->
+                  new MultipartUpload(
+                      client, new ObjectName(bucket, upload.key()), upload.uploadId()))
+          .toList();
     } catch (S3Exception exception) {
       // Listing uploads is a separate permission, which deleting files does not require.
       if (exception.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
         throw exception;
       }
+      return List.of();
+    }
+  }
+
+  static void abortUploads(S3Client client, ObjectName directory, Predicate<String> keyFilter) {
+    listUploads(client, directory, keyFilter).forEach(MultipartUpload::abortUpload);
+  }
+
+  /** The inverse of {@link #formatToken}. */
+  static MultipartUpload parseToken(S3Client client, ObjectName name, String token) {
+    List<String> lines = token.lines().toList();
+    MultipartUpload upload = new MultipartUpload(client, name, lines.getFirst());
+    lines.subList(1, lines.size()).forEach(upload::addPart);
+    return upload;
+  }
+
+  /** Returns the upload's id and its parts' ETags, one per line. */
+  String formatToken() {
+    return uploadId + "\n" + String.join("\n", parts.stream().map(CompletedPart::eTag).toList());
+  }
+
+  void runOrAbort(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException exception) {
+      try {
+        abortUpload();
+      } catch (RuntimeException abortFailure) {
+        exception.addSuppressed(abortFailure);
+      }
+      throw exception;
     }
   }
 

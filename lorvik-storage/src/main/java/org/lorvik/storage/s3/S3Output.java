@@ -1,11 +1,13 @@
 package org.lorvik.storage.s3;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.AtomicOutput;
+import org.lorvik.storage.FencedDirectories;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -20,6 +22,7 @@ final class S3Output extends AtomicOutput {
 
   private final S3Client client;
   private final ObjectName name;
+  private final @Nullable String fence;
   private byte[] buffer = new byte[0];
   private int bufferedSize;
   private int partSize = INITIAL_PART_SIZE;
@@ -29,6 +32,7 @@ final class S3Output extends AtomicOutput {
     super(location);
     this.client = client;
     name = ObjectName.parseLocation(location);
+    fence = FencedDirectories.findFence(location).orElse(null);
   }
 
   @Override
@@ -56,13 +60,25 @@ final class S3Output extends AtomicOutput {
   }
 
   @Override
-  protected void publishContent() {
+  protected void publishContent() throws IOException {
+    if (isFenced()) {
+      throw new IOException("the directory " + fence + " was deleted");
+    }
     if (upload == null) {
       client.putObject(b -> b.bucket(name.bucket()).key(name.key()), createBody());
     } else {
       upload.uploadPart(createBody());
       upload.completeUpload();
     }
+    // The check before the write is no fence: the directory's deletion may have missed this object.
+    if (isFenced()) {
+      client.deleteObject(b -> b.bucket(name.bucket()).key(name.key()));
+      throw new IOException("the directory " + fence + " was deleted during the write");
+    }
+  }
+
+  private boolean isFenced() {
+    return fence != null && !S3Moves.hasMarker(client, fence);
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.RejectedRequestException;
+import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RemoteStorage;
 import org.lorvik.storage.StorageOutput;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -178,6 +179,27 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
+  public List<PreparedMove> prepareMoves(
+      String sourceDirectory, String targetDirectory, List<String> names) throws IOException {
+    return new S3Moves(client, copyPartSize).prepareMoves(sourceDirectory, targetDirectory, names);
+  }
+
+  @Override
+  public void completeMoves(
+      String sourceDirectory, String targetDirectory, List<PreparedMove> moves) throws IOException {
+    new S3Moves(client, copyPartSize).completeMoves(targetDirectory, moves);
+  }
+
+  @Override
+  public void abortMoves(String fence, String targetDirectory, List<PreparedMove> moves)
+      throws IOException {
+    runBackend(
+        "abort uploads in",
+        targetDirectory,
+        () -> new S3Moves(client, copyPartSize).abortMoves(fence, targetDirectory, moves));
+  }
+
+  @Override
   protected void prepareMove(String sourceDirectory, String targetDirectory) {}
 
   @Override
@@ -269,20 +291,9 @@ public final class S3Storage extends RemoteStorage {
                   .destinationKey(target.key()));
       return;
     }
-    MultipartUpload upload = MultipartUpload.startUpload(client, target);
-    try {
-      for (long offset = 0; offset < size; offset += copyPartSize) {
-        upload.copyPart(source, metadata.eTag(), offset, Math.min(size, offset + copyPartSize));
-      }
-      upload.completeUpload();
-    } catch (RuntimeException exception) {
-      try {
-        upload.abortUpload();
-      } catch (RuntimeException abortFailure) {
-        exception.addSuppressed(abortFailure);
-      }
-      throw exception;
-    }
+    MultipartUpload upload =
+        new S3Moves(client, copyPartSize).copyToUpload(source, metadata, target);
+    upload.runOrAbort(upload::completeUpload);
   }
 
   private void deleteObject(ObjectName name) {

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.storage.Durability;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.StorageContract;
 import org.lorvik.storage.StorageOutput;
@@ -81,6 +83,28 @@ class S3StorageTest extends StorageContract {
     proxy.embeddedErrorRequests.clear();
     proxy.requestByteLimits.clear();
     proxy.responseByteLimits.clear();
+  }
+
+  @Test
+  void abortsOnlyUploadsOfItsOwnClaim() throws IOException {
+    String fence = directory + "/_staging-a.claim";
+    String prefix = ObjectName.parseLocation(directory).getPrefix();
+    FencedDirectories.createDirectory(storage, fence);
+    storage.writeFile(fence + "/file", createContent(1));
+    storage.prepareMoves(fence, directory, List.of("file"));
+    directClient.createMultipartUpload(b -> b.bucket(BUCKET).key(prefix + "other"));
+    List<PreparedMove> moves = List.of(new PreparedMove("file", ""));
+    storage.abortMoves(fence, directory, moves);
+    FencedDirectories.deleteDirectory(storage, fence);
+    assertThat(directClient.listMultipartUploads(b -> b.bucket(BUCKET).prefix(prefix)).uploads())
+        .extracting(upload -> upload.key())
+        .containsExactly(prefix + "other");
+
+    directClient.createMultipartUpload(b -> b.bucket(BUCKET).key(prefix + "file"));
+    storage.abortMoves(fence, directory, moves);
+    assertThat(directClient.listMultipartUploads(b -> b.bucket(BUCKET).prefix(prefix)).uploads())
+        .hasSize(2);
+    storage.deleteRecursively(directory);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.lorvik.storage.Durability;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
@@ -19,6 +20,7 @@ import org.lorvik.storage.StorageOutput;
 /** Storage with outages, operations that fail after taking effect, damage and power loss. */
 final class FaultyStorage implements Storage {
   final InMemoryStorage files = new InMemoryStorage();
+  final DelayedRequests delayedRequests = new DelayedRequests();
   private final EventQueue queue;
   private final Set<String> temporaryLocations = new TreeSet<>();
   private long outageEndTime;
@@ -116,6 +118,11 @@ final class FaultyStorage implements Storage {
       public void commit() throws IOException {
         checkAvailability(location);
         output.commit();
+        // A leader withdraws a claim that it creates late, which the leak check verifies.
+        if (!location.endsWith(FencedDirectories.getMarkerLocation(""))) {
+          delayedRequests.recordRequest(
+              location, storage -> storage.writeFile(location, new byte[0]));
+        }
         recordChange(location, durability == Durability.DURABLE);
         checkAvailability(location);
       }
@@ -128,6 +135,9 @@ final class FaultyStorage implements Storage {
     for (String name : names) {
       checkAvailability(sourceDirectory);
       files.moveFiles(sourceDirectory, targetDirectory, List.of(name));
+      delayedRequests.recordRequest(
+          targetDirectory + "/" + name,
+          storage -> storage.moveFiles(sourceDirectory, targetDirectory, List.of(name)));
       recordChange(targetDirectory + "/" + name, isDurable(sourceDirectory + "/" + name));
     }
   }
@@ -137,7 +147,14 @@ final class FaultyStorage implements Storage {
     checkAvailability(location);
     files.deleteRecursively(location);
     version++;
+    delayedRequests.recordRequest(location, storage -> storage.deleteRecursively(location));
     checkAvailability(location);
+  }
+
+  @Override
+  public void deleteUncommittedFiles(String directory) throws IOException {
+    checkAvailability(directory);
+    files.deleteUncommittedFiles(directory);
   }
 
   private void recordChange(String location, boolean isDurable) {

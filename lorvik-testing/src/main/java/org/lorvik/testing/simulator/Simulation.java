@@ -99,6 +99,7 @@ final class Simulation {
     if (!leak.isEmpty()) {
       throw new Violation(Invariant.NO_LEAK, leak);
     }
+    cluster.storage.delayedRequests.checkRequests(cluster.storage.files.listAllFiles());
     CoordinatorNode leader;
     while ((leader = cluster.log.findLeader()) == null
         || queue.getTime() < cluster.faults.getEndTime()) {

@@ -61,11 +61,11 @@ final class InputAndOutputTest {
   }
 
   @Test
-  void deletesOutputProbeOfCrashedAttempt() throws Exception {
+  void keepsUncommittedFileOfAnotherWriter() throws Exception {
     Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\n");
-    Path probe = Files.createFile(directory.resolve(TemporaryNames.createName()));
+    Path file = Files.createFile(directory.resolve(TemporaryNames.createName()));
     runJob(input, "wcc");
-    assertThat(probe).doesNotExist();
+    assertThat(file).exists();
   }
 
   @Test

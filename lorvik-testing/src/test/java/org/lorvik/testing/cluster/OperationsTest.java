@@ -82,6 +82,9 @@ final class OperationsTest {
     assertRefusesDeletion(directory, "not a stored graph");
     assertRefusesDeletion(notes, "not a stored graph");
     Files.delete(notes);
+    Path output = Files.createDirectories(graph.resolve("layouts/wcc"));
+    assertRefusesDeletion(graph, "layouts/wcc is not part of the stored graph");
+    Files.delete(output);
     Files.writeString(graph.resolve("graph.manifest"), "another program's manifest");
     assertRefusesDeletion(graph, "graph.manifest");
   }

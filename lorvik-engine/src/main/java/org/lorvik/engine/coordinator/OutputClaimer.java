@@ -1,0 +1,146 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.Optional;
+import java.util.Set;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.NestedLocations;
+import org.lorvik.engine.job.OutputClaim;
+import org.lorvik.engine.proto.ClaimedOutput;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.protocol.Scheduler;
+
+/** Claims the active job's output location and commits the claim, before any worker writes. */
+final class OutputClaimer {
+  // Simultaneous claimants all withdraw, so each retries after a random delay.
+  private static final int MAX_CONFLICT_COUNT = 5;
+  private static final int MAX_COMMIT_CHECK_COUNT = 600;
+  private static final long COMMIT_CHECK_INTERVAL_MILLIS = 1000;
+
+  private final ActiveJob job;
+  private final LeaderContext context;
+  private final OutputClaim claim;
+  private boolean isStarted;
+  private boolean isWriting;
+  private int conflictCount;
+  private int failureCount;
+
+  private record Attempt(boolean isNewDirectory, Optional<String> conflict) {}
+
+  OutputClaimer(ActiveJob job) {
+    this.job = job;
+    this.context = job.context;
+    this.claim = context.getOutputClaim(job.data);
+  }
+
+  /** Returns whether the job can proceed: it has its claim, or needs none and is writing none. */
+  boolean advanceClaim() {
+    if (needsClaim() && !isStarted) {
+      isStarted = true;
+      startAttempt();
+      scheduleCommitCheck(MAX_COMMIT_CHECK_COUNT);
+    }
+    return !needsClaim() && !isWriting;
+  }
+
+  /** Only release 0.1.0 decides that a job completes before it has a claim. */
+  private boolean needsClaim() {
+    return !job.data.hasClaim()
+        && !job.data.hasPublicationResult()
+        && (!job.data.hasOutcome()
+            || job.data.getOutcome().getFinalState().getState() == JobState.COMPLETED);
+  }
+
+  private void startAttempt() {
+    if (!needsClaim()) {
+      return;
+    }
+    isWriting = true;
+    Set<String> publishedNames =
+        job.data.hasOutcome()
+            ? OutputPublisher.listFileNames(job.data.getOutcome().getOutput())
+            : Set.of();
+    JobSpec spec = job.data.getSpec();
+    String output = spec.getOutputLocation();
+    OutputAccess access =
+        new OutputAccess(context.storage, output, job.getLocations().jobDirectory());
+    context.scheduler.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> {
+          NestedLocations.checkOutput(context.storage, spec, context.config.storageLocation());
+          return new Attempt(
+              access.retryOperation(() -> context.storage.getStatus(output).isEmpty()),
+              access.retryOperation(() -> claim.acquireClaim(context.term, publishedNames)));
+        },
+        attempt -> finishWrite(() -> finishAttempt(attempt)),
+        throwable -> finishWrite(() -> handleFailure(Failures.classifyFailure(throwable))));
+  }
+
+  private void finishWrite(Runnable leaderCallback) {
+    isWriting = false;
+    context.guardCallback(leaderCallback).run();
+  }
+
+  private void handleFailure(Failure failure) {
+    if (!Failures.shouldRetry(failure, ++failureCount)) {
+      failJob(failure.getMessage());
+    } else if (needsClaim()) {
+      job.proposeState(JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
+      context.scheduleCallback(Failures.getRetryDelayMillis(failureCount), this::startAttempt);
+    }
+  }
+
+  private void finishAttempt(Attempt attempt) {
+    if (attempt.conflict().isEmpty()) {
+      ClaimedOutput.Builder claimed =
+          ClaimedOutput.newBuilder()
+              .setDirectoryName(claim.getDirectoryName(context.term))
+              .setIsNewDirectory(attempt.isNewDirectory());
+      job.proposeCommand(Command.newBuilder().setClaimOutput(claimed), () -> {});
+    } else if (++conflictCount < MAX_CONFLICT_COUNT) {
+      context.scheduleCallback(
+          Math.floorMod(
+              context.scheduler.nextRandomLong(), Failures.getRetryDelayMillis(conflictCount)),
+          this::startAttempt);
+    } else {
+      failJob(attempt.conflict().get());
+    }
+  }
+
+  private void failJob(String reason) {
+    if (!job.data.hasOutcome()) {
+      job.failJob(reason);
+    } else if (needsClaim()) {
+      OutputPublisher.failPublication(job, reason);
+    }
+  }
+
+  /**
+   * Withdraws this term's claim if the job proceeds without it. The checks outlive the leadership,
+   * because a deposed leader can create its claim after the successor's cleanup.
+   */
+  private void scheduleCommitCheck(int remainingCount) {
+    if (remainingCount == 0
+        || job.data.getClaim().getDirectoryName().equals(claim.getDirectoryName(context.term))) {
+      return;
+    }
+    Runnable repeatCheck =
+        () ->
+            context.scheduler.scheduleCallback(
+                COMMIT_CHECK_INTERVAL_MILLIS, () -> scheduleCommitCheck(remainingCount - 1));
+    if (needsClaim() || isWriting) {
+      repeatCheck.run();
+      return;
+    }
+    context.scheduler.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> {
+          claim.withdrawClaim(context.term);
+          return true;
+        },
+        _ -> {},
+        _ -> repeatCheck.run());
+  }
+}

@@ -1,0 +1,154 @@
+package org.lorvik.engine.coordinator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.PreparedPublication;
+import org.lorvik.engine.proto.StagedDirectory;
+import org.lorvik.engine.proto.StateChanged;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.PreparedMove;
+import org.lorvik.storage.Storage;
+
+/**
+ * Moves a job's staged files, and then {@code _SUCCESS}, to its output. Leaders complete only the
+ * moves that the log holds, and each takes effect once, so a deposed leader adds nothing later.
+ */
+final class OutputPublisher {
+  private static final String FAILURE_PREFIX = "cannot publish the output: ";
+
+  private interface DirectoryAction {
+    void processDirectory(String directory, List<String> names) throws IOException;
+  }
+
+  private final ActiveJob job;
+  private final Storage storage;
+  private final String output;
+  private final String stagingDirectory;
+  private final OutputManifest manifest;
+
+  OutputPublisher(ActiveJob job) {
+    this.job = job;
+    this.storage = job.context.storage;
+    this.output = job.data.getSpec().getOutputLocation();
+    this.stagingDirectory = job.getLocations().stagingDirectory();
+    this.manifest = job.data.getOutcome().getOutput();
+  }
+
+  static Set<String> listFileNames(OutputManifest manifest) {
+    Set<String> names = new HashSet<>(Set.of(JobLocations.SUCCESS_NAME));
+    manifest.getDirectoriesList().forEach(directory -> names.addAll(directory.getFileNamesList()));
+    return names;
+  }
+
+  static List<PreparedMove> listMoves(Collection<String> names, Map<String, String> tokens) {
+    return names.stream()
+        .map(name -> new PreparedMove(name, tokens.getOrDefault(name, "")))
+        .toList();
+  }
+
+  static void failPublication(ActiveJob job, String cause) {
+    StateChanged.Builder result =
+        StateChanged.newBuilder().setState(JobState.FAILED).setReason(FAILURE_PREFIX + cause);
+    job.proposeCommand(Command.newBuilder().setEndPublication(result), () -> {});
+  }
+
+  /** Continues after the last committed step, until the job has a publication result. */
+  void publishOutput() {
+    if (!job.data.hasPublication()) {
+      runStep(
+          () -> Command.newBuilder().setPreparePublication(prepareMoves()), this::publishOutput);
+      return;
+    }
+    PreparedPublication publication = job.data.getPublication();
+    StateChanged finalState = job.data.getOutcome().getFinalState();
+    runStep(
+        () -> {
+          completeMoves(publication);
+          return Command.newBuilder().setEndPublication(finalState);
+        },
+        () -> {});
+  }
+
+  private void runStep(Callable<Command.Builder> step, Runnable onCommitted) {
+    job.context.runWithRetries(
+        step,
+        command -> job.proposeCommand(command, onCommitted),
+        (failure, isRetried) -> {
+          if (!isRetried) {
+            failPublication(job, failure.getMessage());
+          } else if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
+            job.proposeState(JobState.PAUSED, FAILURE_PREFIX + failure.getMessage());
+          }
+          return true;
+        });
+  }
+
+  private PreparedPublication prepareMoves() throws IOException {
+    checkClaim();
+    storage.writeFile(stagingDirectory + "/" + JobLocations.SUCCESS_NAME, new byte[0]);
+    Map<String, String> tokens = new ConcurrentSkipListMap<>();
+    DirectoryAction prepare =
+        (directory, names) ->
+            storage.prepareMoves(directory, output, names).stream()
+                .filter(move -> !move.token().isEmpty())
+                .forEach(move -> tokens.put(move.name(), move.token()));
+    forEachDirectory(manifest.getDirectoriesList(), prepare);
+    prepare.processDirectory(stagingDirectory, List.of(JobLocations.SUCCESS_NAME));
+    return PreparedPublication.newBuilder().putAllMoveTokens(tokens).build();
+  }
+
+  private void completeMoves(PreparedPublication publication) throws IOException {
+    DirectoryAction complete =
+        (directory, names) ->
+            storage.completeMoves(
+                directory, output, listMoves(names, publication.getMoveTokensMap()));
+    List<StagedDirectory> directories = manifest.getDirectoriesList();
+    // The last directory follows the others, because it may hold a graph's manifest.
+    int lastIndex = Math.max(0, directories.size() - 1);
+    checkClaim();
+    forEachDirectory(directories.subList(0, lastIndex), complete);
+    forEachDirectory(directories.subList(lastIndex, directories.size()), complete);
+    // A move accepts an existing target, which is this job's file only while the claim exists.
+    checkClaim();
+    complete.processDirectory(stagingDirectory, List.of(JobLocations.SUCCESS_NAME));
+  }
+
+  private void checkClaim() throws IOException {
+    if (!FencedDirectories.hasMarker(storage, stagingDirectory)) {
+      throw new JobFailedException("the job's claim " + stagingDirectory + " was deleted");
+    }
+  }
+
+  /** Makes one call per location, since each call may sync directories. */
+  private void forEachDirectory(List<StagedDirectory> directories, DirectoryAction action) {
+    Map<String, List<String>> namesByLocation = new LinkedHashMap<>();
+    for (StagedDirectory directory : directories) {
+      namesByLocation
+          .computeIfAbsent(directory.getLocation(), _ -> new ArrayList<>())
+          .addAll(directory.getFileNamesList());
+    }
+    var entries = List.copyOf(namesByLocation.entrySet());
+    try (ParallelExecutor executor =
+        ParallelExecutor.create(storage.getRequestConcurrency(output))) {
+      executor.runLoop(
+          entries.size(),
+          (_, index) ->
+              action.processDirectory(entries.get(index).getKey(), entries.get(index).getValue()));
+    }
+  }
+}

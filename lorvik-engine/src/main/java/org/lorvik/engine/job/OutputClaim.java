@@ -1,0 +1,112 @@
+package org.lorvik.engine.job;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Storage;
+
+/**
+ * A job's exclusive use of its output location. See journal/output-ownership.md.
+ *
+ * <p>A claim is a {@linkplain FencedDirectories fenced directory} in the output, named after the
+ * job, the cluster and the leader's term. A leader creates its claim and then lists the output, so
+ * of two concurrent claimants at least one sees the other. No name is reused, so a delayed deletion
+ * never removes another claim.
+ *
+ * @param input may be a stored graph, whose layouts the job stages likewise. Empty if there is
+ *     none.
+ */
+public record OutputClaim(
+    Storage storage, String input, String output, String clusterName, String jobId) {
+  public String getDirectoryName(long term) {
+    return getNamePrefix() + term + FencedDirectories.NAME_SUFFIX;
+  }
+
+  /**
+   * Creates the claim of {@code term}, for a job that has no committed claim.
+   *
+   * @param publishedNames the files that release 0.1.0 may already have published for this job
+   * @return why the output is in use, in which case the claim is deleted again
+   */
+  public Optional<String> acquireClaim(long term, Set<String> publishedNames) throws IOException {
+    String name = getDirectoryName(term);
+    OutputChecks.checkDirectory(storage, output);
+    FencedDirectories.createDirectory(storage, output + "/" + name);
+    Predicate<String> isOwnName = child -> isOwnDirectory(child) || publishedNames.contains(child);
+    Optional<String> conflict = OutputChecks.findConflict(storage, output, isOwnName);
+    if (conflict.isEmpty()) {
+      // A listing is not atomic: it can miss both the files and the claim of a job that ends during
+      // it.
+      conflict = OutputChecks.findConflict(storage, output, isOwnName);
+    }
+    if (conflict.isPresent()) {
+      FencedDirectories.deleteDirectory(storage, output + "/" + name);
+    } else if (!input.isEmpty()) {
+      createLayoutStagingDirectory(name);
+    }
+    return conflict;
+  }
+
+  /** Deletes the directories of a claim that can no longer be committed. */
+  public void withdrawClaim(long term) throws IOException {
+    String name = getDirectoryName(term);
+    deleteDirectories(name::equals);
+  }
+
+  /** Deletes the job's claims of all terms, with their staged files. */
+  public void releaseClaims() throws IOException {
+    deleteDirectories(this::isOwnDirectory);
+  }
+
+  private void deleteDirectories(Predicate<String> isSelectedName) throws IOException {
+    deleteStagingDirectories(storage, output, isSelectedName);
+    if (!input.isEmpty() && isDirectory(storage, input)) {
+      String layouts = JobLocations.getLayoutDirectory(input);
+      if (deleteStagingDirectories(storage, layouts, isSelectedName)) {
+        storage.deleteEmptyDirectory(layouts);
+      }
+    }
+  }
+
+  /** Deletes the selected children of {@code parent}, and returns whether there were any. */
+  private static boolean deleteStagingDirectories(
+      Storage storage, String parent, Predicate<String> isSelectedName) throws IOException {
+    boolean hasDeleted = false;
+    if (isDirectory(storage, parent)) {
+      for (FileStatus child : storage.listDirectory(parent)) {
+        if (isSelectedName.test(child.getName())) {
+          FencedDirectories.deleteDirectory(storage, child.location());
+          hasDeleted = true;
+        }
+      }
+    }
+    return hasDeleted;
+  }
+
+  private void createLayoutStagingDirectory(String name) {
+    try {
+      if (storage.getStatus(input + "/" + JobLocations.GRAPH_MANIFEST_NAME).isPresent()) {
+        FencedDirectories.createDirectory(
+            storage, JobLocations.getLayoutDirectory(input) + "/" + name);
+      }
+    } catch (IOException _) {
+      // The input is a file or a read-only graph, so the job builds layouts in its own directory.
+    }
+  }
+
+  /** Includes the unfenced staging directory of a job that release 0.1.0 started. */
+  private boolean isOwnDirectory(String name) {
+    return name.startsWith(getNamePrefix()) || name.equals(FencedDirectories.NAME_PREFIX + jobId);
+  }
+
+  private String getNamePrefix() {
+    return FencedDirectories.NAME_PREFIX + jobId + "." + clusterName + ".";
+  }
+
+  private static boolean isDirectory(Storage storage, String location) throws IOException {
+    return storage.getStatus(location).map(FileStatus::isDirectory).orElse(false);
+  }
+}

@@ -1,0 +1,53 @@
+package org.lorvik.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.storage.InMemoryStorage;
+
+class NestedLocationsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "in, in/wcc, the input",
+    "in, in, the input",
+    "out/in, out, the input",
+    "in/*, in/wcc, the input",
+    "in/202[0-9]-??, in/2024-01/wcc, the input",
+    "in, data, the cluster's files",
+    "in, data/storage/jars/out, the cluster's files",
+    "in, data/storage/cluster-cfe07ebaa1ff0f3e/job-1, the cluster's files"
+  })
+  void refusesOverlap(String input, String output, String expectedConflict) {
+    assertThatThrownBy(() -> checkOutput("s3://b/" + input, "s3://b/" + output))
+        .hasMessageContaining("overlaps " + expectedConflict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"in, in-wcc", "in/*.csv, in/wcc", "in/edges, in/wcc", "in[, data/storage/results"})
+  void acceptsSibling(String input, String output) {
+    assertThatCode(() -> checkOutput("s3://b/" + input, "s3://b/" + output))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void resolvesSymbolicLinks(@TempDir Path directory) throws IOException {
+    Path input = Files.createDirectory(directory.resolve("in"));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), input);
+    assertThatThrownBy(() -> checkOutput("file:" + input, "file:" + link + "/new/wcc"))
+        .hasMessageContaining("overlaps the input");
+  }
+
+  private static void checkOutput(String input, String output) {
+    JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(output);
+    spec.getImportGraphBuilder().setLocation(input);
+    NestedLocations.checkOutput(new InMemoryStorage(), spec.build(), "s3://b/data/storage");
+  }
+}

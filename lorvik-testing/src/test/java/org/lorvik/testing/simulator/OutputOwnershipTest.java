@@ -1,0 +1,129 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.GenerateSpec;
+import org.lorvik.engine.proto.JobData;
+import org.lorvik.engine.proto.JobOutcome;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.StateChanged;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.InMemoryStorage;
+
+class OutputOwnershipTest {
+  private static final String OUTPUT = "mem:/parent/output";
+
+  private final Cluster cluster =
+      new Cluster(
+          new EventQueue(0, false),
+          Scenario.createWithoutFaults(
+              /* workerCount= */ 2, /* maxWorkDuration= */ 100, Scenario.AMPLE_LOG_BYTES));
+  private final InMemoryStorage files = cluster.storage.files;
+
+  @ParameterizedTest
+  @CsvSource({
+    "output, is a file",
+    "output/notes, is not empty: it contains notes",
+    "output/_staging-job-1-0/part, is not empty",
+    "output/_staging-other.claim/_owner, delete mem:/parent/output/_staging-other.claim",
+    "graph.manifest, is inside the stored graph mem:/parent",
+    "_SUCCESS, is inside the output mem:/parent"
+  })
+  void refusesUsedOutputWithoutChangingIt(String file, String expectedReason) throws IOException {
+    files.writeFile("mem:/parent/" + file, new byte[0]);
+    submitJob();
+    assertThat(awaitEnd().getReason()).contains(expectedReason);
+    assertThat(files.listAllFiles())
+        .filteredOn(location -> location.startsWith("mem:/parent"))
+        .containsExactly("mem:/parent/" + file);
+  }
+
+  @Test
+  void failsIfAnotherJobPublishedAfterItsClaimWasDeleted() throws IOException {
+    submitJob();
+    runEventsUntil(() -> getJob().hasPublication());
+    files.deleteRecursively(OUTPUT);
+    files.writeFile(OUTPUT + "/part-00000", new byte[1]);
+    files.writeFile(OUTPUT + "/_SUCCESS", new byte[0]);
+    assertThat(awaitEnd().getReason()).contains("claim", "was deleted");
+    assertThat(files.readFile(OUTPUT + "/part-00000")).hasSize(1);
+  }
+
+  @Test
+  void cancellationReleasesClaim() {
+    submitJob();
+    runEventsUntil(() -> !files.listDirectory(OUTPUT).isEmpty());
+    var _ = getLeader().coordinator.cancelJob(getJob().getId());
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.CANCELLED);
+    assertThat(files.listDirectory(OUTPUT)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void completesPublicationThatStartedWithoutClaim(int movedCount) throws IOException {
+    submitJob();
+    // The outage keeps this leader from claiming the output, as in release 0.1.0.
+    cluster.storage.startOutage(SECOND, 1);
+    String staging = OUTPUT + "/_staging-" + getJob().getId();
+    List<String> names = List.of("part-00000", "part-00001");
+    for (int index = 0; index < names.size(); index++) {
+      files.writeFile(
+          (index < movedCount ? OUTPUT : staging) + "/" + names.get(index), new byte[1]);
+    }
+    JobOutcome.Builder outcome = JobOutcome.newBuilder();
+    outcome.getFinalStateBuilder().setState(JobState.COMPLETED);
+    outcome.getOutputBuilder().addDirectoriesBuilder().setLocation(staging).addAllFileNames(names);
+    getLeader()
+        .proposeCommand(
+            Command.newBuilder().setJobId(getJob().getId()).setDecideOutcome(outcome).build(),
+            () -> {});
+    runEventsUntil(() -> getJob().hasOutcome());
+    assertThat(getJob().hasClaim()).isFalse();
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(files.listDirectory(OUTPUT))
+        .extracting(FileStatus::getName)
+        .containsExactly("_SUCCESS", "part-00000", "part-00001");
+  }
+
+  private void submitJob() {
+    runEventsUntil(() -> cluster.members.size() == 2);
+    GenerateSpec.Builder graph =
+        GenerateSpec.newBuilder().setModel("rmat").setVertexCount(16).setEdgeCount(64);
+    var _ =
+        getLeader()
+            .coordinator
+            .submitJob(JobSpec.newBuilder().setOutputLocation(OUTPUT).setGenerate(graph).build());
+    runEventsUntil(() -> !getLeader().coordinator.listJobs().isEmpty());
+  }
+
+  private StateChanged awaitEnd() {
+    runEventsUntil(() -> ObservedJob.isTerminal(getJob().getState().getState()));
+    return getJob().getState();
+  }
+
+  private JobData getJob() {
+    return getLeader().coordinator.takeSnapshot().getJobs(0);
+  }
+
+  private CoordinatorNode getLeader() {
+    return Objects.requireNonNull(cluster.log.findLeader());
+  }
+
+  private void runEventsUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(cluster.queue.getTime()).isLessThan(60 * SECOND);
+      cluster.queue.runNextEvent();
+    }
+  }
+}
