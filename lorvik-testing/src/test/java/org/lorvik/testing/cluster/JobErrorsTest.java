@@ -90,15 +90,16 @@ final class JobErrorsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"edges.txt/output, not a directory", "/proc/lorvik/output, no file can be created"})
+  @CsvSource({"file/output, not a directory", "/proc/lorvik/output, no file can be created"})
   void refusesUnwritableOutputBeforeReadingTheInput(String output, String expectedCause)
       throws Exception {
     Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\nmalformed\n");
+    Files.createFile(directory.resolve("file"));
     CommandResult result =
         cluster.runOnCluster("run", "wcc", "--input", input, "--output", directory.resolve(output));
     assertThat(getErrorMessage(result, 1))
         .contains("cannot write the output", output, expectedCause);
-    assertThat(directory.toFile().list()).containsExactly("edges.txt");
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("edges.txt", "file");
   }
 
   @Test
