@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.DeclaredSplit;
+import org.lorvik.engine.proto.FileReading;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
@@ -15,6 +17,8 @@ import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.formats.input.GraphInput;
 import org.lorvik.formats.input.IdType;
+import org.lorvik.formats.input.InputReading;
+import org.lorvik.formats.input.InputReadings;
 import org.lorvik.formats.input.InputSnapshot;
 import org.lorvik.formats.input.InputSplit;
 import org.lorvik.formats.input.SplitSummary;
@@ -68,6 +72,7 @@ final class InputSplits {
   private static List<InputSplit> planSplits(Storage storage, InputSpec input, long splitBytes)
       throws IOException {
     Map<String, String> options = new HashMap<>(input.getOptionsMap());
+    GraphInput.checkVertexOptions(options, !input.getVertexFileLocation().isEmpty());
     if (input.getUndirected()) {
       options.put("undirected", "true");
     }
@@ -86,6 +91,7 @@ final class InputSplits {
 
   static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
       throws IOException {
+    InputReadings readings = new InputReadings();
     for (PreparationSplit planned : joinAdjacentSplits(task)) {
       InputSplit split =
           new InputSplit(
@@ -104,7 +110,30 @@ final class InputSplits {
       if (!message.isEmpty() && result.getInvalidWeightMessagesCount() == 0) {
         result.addInvalidWeightMessages(message);
       }
+      if (summary.reading() != null) {
+        readings.addReading(summary.reading());
+      }
     }
+    for (InputReading reading : readings.getReadings()) {
+      result
+          .addFileReadingsBuilder()
+          .setLocation(reading.location())
+          .setSelection(reading.selection().name())
+          .putAllSummary(new TreeMap<>(reading.summary()));
+    }
+  }
+
+  /** Returns how the files of all tasks were read, and refuses files that disagree. */
+  static Map<String, String> summarizeReadings(PreparationResult results) {
+    InputReadings readings = new InputReadings();
+    for (FileReading reading : results.getFileReadingsList()) {
+      readings.addReading(
+          new InputReading(
+              reading.getLocation(),
+              InputReading.Selection.valueOf(reading.getSelection()),
+              reading.getSummaryMap()));
+    }
+    return readings.createSummary();
   }
 
   /**

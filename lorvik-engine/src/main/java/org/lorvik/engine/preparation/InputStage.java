@@ -98,7 +98,7 @@ final class InputStage implements PreparationStage {
     checkNotEmpty(context, results.getVertexSampleRunsCount());
     long edgeCount = results.getEdgeCountsList().stream().mapToLong(Long::longValue).sum();
     GraphProperties.Builder properties =
-        checkWeights(planner, results)
+        collectProperties(planner, results)
             .setUndirected(input.getUndirected())
             .setWeighted(
                 results.getWeighted()
@@ -123,9 +123,11 @@ final class InputStage implements PreparationStage {
   }
 
   /** Returns the graph's properties so far, with the first invalid weight if that is allowed. */
-  static GraphProperties.Builder checkWeights(PreparationTask planner, PreparationResult results) {
+  static GraphProperties.Builder collectProperties(
+      PreparationTask planner, PreparationResult results) {
     GraphProperties.Builder properties =
         planner.getState().getManifest().getProperties().toBuilder();
+    properties.putAllInputSummary(InputSplits.summarizeReadings(results));
     results.getInvalidWeightMessagesList().stream()
         .findFirst()
         .ifPresent(properties::setInvalidWeightMessage);

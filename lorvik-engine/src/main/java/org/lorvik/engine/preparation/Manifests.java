@@ -154,6 +154,7 @@ final class Manifests {
     StoredGraph storedGraph = StoredGraph.open(context.storage(), graph.toByteString());
     OutputManifest.Builder output =
         OutputManifest.newBuilder()
+            .putAllSummary(storedGraph.getProperties().getInputSummaryMap())
             .putSummary("id_type", storedGraph.getIdType().getName())
             .putSummary("vertex_count", Long.toString(storedGraph.getVertexCount()))
             .putSummary("edge_count", Long.toString(storedGraph.getEdgeCount()))

@@ -45,7 +45,7 @@ final class StringInputStage implements PreparationStage {
     TaskContext context = planner.getContext();
     List<StringChunk> chunks = results.getStringChunksList();
     InputStage.checkNotEmpty(context, chunks.size());
-    GraphProperties.Builder properties = InputStage.checkWeights(planner, results);
+    GraphProperties.Builder properties = InputStage.collectProperties(planner, results);
     long recordCount = chunks.stream().mapToLong(StringInputStage::countRecords).sum();
     PreparationState.Builder state =
         planner

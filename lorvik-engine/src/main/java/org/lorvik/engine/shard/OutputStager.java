@@ -73,6 +73,7 @@ final class OutputStager {
     List<String> names = ownFiles.stream().map(this::getFileName).toList();
     return OutputManifest.newBuilder()
         .addDirectories(StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
+        .putAllSummary(context.graph.getProperties().getInputSummaryMap())
         .putSummary("id_type", context.graph.getIdType().getName())
         .addAllTopValues(collectTopValues())
         .build();

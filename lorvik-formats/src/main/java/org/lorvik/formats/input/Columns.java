@@ -1,10 +1,12 @@
 package org.lorvik.formats.input;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.lorvik.formats.input.ColumnNames.Candidate;
+import org.lorvik.formats.input.InputReading.Selection;
 
 /**
  * The indexes of a table's source, target and weight columns, or {@link #NONE}. In a vertex file,
@@ -15,43 +17,61 @@ import java.util.stream.IntStream;
 record Columns(int source, int target, int weight, String weightProblem) {
   static final int NONE = -1;
 
-  private static final String ID_SUFFIX = "(node|vertex)?(id)?";
-  private static final Pattern SOURCE_NAME =
-      Pattern.compile("(source|src|from|origin|start)" + ID_SUFFIX + "|(node|vertex|id)1");
-  private static final Pattern TARGET_NAME =
-      Pattern.compile("(target|dst|dest|destination|to|end)" + ID_SUFFIX + "|(node|vertex|id)2");
   private static final Pattern WEIGHT_NAME =
       Pattern.compile("(edge)?weights?|w|cost|distance|length|value|count");
   private static final Pattern VERTEX_NAME = Pattern.compile("(node|vertex)(id)?|id");
   private static final Pattern PLAUSIBLE_ID =
       Pattern.compile("from|to|start|end|origin|destination|(node|vertex)[12]?|id[12]");
   private static final Pattern ID_NAME_PAIR =
-      Pattern.compile("(?i:u,v|i,j|(.+)1,\\1[2]|(.+[_ ])a,\\2b)|.+([_ ]id|Id|ID),.+([_ ]id|Id|ID)");
+      Pattern.compile(
+          "(?i:u,v|i,j|(.+)1,\\1[2]|(.+[_ ])a,\\2b)|.+([_ .]id|Id|ID),.+([_ .]id|Id|ID)");
+
+  /** Matches Neo4j's :START_ID(Person) and LDBC's Person.id, which name an id space. */
+  private static final Pattern ID_SPACE =
+      Pattern.compile(".*:(?:START|END)_ID\\((.+)\\)|(\\p{Lu}\\p{L}+)\\.id");
 
   /** Returns whether the fields are the customary names of the id columns. */
   static boolean hasKnownNames(List<String> fields, InputOptions options) {
     return options.isVertexFile()
         ? !findMatches(fields, VERTEX_NAME).isEmpty()
-        : !findMatches(fields, SOURCE_NAME).isEmpty()
-            && !findMatches(fields, TARGET_NAME).isEmpty();
+        : !ColumnNames.findPairs(fields).isEmpty();
+  }
+
+  /** Returns whether the names, such as source and target, are too unlikely as ids to be data. */
+  static boolean hasReservedNames(List<String> names, InputOptions options) {
+    return hasUnqualifiedNames(names, options) && !names.stream().allMatch(Columns::isPlausibleId);
+  }
+
+  /** Returns whether the id columns have customary names without a qualifier such as "user". */
+  static boolean hasUnqualifiedNames(List<String> names, InputOptions options) {
+    return options.isVertexFile()
+        ? hasKnownNames(names, options)
+        : ColumnNames.findPairs(names).stream().anyMatch(name -> name.qualifier().isEmpty());
   }
 
   /** Returns whether an option or a customary name selects {@code name} as ids or weights. */
   static boolean isSelectedName(String name, InputOptions options) {
-    return options.isVertexFile()
-        ? isSelectedName(name, options.getValue("source_column"), VERTEX_NAME)
-        : isSelectedName(name, options.getValue("source_column"), SOURCE_NAME)
-            || isSelectedName(name, options.getValue("target_column"), TARGET_NAME)
-            || isSelectedName(name, options.getValue("weight_column"), WEIGHT_NAME);
+    String normalized = ColumnNames.normalizeName(name);
+    if (options.isVertexFile()) {
+      return isSelectedName(
+          name, options.getValue("source_column"), VERTEX_NAME.matcher(normalized).matches());
+    }
+    List<Candidate> roles = ColumnNames.findCandidates(List.of(name), false, _ -> false);
+    return isSelectedName(
+            name, options.getValue("source_column"), !getIndexes(roles, true).isEmpty())
+        || isSelectedName(
+            name, options.getValue("target_column"), !getIndexes(roles, false).isEmpty())
+        || isSelectedName(
+            name, options.getValue("weight_column"), WEIGHT_NAME.matcher(normalized).matches());
   }
 
-  private static boolean isSelectedName(String name, String option, Pattern known) {
-    return option.isEmpty() ? known.matcher(normalizeName(name)).matches() : option.equals(name);
+  private static boolean isSelectedName(String name, String option, boolean isCustomary) {
+    return option.isEmpty() ? isCustomary : option.equals(name);
   }
 
   static boolean startsWithSourceAndTarget(List<String> names) {
-    return findMatches(names, SOURCE_NAME).contains(0)
-        && findMatches(names, TARGET_NAME).contains(1);
+    List<Candidate> candidates = ColumnNames.parseNames(names);
+    return getIndexes(candidates, true).contains(0) && getIndexes(candidates, false).contains(1);
   }
 
   /** Returns whether two names are customary above integers, although strings could be ids too. */
@@ -61,7 +81,7 @@ record Columns(int source, int target, int weight, String weightProblem) {
 
   /** Returns whether a customary column name is also an ordinary word or a numbered vertex. */
   static boolean isPlausibleId(String name) {
-    return PLAUSIBLE_ID.matcher(normalizeName(name)).matches();
+    return PLAUSIBLE_ID.matcher(ColumnNames.normalizeName(name)).matches();
   }
 
   static boolean isColumnName(String option) {
@@ -76,24 +96,65 @@ record Columns(int source, int target, int weight, String weightProblem) {
    */
   static Columns resolve(InputFile file, List<String> names, IntPredicate isNumeric) {
     if (file.options.isVertexFile()) {
-      int vertex = findColumn(file, names, "source_column", VERTEX_NAME);
+      int vertex = findColumn(file, names, "source_column", findMatches(names, VERTEX_NAME));
       if (vertex == NONE && names.size() > 1) {
         throw file.createError(
             "cannot tell which of " + names + " is the id; set the option vertex_column");
       }
       return new Columns(Math.max(0, vertex), NONE, NONE, "");
     }
-    int source = findColumn(file, names, "source_column", SOURCE_NAME);
-    int target = findColumn(file, names, "target_column", TARGET_NAME);
-    int weight = findColumn(file, names, "weight_column", WEIGHT_NAME);
-    boolean isPositional = names.size() <= 2 || (names.size() == 3 && weight == 2);
+    List<Integer> weights = findMatches(names, WEIGHT_NAME);
+    int weight =
+        findColumn(
+            file,
+            names,
+            "weight_column",
+            weights.size() > 1 ? findMatches(names, Pattern.compile("weight")) : weights);
+    boolean isPositional =
+        names.size() <= 2
+            || (names.size() == 3 && (weight == 2 || weights.contains(2)))
+            || IntStream.range(0, names.size())
+                .allMatch(index -> getIdSpace(names.get(index)).isEmpty() == (index > 1));
+    List<Candidate> candidates =
+        ColumnNames.findCandidates(names, isPositional, isNumeric).stream()
+            .filter(candidate -> candidate.index() != weight || candidate.qualifier().isEmpty())
+            .toList();
+    List<Integer> sources = getIndexes(candidates, true);
+    List<Integer> targets = getIndexes(candidates, false);
+    int source = findColumn(file, names, "source_column", sources);
+    int target = findColumn(file, names, "target_column", targets);
     source = source == NONE && isPositional ? (target == 0 ? 1 : 0) : source;
     target = target == NONE && isPositional ? (source == 1 ? 0 : 1) : target;
-    if (source == NONE || target == NONE || source == target) {
+    // One qualified name, as in "user,start_page", is too weak to reverse the column order.
+    boolean contradictsOrder =
+        source > target
+            && candidates.size() == 1
+            && !candidates.getFirst().qualifier().isEmpty()
+            && !file.options.hasIdColumnOption();
+    boolean takesWeightAsId =
+        !file.options.hasColumnOption() && names.size() == 2 && !findMatches(names, Pattern.compile("(edge)?weights?")).isEmpty();
+    if (source == NONE || target == NONE || source == target || contradictsOrder || takesWeightAsId) {
       throw file.createError(
-          "cannot tell which columns %sare the source and the target; set the options source_column and target_column, or skip_lines for a title"
-              .formatted(names.isEmpty() ? "" : "of " + names + " "));
+          "cannot tell which columns %sare the source and the target%s; set the options source_column and target_column"
+              .formatted(
+                  names.isEmpty() ? "" : "of " + names + " ",
+                  describeConflict(names, sources, "source")
+                      + describeConflict(names, targets, "target")));
     }
+    return selectWeight(file, names, isNumeric, new Columns(source, target, weight, ""));
+  }
+
+  private static String describeConflict(List<String> names, List<Integer> indexes, String role) {
+    return indexes.size() < 2
+        ? ""
+        : "; each of %s may be the %s".formatted(indexes.stream().map(names::get).toList(), role);
+  }
+
+  private static Columns selectWeight(
+      InputFile file, List<String> names, IntPredicate isNumeric, Columns named) {
+    int source = named.source;
+    int target = named.target;
+    int weight = named.weight;
     if (file.options.hasValue("weight_column")) {
       return new Columns(source, target, weight, "");
     }
@@ -103,7 +164,7 @@ record Columns(int source, int target, int weight, String weightProblem) {
         || weight == target
         || (weight != NONE
             && !isNumeric.test(weight)
-            && !normalizeName(names.get(weight)).contains("weight"))) {
+            && !ColumnNames.normalizeName(names.get(weight)).contains("weight"))) {
       weight = NONE;
     }
     for (int index = 0; weight == NONE && index < names.size(); index++) {
@@ -117,16 +178,60 @@ record Columns(int source, int target, int weight, String weightProblem) {
     return new Columns(source, target, weight, "");
   }
 
-  private static int findColumn(InputFile file, List<String> names, String option, Pattern known) {
+  /** Returns how these columns were selected from {@code names}. */
+  Selection getSelection(InputFile file, List<String> names) {
+    if (names.isEmpty()) {
+      return Selection.NO_HEADER;
+    }
+    InputOptions options = file.options;
+    if (!options.hasColumnNameOption()) {
+      Columns unnamed = resolve(file, List.of(), _ -> true);
+      int unnamedWeight = unnamed.weight < names.size() ? unnamed.weight : NONE;
+      if (source != unnamed.source || target != unnamed.target || weight != unnamedWeight) {
+        return Selection.REORDERED;
+      }
+    }
+    boolean usesNames =
+        options.hasIdColumnOption()
+            ? isColumnName(options.getValue("source_column"))
+                || isColumnName(options.getValue("target_column"))
+            : hasKnownNames(names, options) || !ColumnNames.parseNames(names).isEmpty();
+    return usesNames ? Selection.NAME : Selection.POSITION;
+  }
+
+  /** Returns whether {@code names} declare that sources and targets are numbered separately. */
+  boolean hasSeparateIdSpaces(List<String> names) {
+    if (target == NONE || Math.max(source, target) >= names.size()) {
+      return false;
+    }
+    String sourceSpace = getIdSpace(names.get(source));
+    String targetSpace = getIdSpace(names.get(target));
+    return !sourceSpace.isEmpty()
+        && !targetSpace.isEmpty()
+        && !sourceSpace.equals(targetSpace)
+        && ColumnNames.findPairs(List.of(sourceSpace, targetSpace)).isEmpty();
+  }
+
+  private static String getIdSpace(String name) {
+    Matcher matcher = ID_SPACE.matcher(name);
+    return matcher.matches() ? matcher.replaceFirst("$1$2") : "";
+  }
+
+  private static List<Integer> getIndexes(List<Candidate> candidates, boolean isSource) {
+    return candidates.stream()
+        .filter(candidate -> candidate.isSource() == isSource)
+        .map(Candidate::index)
+        .toList();
+  }
+
+  /** Returns the column that {@code option} selects, or else the only one of {@code matches}. */
+  private static int findColumn(
+      InputFile file, List<String> names, String option, List<Integer> matches) {
     String value = file.options.getValue(option);
     if (value.isEmpty()) {
-      List<Integer> matches = findMatches(names, known);
-      if (matches.size() > 1 && known.equals(WEIGHT_NAME)) {
-        matches = findMatches(names, Pattern.compile("weight"));
-      }
       return matches.size() == 1 ? matches.getFirst() : NONE;
     }
-    if (value.equals("none") && known.equals(WEIGHT_NAME)) {
+    if (value.equals("none") && option.equals("weight_column")) {
       return NONE;
     }
     int index = names.indexOf(value);
@@ -146,12 +251,8 @@ record Columns(int source, int target, int weight, String weightProblem) {
 
   private static List<Integer> findMatches(List<String> names, Pattern pattern) {
     return IntStream.range(0, names.size())
-        .filter(index -> pattern.matcher(normalizeName(names.get(index))).matches())
+        .filter(index -> pattern.matcher(ColumnNames.normalizeName(names.get(index))).matches())
         .boxed()
         .toList();
-  }
-
-  private static String normalizeName(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[-_:.\\h]", "");
   }
 }

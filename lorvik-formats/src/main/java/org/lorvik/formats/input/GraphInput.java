@@ -111,7 +111,7 @@ public final class GraphInput {
   /** Returns the options with which a vertex file's ids are read like those of {@code split}. */
   public static Map<String, String> getIdOptions(InputSplit split) {
     Map<String, String> options = InputOptions.decodeText(split.format()).values();
-    options.keySet().retainAll(List.of("id_type", "binary_ids"));
+    options.keySet().retainAll(List.of("id_type", "binary_ids", InputOptions.ID_TYPE_DETECTED));
     return options;
   }
 
@@ -142,15 +142,33 @@ public final class GraphInput {
     long endOffset =
         file.options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
     if (file.isParquet()) {
+      file.checkOptions("parquet");
       try (ParquetReader reader = new ParquetReader(file)) {
         reader.readRange(split.offset(), endOffset, output);
       }
     } else if (file.isBvGraph()) {
+      file.checkOptions("bvgraph");
       BvGraphReader.readFile(file, output);
+      output.reading =
+          InputReading.describeFixedFormat(
+              file, "bvgraph", InputReading.ADJACENCY_COLUMNS, "directed");
     } else {
       TextReader.readRange(file, split.offset(), endOffset, output);
     }
     return new SplitSummary(
-        output.invalidWeightMessage, output.declaredEdgeCount, output.edgeLineCount);
+        output.invalidWeightMessage,
+        output.declaredEdgeCount,
+        output.edgeLineCount,
+        output.reading);
+  }
+
+  /** Refuses the options of a vertex file if the input has none. */
+  public static void checkVertexOptions(Map<String, String> options, boolean hasVertexFile) {
+    for (String name : List.of("vertex_column", "vertex_header")) {
+      if (!hasVertexFile && options.containsKey(name)) {
+        throw new InvalidInputException(
+            "the option " + name + " does not apply without a vertex file; remove it");
+      }
+    }
   }
 }

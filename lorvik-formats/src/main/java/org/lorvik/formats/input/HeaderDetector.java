@@ -2,19 +2,20 @@ package org.lorvik.formats.input;
 
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Decides whether the first row of a text table is a header, and rejects an ambiguous one. */
 final class HeaderDetector {
-  static final Pattern NUMBER = Pattern.compile("[-+]?[.,]?\\d[\\d.,]*+([eE][-+]?\\d+)?");
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][-\\p{L}\\p{N}_ ()]*+");
   private static final Pattern UNDERLINE = Pattern.compile(":?-{3,}:?");
 
   private final InputFile file;
   private final InputOptions options;
   private final TextLayout layout;
+  private final long firstLineNumber;
 
-  HeaderDetector(InputFile file, TextLayout layout) {
+  HeaderDetector(InputFile file, TextLayout layout, long firstLineNumber) {
+    this.firstLineNumber = firstLineNumber;
     this.file = file;
     this.options = file.options;
     this.layout = layout;
@@ -26,13 +27,20 @@ final class HeaderDetector {
       return options.isTrue("header");
     }
     List<String> first = rows.getFirst();
-    if (Stream.of("source_column", "target_column", "weight_column")
-        .anyMatch(option -> Columns.isColumnName(options.getValue(option)))) {
+    if (options.hasColumnNameOption()) {
       return true;
     }
     List<List<String>> laterRows = rows.subList(1, rows.size());
-    if (Columns.hasKnownNames(first, options)) {
-      if (first.stream().anyMatch(NUMBER.asMatchPredicate())) {
+    boolean recursAsId =
+        laterRows.stream()
+            .filter(row -> !row.equals(first))
+            .flatMap(List::stream)
+            .anyMatch(
+                id -> !id.isEmpty() && (id.equals(first.getFirst()) || id.equals(first.getLast())));
+    boolean hasNumber = first.stream().anyMatch(TextSample::isNumber);
+    if (Columns.hasUnqualifiedNames(first, options)
+        || (Columns.hasKnownNames(first, options) && !recursAsId && !hasNumber)) {
+      if (hasNumber) {
         throw createHeaderError(first);
       }
       // A third name, such as "weight", makes the row an invalid edge unless options ignore it.
@@ -40,16 +48,69 @@ final class HeaderDetector {
           first.size() == (options.isVertexFile() ? 1 : 2) || ignoresOtherColumns();
       return true;
     }
-    if (!(areNames(first) || areDottedNames(first, laterRows))
-        || laterRows.stream()
-            .filter(row -> !row.equals(first))
-            .anyMatch(row -> row.contains(first.getFirst()) || row.contains(first.getLast()))) {
+    if (recursAsId) {
+      return false;
+    }
+    if (!areNames(first) && !areUnlikeIds(first, laterRows)) {
+      checkNumbersAboveText(first, laterRows);
       return false;
     }
     if (laterRows.isEmpty() || !laterRows.stream().allMatch(row -> isDataBelowNames(first, row))) {
       throw createHeaderError(first);
     }
     return true;
+  }
+
+  /** Rejects numbers above text ids, such as the column indexes that pandas writes as a header. */
+  private void checkNumbersAboveText(List<String> first, List<List<String>> laterRows) {
+    boolean areIndexes =
+        IntStream.range(0, first.size())
+            .allMatch(index -> first.get(index).equals(Integer.toString(index)));
+    int idCount = Math.min(2, first.size());
+    long textColumnCount =
+        IntStream.range(0, idCount)
+            .mapToObj(index -> TextSample.getValues(laterRows, index))
+            .filter(ids -> !ids.isEmpty() && ids.stream().allMatch(HeaderDetector::isText))
+            .count();
+    if (first.stream().allMatch(TextSample::isNumber)
+        && textColumnCount >= (areIndexes ? 1 : idCount)) {
+      throw createHeaderError(first);
+    }
+  }
+
+  private static boolean isText(String id) {
+    return !TextSample.isNumber(id) && !TextIds.isNullMarker(id);
+  }
+
+  /** Returns whether all fields can be names, and one differs in form from the ids below it. */
+  private static boolean areUnlikeIds(List<String> first, List<List<String>> laterRows) {
+    List<String> ids = laterRows.stream().flatMap(row -> row.stream().limit(2)).toList();
+    if (ids.isEmpty()
+        || !first.stream().allMatch(field -> field.isEmpty() || ColumnNames.isLabel(field))) {
+      return false;
+    }
+    return IntStream.range(0, first.size())
+            .mapToObj(index -> TextSample.getValues(laterRows, index))
+            .anyMatch(values -> !values.isEmpty() && values.stream().allMatch(TextSample::isNumber))
+        || first.stream().limit(2).anyMatch(field -> differsInPunctuation(field, ids));
+  }
+
+  /**
+   * Punctuation in every id, such as the dot of host names, defines the ids' form. Without any,
+   * {@code field} differs if it has punctuation that no id has.
+   */
+  private static boolean differsInPunctuation(String field, List<String> ids) {
+    int[] common =
+        getPunctuation(ids.getFirst())
+            .filter(mark -> ids.stream().allMatch(id -> id.indexOf(mark) >= 0))
+            .toArray();
+    return common.length > 0
+        ? IntStream.of(common).anyMatch(mark -> field.indexOf(mark) < 0)
+        : getPunctuation(field).anyMatch(mark -> ids.stream().allMatch(id -> id.indexOf(mark) < 0));
+  }
+
+  private static IntStream getPunctuation(String text) {
+    return text.codePoints().filter(character -> !Character.isLetterOrDigit(character)).distinct();
   }
 
   /** Rejects a {@code comment} above the {@code first} row that is a header and affects reading. */
@@ -69,7 +130,7 @@ final class HeaderDetector {
     if (options.isTrue("header") && !areNames(first)) {
       throw file.createError(
           "the header '%s' is a comment, and the row below it is data; remove the option %s"
-              .formatted(comment, options.isVertexFile() ? "vertex_header" : "header"));
+              .formatted(comment, options.getHeaderOptionName()));
     }
     if (!options.isVertexFile()
         && !options.hasValue("header")
@@ -102,15 +163,6 @@ final class HeaderDetector {
     }
   }
 
-  /** Distinguishes names such as {@code gene.a}, which R writes, from ids that are host names. */
-  private static boolean areDottedNames(List<String> first, List<List<String>> laterRows) {
-    return !laterRows.isEmpty()
-        && areNames(first.stream().map(field -> field.replace('.', '_')).toList())
-        && laterRows.stream()
-            .flatMap(row -> row.stream().limit(2))
-            .noneMatch(id -> id.contains("."));
-  }
-
   private static boolean areNames(List<String> fields) {
     return fields.stream().allMatch(field -> field.isEmpty() || NAME.matcher(field).matches());
   }
@@ -121,16 +173,23 @@ final class HeaderDetector {
   }
 
   /**
-   * Above string ids, customary names are a header only if the {@code ids} below are no words, or
-   * if a delimited table has names such as {@code source,target}, which are reserved for headers.
+   * Above string ids, customary names are a header only if they differ in form from the {@code
+   * ids}, or are no ordinary words and have no counterpart among the rows.
    */
-  void checkHeaderEvidence(List<String> ids) {
-    boolean differsFromIds = !ids.isEmpty() && ids.stream().noneMatch(NAME.asMatchPredicate());
-    boolean isReserved =
-        layout.delimiter != FieldScanner.WHITESPACE
-            && !layout.header.stream().allMatch(Columns::isPlausibleId);
-    if (!differsFromIds && !isReserved) {
-      throw createHeaderError(layout.header);
+  void checkHeaderEvidence(List<String> ids, List<List<String>> rows) {
+    List<String> names = layout.header;
+    boolean differsFromIds =
+        areNames(names)
+            ? !ids.isEmpty() && ids.stream().noneMatch(NAME.asMatchPredicate())
+            : areUnlikeIds(names, rows);
+    boolean isIdentifierPair =
+        names.stream().allMatch(name -> name.matches("\\w+") && !Columns.isPlausibleId(name))
+            && rows.stream()
+                .noneMatch(row -> !row.equals(names) && Columns.hasKnownNames(row, options));
+    // Between spaces, a third word, as in "from to likes", may be an edge's label.
+    List<String> idNames = layout.delimiter == FieldScanner.WHITESPACE ? names.subList(0, Math.min(2, names.size())) : names;
+    if (!differsFromIds && !isIdentifierPair && !Columns.hasReservedNames(idNames, options)) {
+      throw createHeaderError(names);
     }
   }
 
@@ -139,19 +198,18 @@ final class HeaderDetector {
    */
   private boolean isDataBelowNames(List<String> names, List<String> row) {
     return row.size() <= names.size()
-        && (row.stream().skip(2).anyMatch(NUMBER.asMatchPredicate())
+        && (row.stream().skip(2).anyMatch(TextSample::isNumber)
             || (!options.hasStringIds()
                 && (names.size() > 2 || Columns.areIdColumnNames(names))
-                && row.stream().limit(2).allMatch(NUMBER.asMatchPredicate())));
+                && row.stream().limit(2).allMatch(TextSample::isNumber)));
   }
 
   private InvalidInputException createHeaderError(List<String> first) {
     return file.createError(
-        "the first row %s may be a header, a title or data; set the option %s"
+        "the first row %s may be a header, a title or data; set the option %s to true if every file starts with column names, or to false if none does; for a title, %s"
             .formatted(
                 first.subList(0, Math.min(first.size(), 8)),
-                options.isVertexFile()
-                    ? "vertex_header to true or false"
-                    : "header to true or false, or skip_lines"));
+                options.getHeaderOptionName(),
+                options.describeSkipping(firstLineNumber)));
   }
 }

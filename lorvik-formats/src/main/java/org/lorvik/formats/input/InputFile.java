@@ -54,7 +54,23 @@ final class InputFile {
   boolean isAdjacency() {
     return options.hasValue("format")
         ? options.getValue("format").equals("adjacency")
-        : location.matches("(?i).*\\.adj(list)?(\\.(gz|zst|bz2|snappy|deflate))?");
+        : hasExtension("adj|adjlist");
+  }
+
+  /** Returns whether the extension, before that of any compression, matches {@code pattern}. */
+  boolean hasExtension(String pattern) {
+    return location.matches("(?i).*\\.(" + pattern + ")(\\.(gz|zst|bz2|snappy|deflate))?");
+  }
+
+  /** Refuses an option that would have no effect on this file, whose format is {@code format}. */
+  void checkOptions(String format) {
+    for (String name : InputOptions.listInapplicableOptions(format)) {
+      if (options.hasValue(name) && !options.getValue(name).equals("none")) {
+        throw createError(
+            "the option %s does not apply to the format %s; remove it"
+                .formatted(name.equals("header") ? options.getHeaderOptionName() : name, format));
+      }
+    }
   }
 
   boolean isSplittable() {

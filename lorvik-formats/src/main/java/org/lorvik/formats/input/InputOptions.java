@@ -5,13 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The options of one input, as docs/input-and-output.md lists them. An unset option is empty. */
 record InputOptions(Map<String, String> values) {
+  /** An internal option, which is true unless the user has set id_type. */
+  static final String ID_TYPE_DETECTED = "is_id_type_detected";
+
   private static final String BOOLEAN = "true|false";
   private static final String ANY_TEXT = ".+";
   private static final Map<String, String> VALUE_PATTERNS =
@@ -30,6 +35,7 @@ record InputOptions(Map<String, String> values) {
           Map.entry("encoding", "[A-Za-z0-9][-A-Za-z0-9_]*"),
           Map.entry("skip_lines", "[0-9]{1,9}"),
           Map.entry("comments", BOOLEAN),
+          Map.entry("trim", BOOLEAN),
           Map.entry("multiline", BOOLEAN),
           Map.entry("bipartite", "negate|merge"),
           Map.entry("undirected", BOOLEAN));
@@ -37,19 +43,30 @@ record InputOptions(Map<String, String> values) {
   /** Maps each option that applies to a vertex file to the name under which readers find it. */
   private static final Map<String, String> VERTEX_FILE_NAMES =
       Map.of(
-          "id_type", "id_type",
-          "binary_ids", "binary_ids",
-          "encoding", "encoding",
-          "comments", "comments",
-          "multiline", "multiline",
-          "vertex_column", "source_column",
-          "vertex_header", "header");
+          "id_type",
+          "id_type",
+          "binary_ids",
+          "binary_ids",
+          "encoding",
+          "encoding",
+          "comments",
+          "comments",
+          "trim",
+          "trim",
+          ID_TYPE_DETECTED,
+          ID_TYPE_DETECTED,
+          "multiline",
+          "multiline",
+          "vertex_column",
+          "source_column",
+          "vertex_header",
+          "header");
 
   static InputOptions create(Map<String, String> userValues, boolean isVertexFile) {
     Map<String, String> values = new HashMap<>();
     userValues.forEach(
         (name, value) -> {
-          String pattern = VALUE_PATTERNS.get(name);
+          String pattern = name.equals(ID_TYPE_DETECTED) ? BOOLEAN : VALUE_PATTERNS.get(name);
           if (pattern == null) {
             throw new InvalidInputException(
                 "unknown input option '%s'; the options are %s"
@@ -86,7 +103,9 @@ record InputOptions(Map<String, String> values) {
   }
 
   InputOptions withIdType(IdType idType) {
-    return withValue("id_type", idType.getName());
+    return withValue("id_type", idType.getName())
+        .withValue(
+            ID_TYPE_DETECTED, Boolean.toString(!hasValue("id_type") || isTrue(ID_TYPE_DETECTED)));
   }
 
   InputOptions withValue(String name, String value) {
@@ -129,5 +148,46 @@ record InputOptions(Map<String, String> values) {
 
   boolean hasColumnOption() {
     return hasIdColumnOption() || hasValue("weight_column");
+  }
+
+  boolean hasColumnNameOption() {
+    return Stream.of("source_column", "target_column", "weight_column")
+        .map(this::getValue)
+        .anyMatch(Columns::isColumnName);
+  }
+
+  /** Returns the name under which the user sets this file's option {@code header}. */
+  String getHeaderOptionName() {
+    return isVertexFile() ? "vertex_header" : "header";
+  }
+
+  /** Returns the advice that omits the first {@code lineCount} lines of this file. */
+  String describeSkipping(long lineCount) {
+    return isVertexFile()
+        ? "remove the lines above line " + (lineCount + 1)
+        : "set the option skip_lines=" + lineCount;
+  }
+
+  /** Omits the options that edge and vertex files share, since either file may need them. */
+  static List<String> listInapplicableOptions(String format) {
+    return switch (format) {
+      case "parquet" ->
+          List.of("header", "delimiter", "decimal_separator", "skip_lines", "bipartite");
+      case "bvgraph" ->
+          List.of(
+              "header",
+              "delimiter",
+              "decimal_separator",
+              "skip_lines",
+              "bipartite",
+              "source_column",
+              "target_column",
+              "weight_column");
+      case "adjacency" -> List.of("source_column", "target_column", "weight_column", "bipartite");
+      case "mtx", "konect" -> List.of("source_column", "target_column", "header", "delimiter");
+      case "dimacs" ->
+          List.of("source_column", "target_column", "header", "delimiter", "bipartite");
+      default -> List.of();
+    };
   }
 }

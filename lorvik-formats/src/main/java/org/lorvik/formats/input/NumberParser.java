@@ -101,6 +101,9 @@ final class NumberParser {
 
   private long convertOtherId(int start, int end) {
     String text = new String(lines.bytes, start, end - start, UTF_8);
+    if (TextIds.isNullMarker(text)) {
+      throw new InvalidValueException(TextIds.describeNull(text));
+    }
     if (!hasDecimalPoint && GROUPED_NUMBER.matcher(text).matches()) {
       throw new InvalidValueException(
           "id '%s' is not a plain integer, and its point may mark decimals or thousands; set the option decimal_separator=. or remove the thousands separators"
@@ -150,7 +153,9 @@ final class NumberParser {
                       text.contains(",")
                           ? "remove any thousands separators, and if the comma marks decimals, set"
                               + " the option decimal_separator=,"
-                          : "to ignore the column, set the option weight_column=none"));
+                          : "if the column holds ids, set the options source_column and"
+                                + " target_column; if it holds neither ids nor weights, set the"
+                                + " option weight_column=none"));
     };
   }
 

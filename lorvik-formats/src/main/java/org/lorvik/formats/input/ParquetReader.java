@@ -74,6 +74,8 @@ final class ParquetReader implements Closeable {
   void readRange(long startOffset, long endOffset, SplitOutput output) throws IOException {
     ParquetTable table = resolveTable();
     output.invalidWeightMessage = table.columns.weightProblem();
+    output.reading =
+        InputReading.describeTable(file, "parquet", table.names, table.columns, "directed");
     readBatches(
         table,
         RowGroupPredicate.byteRange(startOffset, endOffset),

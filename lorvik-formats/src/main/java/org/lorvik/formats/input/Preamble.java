@@ -61,6 +61,7 @@ final class Preamble {
         throw lines.createError("expected 'p sp VERTICES EDGES' or 'p edge VERTICES EDGES'");
       }
       new TableDetector(file, layout).detectTable();
+      applyBipartiteOption(layout.columns.hasSeparateIdSpaces(layout.header));
       return layout;
     }
     applyOptions();
@@ -69,12 +70,9 @@ final class Preamble {
 
   /** Applies the options to a format that has a preamble. */
   private void applyOptions() {
+    file.checkOptions(layout.format);
     if (file.options.hasStringIds()) {
       throw file.createError("this format has integer ids, but the input's id type is string");
-    }
-    if (file.options.hasIdColumnOption()) {
-      throw file.createError(
-          "this format has fixed columns; remove source_column and target_column");
     }
     if (file.options.hasValue("weight_column")) {
       int weight = Columns.resolve(file, List.of(), _ -> true).weight();
@@ -115,9 +113,8 @@ final class Preamble {
           case "skew-symmetric" -> -1;
           default -> 0;
         };
-    if (layout.declaredSourceCount != layout.declaredTargetCount) {
-      applyBipartiteOption();
-    }
+    layout.format = "mtx";
+    applyBipartiteOption(layout.declaredSourceCount != layout.declaredTargetCount);
   }
 
   private void parseKonect(String bannerLine) throws IOException {
@@ -131,9 +128,8 @@ final class Preamble {
     }
     layout.maxFieldCount = 4; // The fourth field is a timestamp.
     layout.reverseWeightFactor = banner.group(1).equals("sym") ? 1 : 0;
-    if (banner.group(1).equals("bip")) {
-      applyBipartiteOption();
-    }
+    layout.format = "konect";
+    applyBipartiteOption(banner.group(1).equals("bip"));
   }
 
   /** Returns false if the lines are not a DIMACS preamble. */
@@ -149,6 +145,7 @@ final class Preamble {
     }
     declareCounts(problem.group(2), problem.group(2), problem.group(3));
     boolean isDirected = problem.group(1).equals("sp");
+    layout.format = "dimacs";
     layout.edgeTag = isDirected ? 'a' : 'e';
     layout.reverseWeightFactor = isDirected ? 0 : 1;
     layout.columns = new Columns(1, 2, 3, "");
@@ -164,13 +161,26 @@ final class Preamble {
     layout.dataOffset = lines.getOffset();
   }
 
-  private void applyBipartiteOption() throws IOException {
-    if (!file.options.hasValue("bipartite")) {
-      throw lines.createError(
-          "the graph is bipartite, and both sides are numbered from 1; set the option"
-              + " bipartite=negate to negate the target ids, or bipartite=merge to keep them");
+  private void applyBipartiteOption(boolean isBipartite) {
+    boolean hasStringIds =
+        file.options.hasValue("id_type")
+            ? file.options.hasStringIds()
+            : layout.sampledIdType.equals(Optional.of(IdType.STRING));
+    if (isBipartite && !file.options.hasValue("bipartite")) {
+      throw file.createError(
+          "the graph is bipartite, so a source and a target with equal ids are two vertices; "
+              + (hasStringIds
+                  ? "give each side its own prefix if they share ids, and set the option"
+                        + " bipartite=merge"
+                  : "set the option bipartite=negate to negate the target ids, or bipartite=merge"
+                        + " if the sides share no ids"));
     }
     layout.negatesTargets = file.options.getValue("bipartite").equals("negate");
+    if (layout.negatesTargets && (hasStringIds || layout.reverseWeightFactor != 0)) {
+      throw file.createError(
+          "the option bipartite=negate does not apply to "
+              + (hasStringIds ? "string ids" : "a symmetric file"));
+    }
   }
 
   private @Nullable String readNonBlankLine() throws IOException {

@@ -11,6 +11,7 @@ final class SplitOutput {
   String invalidWeightMessage = "";
   long declaredEdgeCount = -1;
   long edgeLineCount;
+  @Nullable InputReading reading;
 
   SplitOutput(@Nullable EdgeSink sink, @Nullable StringEdgeSink stringSink) {
     this.sink = sink;

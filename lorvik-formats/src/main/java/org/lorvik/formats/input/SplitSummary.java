@@ -1,14 +1,20 @@
 package org.lorvik.formats.input;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Describes the weights and the declared size of one split.
  *
  * @param invalidWeightMessage empty, or the first negative, NaN or infinite weight and its position
  * @param declaredEdgeCount the edge lines that the whole file declares, or -1
  * @param edgeLineCount this split's edge lines, if the file declares a count
+ * @param reading how the file was read, or null if it has no rows
  */
 public record SplitSummary(
-    String invalidWeightMessage, long declaredEdgeCount, long edgeLineCount) {
+    String invalidWeightMessage,
+    long declaredEdgeCount,
+    long edgeLineCount,
+    @Nullable InputReading reading) {
   /** Throws unless the sum over a file's splits, {@code actualCount}, is as declared. */
   public static void checkEdgeCount(String location, long declaredCount, long actualCount) {
     if (actualCount != declaredCount) {

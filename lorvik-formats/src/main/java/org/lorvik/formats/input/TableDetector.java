@@ -1,18 +1,23 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.lorvik.formats.input.TextSample.Line;
 
 /** Detects the delimiter, header, columns and id type of a text table from its first rows. */
 final class TableDetector {
-  private static final int SAMPLE_ROW_COUNT = 64;
-  private static final int SAMPLE_FIELD_COUNT = 4096;
-  private static final long SAMPLE_CHARACTER_COUNT = 1 << 16;
+  private static final Pattern NETWORKX_LINE = Pattern.compile("[^{]+([ \t,;|])\\{('.*)?}\\s*");
+  private static final Pattern NUMERIC_ATTRIBUTE = Pattern.compile("'([^']+)': (-?\\d|np\\.)");
+
+  /** Matches a number whose comma cannot be a thousands separator. */
+  private static final Pattern DECIMAL_COMMA =
+      Pattern.compile("[-+]?+(?![1-9]\\d{0,2},\\d{3}$)\\d+,\\d+([eE][-+]?\\d+)?");
+
+  private static final Pattern PADDED_ID = Pattern.compile("[+0]\\d+");
   private static final Pattern NUMERIC_ID =
       Pattern.compile("[-+]?\\d++(\\.\\d++)?([eE][-+]?\\d+)?");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*+\"");
@@ -26,32 +31,44 @@ final class TableDetector {
   private final InputFile file;
   private final InputOptions options;
   private final TextLayout layout;
-  private final List<List<String>> rows = new ArrayList<>();
-  private long firstRowEndOffset;
+  private final TextSample sample;
+  private final List<List<String>> rows;
 
-  /** The last comment line above the first row. */
-  private @Nullable String lastComment;
-
-  TableDetector(InputFile file, TextLayout layout) {
+  TableDetector(InputFile file, TextLayout layout) throws IOException {
     this.file = file;
     this.options = file.options;
     this.layout = layout;
+    this.sample = new TextSample(file, layout.dataOffset);
+    this.rows = sample.rows;
   }
 
   void detectTable() throws IOException {
-    layout.delimiter = detectDelimiter(sampleLines());
-    sampleRows();
-    boolean isAdjacency = file.isAdjacency();
-    HeaderDetector headerDetector = new HeaderDetector(file, layout);
-    if (!isAdjacency && !rows.isEmpty() && lastComment != null) {
-      headerDetector.checkCommentedHeader(lastComment, rows.getFirst());
+    skipTitle();
+    layout.delimiter =
+        detectDelimiter(
+            sample.lines.stream()
+                .map(line -> QUOTED_TEXT.matcher(line.text().strip()).replaceAll("q"))
+                .toList());
+    detectFormat();
+    sample.readRows(layout);
+    layout.sampledIdType = Optional.empty();
+    if (rows.isEmpty() || sample.lines.isEmpty()) {
+      setFieldCounts();
+      return;
     }
-    if (!rows.isEmpty()
-        && (isAdjacency ? options.isTrue("header") : headerDetector.detectHeader(rows))) {
+    SizeLine.checkFirstRow(file, sample);
+    HeaderDetector headerDetector =
+        new HeaderDetector(file, layout, sample.lines.getFirst().number());
+    boolean hasFixedColumns = file.isAdjacency() || layout.hasAttributeDictionary;
+    if (!hasFixedColumns && sample.lastComment != null) {
+      headerDetector.checkCommentedHeader(sample.lastComment, rows.getFirst());
+    }
+    if (hasFixedColumns ? options.isTrue("header") : headerDetector.detectHeader(rows)) {
       layout.header = rows.removeFirst();
-      layout.dataOffset = firstRowEndOffset;
+      layout.dataOffset = sample.firstRowEndOffset;
+      sample.fieldStyles.removeFirst();
     }
-    if (!isAdjacency && !rows.isEmpty()) {
+    if (!hasFixedColumns && !rows.isEmpty()) {
       layout.columns = Columns.resolve(file, layout.header, this::isNumericColumn);
       headerDetector.checkHeaderWidth(rows);
       headerDetector.checkHeaderUnderline(rows.getFirst());
@@ -59,9 +76,92 @@ final class TableDetector {
     setFieldCounts();
     List<String> ids = getSampledIds();
     if (layout.mayHeaderBeData && options.hasStringIds()) {
-      headerDetector.checkHeaderEvidence(ids);
+      headerDetector.checkHeaderEvidence(ids, rows);
     }
-    layout.sampledIdType = rows.isEmpty() ? Optional.empty() : Optional.of(detectIdType(ids));
+    if (!rows.isEmpty()) {
+      layout.sampledIdType = Optional.of(detectIdType(ids));
+      detectSpellings();
+    }
+  }
+
+  private void skipTitle() {
+    List<Line> lines = sample.lines;
+    boolean hasExcelDelimiterLine =
+        !lines.isEmpty() && lines.getFirst().text().strip().matches("sep=.?");
+    int skippedCount = hasExcelDelimiterLine ? 1 : 0;
+    if (!file.isAdjacency()) {
+      skippedCount += TitleLines.countLines(file, lines.subList(skippedCount, lines.size()));
+    }
+    if (skippedCount > 0) {
+      lines.subList(0, skippedCount).clear();
+      layout.dataOffset = lines.isEmpty() ? Long.MAX_VALUE : lines.getFirst().offset();
+    }
+  }
+
+  private void detectFormat() {
+    Matcher networkx =
+        NETWORKX_LINE.matcher(sample.lines.isEmpty() ? "" : sample.lines.getFirst().text());
+    if (file.isAdjacency()) {
+      layout.format = "adjacency";
+    } else if (!options.isVertexFile() && !options.hasIdColumnOption() && networkx.matches()) {
+      layout.format = "networkx";
+      layout.hasAttributeDictionary = true;
+      layout.delimiter =
+          options.hasValue("delimiter") ? layout.delimiter : networkx.group(1).charAt(0);
+      layout.columns = new Columns(0, 1, Columns.NONE, findAttributeProblem());
+    } else {
+      layout.format =
+          switch (layout.delimiter) {
+            case FieldScanner.WHITESPACE -> options.isVertexFile() ? "text" : "edges";
+            case '\t' -> "tsv";
+            default -> "csv";
+          };
+    }
+    file.checkOptions(layout.format);
+  }
+
+  /** Returns the weight problem of NetworkX lines that lack the weight's key. */
+  private String findAttributeProblem() {
+    String key = AttributeDictionary.getWeightKey(options);
+    List<String> numericKeys =
+        sample.lines.stream()
+            .flatMap(line -> NUMERIC_ATTRIBUTE.matcher(line.text()).results())
+            .map(match -> match.group(1))
+            .distinct()
+            .toList();
+    return key.equals("none")
+            || numericKeys.contains(key)
+            || (numericKeys.isEmpty() && !options.hasValue("weight_column"))
+        ? ""
+        : "%s: the first rows have no attribute '%s'; set the option weight_column to one of %s or to none"
+            .formatted(file.location, key, numericKeys);
+  }
+
+  /** Records how the first rows write ids and weights, with which every later row must agree. */
+  private void detectSpellings() {
+    layout.fieldStyles = sample.fieldStyles.getFirst();
+    int firstDelimiter = sample.lines.getFirst().text().indexOf(layout.delimiter);
+    // Values of different lengths end at one position only if a writer has padded them.
+    layout.isAligned =
+        firstDelimiter >= 0
+            && rows.stream().map(row -> row.getFirst().length()).distinct().count() > 1
+            && sample.lines.stream()
+                .allMatch(line -> line.text().indexOf(layout.delimiter) == firstDelimiter);
+    layout.hasDecimalComma =
+        !options.hasValue("decimal_separator")
+            && (layout.delimiter == ';' || !layout.header.isEmpty())
+            && TextSample.getValues(rows, layout.columns.weight()).stream()
+                .anyMatch(DECIMAL_COMMA.asMatchPredicate());
+    for (int row = 0; row < rows.size(); row++) {
+      for (int column : new int[] {layout.columns.source(), layout.columns.target()}) {
+        if (column >= 0
+            && column < rows.get(row).size()
+            && sample.fieldStyles.get(row).get(column) == TextIds.QUOTED
+            && PADDED_ID.matcher(rows.get(row).get(column)).matches()) {
+          layout.paddedIdLength = rows.get(row).get(column).length();
+        }
+      }
+    }
   }
 
   private void setFieldCounts() {
@@ -84,9 +184,8 @@ final class TableDetector {
 
   private List<String> getSampledIds() {
     Columns columns = layout.columns;
-    return rows.stream()
-        .flatMap(row -> Stream.of(getField(row, columns.source()), getField(row, columns.target())))
-        .filter(id -> !id.isEmpty())
+    return Stream.of(columns.source(), columns.target())
+        .flatMap(index -> TextSample.getValues(rows, index).stream())
         .toList();
   }
 
@@ -99,37 +198,12 @@ final class TableDetector {
               .formatted(rows.getFirst().getFirst()));
     }
     long numericCount = ids.stream().filter(NUMERIC_ID.asMatchPredicate()).count();
-    return 2 * numericCount >= ids.size() ? IdType.INTEGER : IdType.STRING;
+    long nullCount = numericCount == 0 ? 0 : ids.stream().filter(TextIds::isNullMarker).count();
+    return 2 * numericCount >= ids.size() - nullCount ? IdType.INTEGER : IdType.STRING;
   }
 
-  /** Returns the first data lines without their quoted text. */
-  private List<String> sampleLines() throws IOException {
-    List<String> sample = new ArrayList<>();
-    long characterCount = 0;
-    try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
-      while (sample.size() < SAMPLE_ROW_COUNT && characterCount < SAMPLE_CHARACTER_COUNT) {
-        boolean isData = lines.getOffset() >= layout.dataOffset;
-        String line = lines.readLine();
-        if (line == null) {
-          break;
-        }
-        line = line.strip();
-        boolean isComment =
-            options.allowsComments() && (line.startsWith("#") || line.startsWith("%"));
-        if (isData && sample.isEmpty() && line.matches("sep=.?")) { // Excel's delimiter line.
-          layout.dataOffset = lines.getOffset();
-        } else if (isData && !line.isEmpty() && !isComment) {
-          sample.add(QUOTED_TEXT.matcher(line).replaceAll("q"));
-          characterCount += line.length();
-        } else if (isData && isComment && sample.isEmpty()) {
-          lastComment = line;
-        }
-      }
-    }
-    return sample;
-  }
-
-  private char detectDelimiter(List<String> sample) {
+  /** {@code lines} are without their quoted text. */
+  private char detectDelimiter(List<String> lines) {
     String delimiter = options.getValue("delimiter");
     String format = options.getValue("format");
     if (delimiter.equals("tab") || (delimiter.isEmpty() && format.equals("tsv"))) {
@@ -138,10 +212,10 @@ final class TableDetector {
     if (!delimiter.isEmpty()) {
       return delimiter.equals("whitespace") ? FieldScanner.WHITESPACE : delimiter.charAt(0);
     }
-    if (sample.isEmpty() || format.equals("edges") || format.equals("snap")) {
+    if (lines.isEmpty() || format.equals("edges") || format.equals("snap")) {
       return FieldScanner.WHITESPACE;
     }
-    String first = sample.getFirst();
+    String first = lines.getFirst();
     if (STARTS_WITH_IDS.matcher(first).lookingAt()
         && !(options.hasColumnOption() && first.contains("\t") && !first.contains(" "))) {
       if (!first.contains(" ") && !first.contains("\t\t")) {
@@ -150,12 +224,12 @@ final class TableDetector {
       return FieldScanner.WHITESPACE;
     }
     for (char candidate : new char[] {'\t', ';', ',', '|'}) {
-      long lineCount = sample.stream().filter(line -> line.indexOf(candidate) >= 0).count();
+      long lineCount = lines.stream().filter(line -> line.indexOf(candidate) >= 0).count();
       // A one-column vertex file may hold ids with punctuation, so its header must agree.
       boolean isInFirst = first.indexOf(candidate) >= 0;
-      if (2 * lineCount > sample.size()
+      if (2 * lineCount > lines.size()
           ? isInFirst || !options.isVertexFile()
-          : 2 * lineCount == sample.size() && isInFirst) {
+          : 2 * lineCount == lines.size() && isInFirst) {
         return candidate;
       }
     }
@@ -163,39 +237,8 @@ final class TableDetector {
     return options.isVertexFile() ? '\t' : FieldScanner.WHITESPACE;
   }
 
-  private void sampleRows() throws IOException {
-    try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
-      FieldScanner fields = new FieldScanner(lines, layout.delimiter, options, false);
-      while (rows.size() < SAMPLE_ROW_COUNT
-          && (rows.size() < 2 || lines.getOffset() < firstRowEndOffset + SAMPLE_CHARACTER_COUNT)
-          && lines.startLine()) {
-        List<String> row = new ArrayList<>();
-        if (lines.getOffset() >= layout.dataOffset) {
-          for (boolean isFirst = true; fields.findField(isFirst); isFirst = false) {
-            if (row.size() < SAMPLE_FIELD_COUNT) {
-              row.add(fields.getText());
-            }
-          }
-        }
-        lines.skipLine();
-        while (!row.isEmpty() && row.getLast().isEmpty()) {
-          row.removeLast();
-        }
-        if (!row.isEmpty()) {
-          firstRowEndOffset = rows.isEmpty() ? lines.getOffset() : firstRowEndOffset;
-          rows.add(row);
-        }
-      }
-    }
-  }
-
   private boolean isNumericColumn(int index) {
-    List<String> values =
-        rows.stream().map(row -> getField(row, index)).filter(field -> !field.isEmpty()).toList();
-    return values.isEmpty() || values.stream().anyMatch(HeaderDetector.NUMBER.asMatchPredicate());
-  }
-
-  private static String getField(List<String> row, int index) {
-    return index >= 0 && index < row.size() ? row.get(index) : "";
+    List<String> values = TextSample.getValues(rows, index);
+    return values.isEmpty() || values.stream().anyMatch(TextSample::isNumber);
   }
 }

@@ -1,6 +1,7 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Applies what a text file's preamble or header declares to its edges, and passes them on. */
 final class TextEdgeSink {
@@ -27,7 +28,9 @@ final class TextEdgeSink {
       checkDeclaredRange(source, layout.declaredSourceCount);
       checkDeclaredRange(target, layout.declaredTargetCount);
     }
-    output.getSink().addEdge(source, layout.negatesTargets ? -target : target, weight);
+    output
+        .getSink()
+        .addEdge(source, layout.negatesTargets ? negateTarget(source, target) : target, weight);
     if (layout.reverseWeightFactor != 0 && source != target) {
       boolean isNegated = layout.reverseWeightFactor < 0 && layout.columns.weight() != Columns.NONE;
       output
@@ -42,6 +45,35 @@ final class TextEdgeSink {
   void addEdge(StringId source, StringId target, double weight) throws IOException {
     checkNotHeader(source, target);
     output.getStringSink().addEdge(source, target, weight);
+  }
+
+  private long negateTarget(long source, long target) throws IOException {
+    if (source < 0 || target < 1) {
+      throw lines.createError(
+          "the option bipartite=negate requires sources from 0 and targets from 1, but the edge is %d to %d"
+              .formatted(source, target));
+    }
+    return -target;
+  }
+
+  /** Adds the other direction of an edge that its row marks as undirected. */
+  void addReverseEdge(long firstId, long secondId, double weight) {
+    long storedSecondId = layout.negatesTargets ? -secondId : secondId;
+    if (firstId != storedSecondId) {
+      output.getSink().addEdge(storedSecondId, firstId, weight);
+    }
+  }
+
+  void addReverseEdge(StringId firstId, StringId secondId, double weight) {
+    if (!Arrays.equals(
+        firstId.getBytes(),
+        firstId.getOffset(),
+        firstId.getOffset() + firstId.getLength(),
+        secondId.getBytes(),
+        secondId.getOffset(),
+        secondId.getOffset() + secondId.getLength())) {
+      output.getStringSink().addEdge(secondId, firstId, weight);
+    }
   }
 
   void applyDeclaredCounts(String location, boolean isWholeFile) {

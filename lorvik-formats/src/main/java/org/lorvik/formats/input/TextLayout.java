@@ -10,12 +10,27 @@ final class TextLayout {
   /** Lines that start before this offset are the preamble or the header. */
   long dataOffset;
 
+  String format = "edges";
   char delimiter = FieldScanner.WHITESPACE;
   Columns columns = new Columns(0, 1, 2, "");
   List<String> header = List.of();
 
   /** Whether the header was detected by its names alone, and is a valid row if ids are strings. */
   boolean mayHeaderBeData;
+
+  /** Whether each line ends in a Python dictionary, as NetworkX writes it. */
+  boolean hasAttributeDictionary;
+
+  boolean hasDecimalComma;
+
+  /** The {@link TextIds#getStyle} of each field of the first data row. */
+  List<Integer> fieldStyles = List.of();
+
+  /** Whether spaces pad the fields to a fixed width. */
+  boolean isAligned;
+
+  /** The length of the quoted ids with leading zeros in the first rows, or 0. */
+  int paddedIdLength;
 
   int minFieldCount = 2;
   int maxFieldCount = 3;
@@ -39,4 +54,25 @@ final class TextLayout {
 
   /** Empty if the file has no rows. */
   Optional<IdType> sampledIdType = Optional.of(IdType.INTEGER);
+
+  /** Returns the error for a row of {@code fieldCount} fields, with the options that can apply. */
+  String describeFieldCountError(int fieldCount, InputOptions options) {
+    boolean isShort = fieldCount < minFieldCount;
+    String cause =
+        "expected at %s %d fields, but found %d"
+            .formatted(
+                isShort ? "least" : "most", isShort ? minFieldCount : maxFieldCount, fieldCount);
+    if (!header.isEmpty() || !format.matches("edges|text|csv|tsv")) {
+      return cause;
+    }
+    if (options.isVertexFile()) {
+      return cause + "; if the line is not malformed, set the option vertex_column";
+    }
+    return cause
+        + "; if the line is not malformed, set "
+        + (isShort
+            ? "the option delimiter for another separator, skip_lines for a title"
+            : "the options source_column, target_column and weight_column for a table")
+        + ", or format=adjacency if each line is a vertex id followed by its out-neighbours";
+  }
 }

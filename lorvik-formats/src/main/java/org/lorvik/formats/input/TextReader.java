@@ -1,6 +1,7 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
+import java.util.List;
 
 /** Reads the lines of one split of any text format, as its {@link TextLayout} describes them. */
 final class TextReader {
@@ -11,6 +12,10 @@ final class TextReader {
   private final NumberParser numbers;
   private final SplitOutput output;
   private final TextEdgeSink edges;
+  private final TextIds sourceIds;
+  private final TextIds targetIds;
+  private final AttributeDictionary attributes;
+  private final DirectionColumn direction;
   private final boolean hasStringIds;
   private final StringId sourceId = new StringId();
   private final StringId targetId = new StringId();
@@ -23,7 +28,16 @@ final class TextReader {
     this.edges = new TextEdgeSink(layout, lines, output);
     this.hasStringIds = file.options.hasStringIds();
     this.fields = new FieldScanner(lines, layout.delimiter, file.options, hasStringIds);
-    this.numbers = new NumberParser(lines, file.options, layout.delimiter);
+    InputOptions options =
+        layout.hasDecimalComma ? file.options.withValue("decimal_separator", ",") : file.options;
+    this.numbers = new NumberParser(lines, options, layout.delimiter);
+    this.sourceIds = new TextIds(options, layout, lines, numbers, layout.columns.source());
+    this.targetIds = new TextIds(options, layout, lines, numbers, layout.columns.target());
+    this.attributes = new AttributeDictionary(lines, options);
+    // With the option undirected, the caller adds every reverse edge.
+    this.direction =
+        DirectionColumn.findColumn(
+            options.isTrue("undirected") ? List.of() : layout.header, layout.columns);
   }
 
   /** {@code endOffset} is {@link Long#MAX_VALUE} if the split is the whole file. */
@@ -36,10 +50,43 @@ final class TextReader {
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextReader reader = new TextReader(file, layout, lines, output);
       reader.readLines();
+      output.reading = layout.sampledIdType.isPresent() ? reader.describeReading() : null;
       if (startOffset == 0 && layout.declaredEdgeCount >= 0) {
         reader.edges.applyDeclaredCounts(file.location, endOffset == Long.MAX_VALUE);
       }
     }
+  }
+
+  private InputReading describeReading() {
+    String directionText =
+        layout.reverseWeightFactor == 0 ? "directed" : "undirected, as the file declares";
+    if (direction.index() != Columns.NONE) {
+      directionText =
+          "directed, unless column %d marks an edge as undirected".formatted(direction.index() + 1);
+    }
+    String weightName =
+        layout.hasAttributeDictionary
+            ? AttributeDictionary.getWeightKey(file.options)
+            : "the value after them, if any";
+    boolean lacksWeights =
+        !layout.hasAttributeDictionary
+            && (layout.columns.weight() == Columns.NONE
+                || layout.columns.weight() >= layout.maxFieldCount);
+    return switch (layout.format) {
+      case "adjacency" ->
+          InputReading.describeFixedFormat(
+              file, layout.format, InputReading.ADJACENCY_COLUMNS, directionText);
+      case "mtx", "konect", "dimacs", "networkx" ->
+          InputReading.describeFixedFormat(
+              file,
+              layout.format,
+              "source = first id, target = second id, weight = "
+                  + (lacksWeights ? "none" : weightName),
+              directionText);
+      default ->
+          InputReading.describeTable(
+              file, layout.format, layout.header, layout.columns, directionText);
+    };
   }
 
   private void readLines() throws IOException {
@@ -52,6 +99,7 @@ final class TextReader {
     boolean mayHavePlainLines =
         !hasStringIds
             && !isAdjacency
+            && layout.paddedIdLength == 0
             && columns.source() == firstColumn
             && columns.target() == firstColumn + 1
             && (columns.weight() == Columns.NONE || columns.weight() > columns.target());
@@ -129,7 +177,10 @@ final class TextReader {
     int weightStart = 0;
     int weightEnd = 0;
     int fieldCount = 0;
-    for (int column = 0; fields.findField(column == 0); column++) {
+    boolean isUndirected = false;
+    int directionColumn = direction.index();
+    int columnLimit = layout.hasAttributeDictionary ? 2 : Integer.MAX_VALUE;
+    for (int column = 0; column < columnLimit && fields.findField(column == 0); column++) {
       if (column == 0 && layout.edgeTag != 0 && !isEdgeTag()) {
         return;
       }
@@ -139,6 +190,8 @@ final class TextReader {
       } else if (column == columns.target()) {
         targetStart = fields.start;
         targetEnd = fields.end;
+      } else if (column == directionColumn) {
+        isUndirected = direction.isUndirected(lines.bytes, fields.start, fields.end);
       }
       if (column == columns.weight()) {
         weightStart = fields.start;
@@ -154,17 +207,29 @@ final class TextReader {
         || (columns.target() != Columns.NONE && targetStart == targetEnd)) {
       throw lines.createError("an id is empty");
     }
+    if (layout.hasAttributeDictionary) {
+      attributes.findWeight();
+      weightStart = attributes.weightStart;
+      weightEnd = attributes.weightEnd;
+    }
     if (columns.target() == Columns.NONE) {
       addVertex(sourceStart, sourceEnd);
     } else if (hasStringIds) {
-      setId(sourceId, sourceStart, sourceEnd);
-      setId(targetId, targetStart, targetEnd);
-      edges.addEdge(sourceId, targetId, readWeight(weightStart, weightEnd));
+      sourceIds.setString(sourceId, sourceStart, sourceEnd);
+      targetIds.setString(targetId, targetStart, targetEnd);
+      double weight = readWeight(weightStart, weightEnd);
+      edges.addEdge(sourceId, targetId, weight);
+      if (isUndirected) {
+        edges.addReverseEdge(sourceId, targetId, weight);
+      }
     } else {
-      edges.addEdge(
-          numbers.parseId(sourceStart, sourceEnd),
-          numbers.parseId(targetStart, targetEnd),
-          readWeight(weightStart, weightEnd));
+      long source = sourceIds.parseInteger(sourceStart, sourceEnd);
+      long target = targetIds.parseInteger(targetStart, targetEnd);
+      double weight = readWeight(weightStart, weightEnd);
+      edges.addEdge(source, target, weight);
+      if (isUndirected) {
+        edges.addReverseEdge(source, target, weight);
+      }
     }
   }
 
@@ -178,24 +243,8 @@ final class TextReader {
   }
 
   private void checkFieldCount(int fieldCount) throws IOException {
-    if (fieldCount < layout.minFieldCount) {
-      throw lines.createError(
-          "expected at least %d fields, but found %d; if the line is not malformed, set the option delimiter, skip_lines or format=adjacency"
-              .formatted(layout.minFieldCount, fieldCount));
-    }
-    if (fieldCount > layout.maxFieldCount) {
-      String options =
-          file.options.isVertexFile()
-              ? "vertex_column"
-              : "weight_column (a number or none), delimiter or format=adjacency";
-      throw lines.createError(
-          "expected at most %d fields, but found %d%s"
-              .formatted(
-                  layout.maxFieldCount,
-                  fieldCount,
-                  layout.header.isEmpty() && layout.declaredEdgeCount < 0
-                      ? "; if the line is not malformed, set the option " + options
-                      : ""));
+    if (fieldCount < layout.minFieldCount || fieldCount > layout.maxFieldCount) {
+      throw lines.createError(layout.describeFieldCountError(fieldCount, file.options));
     }
     if (fieldCount < layout.tabSeparatedFieldCount) {
       String line = lines.getLineText(lines.position).stripTrailing();
@@ -220,10 +269,10 @@ final class TextReader {
       } else if (!hasSource) {
         throw lines.createError("an id is empty");
       } else if (hasStringIds) {
-        setId(targetId, fields.start, fields.end);
+        targetIds.setString(targetId, fields.start, fields.end);
         output.getStringSink().addEdge(sourceId, targetId, 1);
       } else {
-        output.getSink().addEdge(source, numbers.parseId(fields.start, fields.end), 1);
+        output.getSink().addEdge(source, targetIds.parseInteger(fields.start, fields.end), 1);
       }
     }
   }
@@ -231,20 +280,13 @@ final class TextReader {
   /** Returns an integer id, or leaves a string id in {@code sourceId}. */
   private long addVertex(int start, int end) throws IOException {
     if (hasStringIds) {
-      setId(sourceId, start, end);
+      sourceIds.setString(sourceId, start, end);
       output.getStringSink().addVertex(sourceId);
       return 0;
     }
-    long id = numbers.parseId(start, end);
+    long id = sourceIds.parseInteger(start, end);
     output.getSink().addVertex(id);
     return id;
-  }
-
-  private void setId(StringId id, int start, int end) throws IOException {
-    String defect = id.setRange(lines.bytes, start, end);
-    if (!defect.isEmpty()) {
-      throw lines.createError(defect);
-    }
   }
 
   private double readWeight(int start, int end) throws IOException {

@@ -17,6 +17,7 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
 
   public final List<String> edges = new ArrayList<>();
   final Set<String> ids = new HashSet<>();
+  final InputReadings readings = new InputReadings();
   String invalidWeightMessage = "";
 
   public static RecordedGraph readBytes(byte[] content, String options, long splitBytes)
@@ -45,6 +46,9 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
           GraphInput.getIdType(split) == IdType.STRING
               ? GraphInput.readSplit(storage, split, (StringEdgeSink) graph)
               : GraphInput.readSplit(storage, split, (EdgeSink) graph);
+      if (summary.reading() != null) {
+        graph.readings.addReading(summary.reading());
+      }
       if (graph.invalidWeightMessage.isEmpty()) {
         graph.invalidWeightMessage = summary.invalidWeightMessage();
       }

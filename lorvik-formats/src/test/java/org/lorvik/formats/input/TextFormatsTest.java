@@ -61,6 +61,7 @@ class TextFormatsTest {
           from,to,weight/a,b,2 ! '' ! a>b:2.0
           from_id,to_id/a,b ! '' ! a>b
           source,destination/a,b ! '' ! a>b
+          source target/a b ! '' ! a>b
           a b/b c ! '' ! a>b b>c
           '#x,#y/#y,z' ! comments=false ! #x>#y #y>z
           007 7 ! id_type=string ! 007>7
@@ -136,7 +137,7 @@ class TextFormatsTest {
           from to/a b ! '' ! the first row [from, to] may be a header
           end,start/a,b ! '' ! set the option header
           node1~node2/node3~node4 ! '' ! set the option header
-          source target/a b ! '' ! set the option header
+          source target/a b/b source ! '' ! line 3: an id also occurs in the first row
           from to ! id_type=string ! set the option header
           from to likes/a b knows ! weight_column=none ! set the option header
           node/edge/face ! vertices ! set the option vertex_header

@@ -1,0 +1,126 @@
+package org.lorvik.formats.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Finds the columns whose names have a word for an edge's source or target, in any format. */
+final class ColumnNames {
+  private static final String SOURCE_WORDS =
+      "sources?|src|from|origin|start|sender|payer|caller|citing|follower|(?:node|vertex|id)1";
+  private static final String TARGET_WORDS =
+      "targets?|tgt|dst|destination|dest|to|end|receiver|recipient|payee|callee|cited|followe[ed]"
+          + "|(?:node|vertex|id)2";
+  private static final String ROLE = "(" + SOURCE_WORDS + "|" + TARGET_WORDS + ")";
+  private static final Pattern SOURCE_WORD = Pattern.compile(SOURCE_WORDS);
+  private static final Pattern UNQUALIFIED_NAME = Pattern.compile(ROLE + "(node|vertex)?(id)?");
+  private static final Pattern SEPARATE_ROLE = Pattern.compile("(.*? )??" + ROLE + "( .*)?");
+  private static final Pattern PREFIX_ROLE = Pattern.compile("()" + ROLE + "(.+)");
+  private static final Pattern ATTRIBUTE_WORD =
+      Pattern.compile(
+          "\\b(time|timestamp|ts|at|date|year|port|lat|latitude|lon|lng|longitude|type|count"
+              + "|degree|offset|pos|position|weight)\\b");
+  private static final Pattern ID_WORD = Pattern.compile("\\b(node|vertex|id)\\b| ");
+  private static final Pattern ANNOTATION =
+      Pattern.compile("(?i)(?<=id)\\(.*\\)$|:(int|long|float|double|string|boolean)$");
+  private static final Pattern WORD_BOUNDARY =
+      Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})");
+  private static final Pattern LABEL =
+      Pattern.compile("(?!.*(://|.@))(?=.*\\p{L})[^-+/.\\d].{0,99}");
+
+  /** A column named by a role word, such as "src", and a qualifier, such as "url" or "". */
+  record Candidate(int index, String roleWord, String qualifier, boolean isAttribute) {
+    boolean isSource() {
+      return SOURCE_WORD.matcher(roleWord).matches();
+    }
+
+    boolean isPairedWith(Candidate other) {
+      return isSource() != other.isSource() && qualifier.equals(other.qualifier);
+    }
+  }
+
+  private ColumnNames() {}
+
+  /** Returns whether {@code field} can name a column, unlike a number, URL or email address. */
+  static boolean isLabel(String field) {
+    return LABEL.matcher(field).matches();
+  }
+
+  /** Returns {@code name} in lower case, without punctuation and type annotation. */
+  static String normalizeName(String name) {
+    return separateWords(name).replace(" ", "");
+  }
+
+  private static String separateWords(String name) {
+    String words = WORD_BOUNDARY.matcher(ANNOTATION.matcher(name).replaceAll("")).replaceAll(" ");
+    return words.strip().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns each source or target name for which the other role has the same qualifier. */
+  static List<Candidate> findPairs(List<String> names) {
+    return retainPairs(parseNames(names));
+  }
+
+  /** Returns the possible id columns. Several of one role are conflicting evidence. */
+  static List<Candidate> findCandidates(
+      List<String> names, boolean allowsAttributes, IntPredicate isNumeric) {
+    List<Candidate> all = parseNames(names);
+    List<Candidate> candidates =
+        all.stream()
+            .filter(column -> allowsAttributes || !column.isAttribute)
+            .filter(column -> all.stream().noneMatch(id -> describesColumn(column, id, isNumeric)))
+            .toList();
+    List<Candidate> pairs = retainPairs(candidates);
+    long sourceCount = candidates.stream().filter(Candidate::isSource).count();
+    boolean hasUniqueRole = sourceCount == 1 || sourceCount == candidates.size() - 1;
+    return pairs.size() == 2 && hasUniqueRole ? pairs : candidates;
+  }
+
+  /** Returns whether {@code column} describes {@code id}, as source_name describes source. */
+  private static boolean describesColumn(Candidate column, Candidate id, IntPredicate isNumeric) {
+    return id.qualifier.isEmpty()
+        && !column.qualifier.isEmpty()
+        && id.roleWord.equals(column.roleWord)
+        && (!column.qualifier.matches("ur[il]") || isNumeric.test(id.index));
+  }
+
+  private static List<Candidate> retainPairs(List<Candidate> candidates) {
+    return candidates.stream()
+        .filter(candidate -> candidates.stream().anyMatch(candidate::isPairedWith))
+        .toList();
+  }
+
+  /** Returns the names with a role word. Without a separator, as in srcip, it needs a pair. */
+  static List<Candidate> parseNames(List<String> names) {
+    List<Candidate> candidates = matchNames(names, SEPARATE_ROLE);
+    return candidates.isEmpty() ? retainPairs(matchNames(names, PREFIX_ROLE)) : candidates;
+  }
+
+  private static List<Candidate> matchNames(List<String> names, Pattern pattern) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (int index = 0; index < names.size(); index++) {
+      if (!isLabel(names.get(index))) {
+        continue;
+      }
+      String words = separateWords(names.get(index));
+      Matcher unqualified = UNQUALIFIED_NAME.matcher(words.replace(" ", ""));
+      Matcher qualified = pattern.matcher(words);
+      if (unqualified.matches()) {
+        candidates.add(new Candidate(index, unqualified.group(1), "", false));
+      } else if (qualified.matches()) {
+        String otherWords =
+            words.substring(0, qualified.start(2)) + words.substring(qualified.end(2));
+        candidates.add(
+            new Candidate(
+                index,
+                qualified.group(2),
+                ID_WORD.matcher(otherWords).replaceAll(""),
+                ATTRIBUTE_WORD.matcher(otherWords).find()));
+      }
+    }
+    return candidates;
+  }
+}

@@ -1,0 +1,47 @@
+package org.lorvik.formats.input;
+
+import java.util.List;
+
+/**
+ * The column that marks single edges as undirected, such as Gephi's "Type".
+ *
+ * @param index the column's index, or {@link Columns#NONE}
+ * @param undirectedValues the lower-case values that mark an undirected edge
+ */
+record DirectionColumn(int index, List<String> undirectedValues) {
+  static DirectionColumn findColumn(List<String> names, Columns columns) {
+    DirectionColumn found = new DirectionColumn(Columns.NONE, List.of());
+    for (int index = 0; index < names.size() && columns.target() != Columns.NONE; index++) {
+      String name = ColumnNames.normalizeName(names.get(index));
+      List<String> values =
+          switch (name) {
+            case "type", "edgetype" -> List.of("undirected");
+            case "direction" -> List.of("undirected", "both", "bidirectional");
+            case "directed", "isdirected" -> List.of("undirected", "false", "f", "no", "0");
+            case "undirected", "isundirected" -> List.of("undirected", "true", "t", "yes", "1");
+            default -> List.of();
+          };
+      if (!values.isEmpty()
+          && index != columns.source()
+          && index != columns.target()
+          && (found.index == Columns.NONE || !name.endsWith("type"))) {
+        found = new DirectionColumn(index, values);
+      }
+    }
+    return found;
+  }
+
+  boolean isUndirected(byte[] bytes, int start, int end) {
+    for (int valueIndex = 0; valueIndex < undirectedValues.size(); valueIndex++) {
+      String value = undirectedValues.get(valueIndex);
+      boolean isEqual = value.length() == end - start;
+      for (int offset = 0; isEqual && offset < value.length(); offset++) {
+        isEqual = (bytes[start + offset] | 0x20) == value.charAt(offset);
+      }
+      if (isEqual) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

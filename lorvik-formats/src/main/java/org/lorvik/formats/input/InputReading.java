@@ -1,0 +1,86 @@
+package org.lorvik.formats.input;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How one file was read.
+ *
+ * @param summary the file's entries of the job's summary
+ */
+public record InputReading(String location, Selection selection, Map<String, String> summary) {
+  static final String ADJACENCY_COLUMNS = "a vertex and its out-neighbours, weight = none";
+  private static final int MAX_VALUE_LENGTH = 200;
+
+  /** How the columns were selected, which decides whether two files can be parts of one input. */
+  public enum Selection {
+    /** The format defines the columns. */
+    FIXED,
+    /** By position, in a file without a header. */
+    NO_HEADER,
+    /** By position, below a header whose names were not used. */
+    POSITION,
+    /** By name, with the same result as without the header. */
+    NAME,
+    /** By name, with another result than without the header. */
+    REORDERED
+  }
+
+  static InputReading describeFixedFormat(
+      InputFile file, String format, String columns, String direction) {
+    return create(file, Selection.FIXED, format, "none", columns, direction);
+  }
+
+  static InputReading describeTable(
+      InputFile file, String format, List<String> names, Columns columns, String direction) {
+    String description =
+        file.options.isVertexFile()
+            ? "id = " + describeColumn(names, columns.source())
+            : "source = %s, target = %s, weight = %s"
+                .formatted(
+                    describeColumn(names, columns.source()),
+                    describeColumn(names, columns.target()),
+                    describeColumn(names, columns.weight())
+                        + (names.isEmpty() && columns.weight() != Columns.NONE
+                            ? " if present"
+                            : ""));
+    String header = names.isEmpty() ? "none" : String.join(", ", names);
+    return create(file, columns.getSelection(file, names), format, header, description, direction);
+  }
+
+  private static InputReading create(
+      InputFile file,
+      Selection selection,
+      String format,
+      String header,
+      String columns,
+      String direction) {
+    String prefix = file.options.isVertexFile() ? "vertex_file_" : "input_";
+    Map<String, String> summary = new HashMap<>();
+    summary.put(prefix + "format", format);
+    summary.put(prefix + "header", truncateValue(header));
+    summary.put(prefix + "columns", columns);
+    if (!file.options.isVertexFile()) {
+      summary.put("input_direction", file.options.isTrue("undirected") ? "undirected" : direction);
+    }
+    return new InputReading(file.location, selection, summary);
+  }
+
+  private static String describeColumn(List<String> names, int index) {
+    if (index == Columns.NONE) {
+      return "none";
+    }
+    String position = "column " + (index + 1);
+    return index < names.size()
+        ? truncateValue(names.get(index)) + " (" + position + ")"
+        : position;
+  }
+
+  private static String truncateValue(String value) {
+    String text = value.replaceAll("\\p{Cc}", "?");
+    return text.codePointCount(0, text.length()) <= MAX_VALUE_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_VALUE_LENGTH)) + "...";
+  }
+}

@@ -1,0 +1,218 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** In the tables, " / " separates lines, " ++ " separates files, and "NAME=>" names a file. */
+class TextEvidenceTest {
+  private static RecordedGraph readFiles(String text, String options, long splitBytes)
+      throws IOException {
+    Storage storage = new InMemoryStorage();
+    String[] files = text.split(" \\+\\+ ", -1);
+    for (int index = 0; index < files.length; index++) {
+      String[] nameAndContent = files[index].split("=>", 2);
+      storage.writeFile(
+          "file:/in/" + (nameAndContent.length == 2 ? nameAndContent[0] : "part-" + index),
+          nameAndContent[nameAndContent.length - 1].replace(" / ", "\n").getBytes(UTF_8));
+    }
+    return RecordedGraph.readInput(storage, "file:/in", options, splitBytes);
+  }
+
+  private static void assertEdges(String text, String options, String expected) throws IOException {
+    for (long splitBytes : new long[] {7, 1 << 20}) {
+      assertThat(String.join(" ", readFiles(text, options, splitBytes).edges)).isEqualTo(expected);
+    }
+  }
+
+  private static void assertError(String text, String options, String expectedMessage) {
+    assertThatThrownBy(() -> readFiles(text, options, 1 << 20))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageStartingWith("file:/in/")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          target_user_id,source_user_id / 2,1 ! 1>2
+          to_account,from_account,value / 2,1,5 ! 1>2:5.0
+          targets,sources,weights / 2,1,5 ! 1>2:5.0
+          userTo,userFrom / b,a ! a>b
+          DSTIP,SRCIP / 10.0.0.2,10.0.0.1 ! 10.0.0.1>10.0.0.2
+          to_port,from_port / 2,1 ! 1>2
+          receiver,sender / b,a ! a>b
+          to_page_id,from_user_id / 2,1 ! 1>2
+          dst_ip,dst_port,src_ip,src_port / b,80,a,99 ! a>b
+          source,target,source_name,target_name / a,b,x,y ! a>b
+          src,dst,start_time,end_time / 1,2,8,9 ! 1>2
+          source,target,from_cache / a,b,yes ! a>b
+          :START_ID(Account),:END_ID(Account) / a1,a2 / a2,a3 ! a1>a2 a2>a3
+          :END_ID,:START_ID,weight:float,:TYPE / b,a,2,KNOWS ! a>b:2.0
+          ~from,~to / a,b ! a>b
+          ~id,~from,~to,~label / 10,1,2,link ! 1>2
+          Person.id|Person.id / 1|2 ! 1>2
+          Person.id|Person.id|creationDate / 1|2|2010-01-01 ! 1>2
+          Account #,Payee #,Cost ($) / a,b,2 ! a>b:2.0
+          my-site.org,b.org / c.org,d.org ! my-site.org>b.org c.org>d.org
+          src_a,dst_a / dst_a,x ! src_a>dst_a dst_a>x
+          a b / from to / b c ! a>b from>to b>c
+          Exported,2024-01-05 / source,target / ann,bob ! ann>bob
+          Friends 2024 / source target / ann bob ! ann>bob
+          Road network 2024 /  / source,target,weight / 1,2,0.5 ! 1>2:0.5
+          Links from A to B / "Q1 / ,, / target,source / 2,1 ! 1>2
+          source,target / a, b / b, c ! a>b b>c
+          source,target / red   ,blue / yellow,red ! red>blue yellow>red
+          "01234","12345" ! 1234>12345
+          source,target / NA,"\\N" ! NA>\\N
+          Source,Target,Type,Weight / ash,birch,Undirected,2 ! ash>birch:2.0 birch>ash:2.0
+          Source,Target,Type / 1,2,Directed / 2,3,undirected / 4,4,Undirected ! 1>2 2>3 3>2 4>4
+          src,dst,directed / a,b,FALSE / c,c,false / d,e,true ! a>b b>a c>c d>e
+          "from","to" / 99999,1e+05 / 100000,100001 ! 99999>100000 100000>100001
+          source;target;weight / 1;2;0,5 / 2;3;1,250 ! 1>2:0.5 2>3:1.25
+          1 2 {} / 2 3 {'weight': 0.5} ! 1>2 2>3:0.5
+          a b {'x': {'weight': 9}, 'y': "it's, }", 'weight': np.float64(2.0)} ! a>b:2.0
+          1,2,{'weight': 3, 'color': 'red'} ! 1>2:3.0
+          source,target / 1,2 ++ 3,4 ! 1>2 3>4
+          source,target / 1,2 ++ target,source / 4,3 ! 1>2 3>4
+          """)
+  void usesEvidenceForOneReading(String text, String expected) throws IOException {
+    assertEdges(text, "", expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          src_url,dst_url,source,target / a,b,html,_blank ! source_column and target_column ! source_column=src_url target_column=dst_url ! a>b
+          source_url,target_url,source,target / a,b,html,_top ! each of [source_url, source] ! source_column=1 target_column=2 ! a>b
+          user_id,start_page_id / 1,2 ! source_column ! source_column=1 target_column=2 ! 1>2
+          a.email,b.email / a@x.org,b@x.org ! option header ! header=true ! a@x.org>b@x.org
+          Account #,Payee # / a1,a2 ! option header ! header=true ! a1>a2
+          Account #,Payee # / 1,2 ! option header ! header=true ! 1>2
+          Parent/Owner,Child / ann,bob ! option header ! header=true ! ann>bob
+          0,1 / ann,bob / bob,cy ! option header ! header=true ! ann>bob bob>cy
+          0,1,2 / ann,bob,5 ! skip_lines=1 ! skip_lines=1 ! ann>bob:5.0
+          Our friends / source target / ann bob ! skip_lines=1 ! skip_lines=1 ! ann>bob
+          a,b / source,target / b,c ! header=false ! header=false ! a>b source>target b>c
+          target,source / 2,1 ++ 3,1 ! column options ! source_column=2 target_column=1 ! 1>2 1>3
+          3,1 ++ target,source / 2,1 ! column options ! source_column=2 target_column=1 ! 1>3 1>2
+          src,dst,year / 1,2,1999 ++ 3,4,2000 ! weight = none ! weight_column=none ! 1>2 3>4
+          :START_ID(Item)|:END_ID(Shelf) / 1|2 / 2|3 ! bipartite=negate ! bipartite=negate ! 1>-2 2>-3
+          Person.id|Post.id / 1|1 ! bipartite=negate ! bipartite=negate ! 1>-1
+          source,target / red ,blue / red,green ! trim=false ! trim=false ! red >blue red>green
+          source,target / a,b / c, b ! trim=true ! trim=true ! a>b c>b
+          "01234","5" / "1234","5" ! id_type=string ! id_type=string ! 01234>5 1234>5
+          "01234","55555" / 1234,55555 ! id_type=integer ! id_type=integer ! 1234>55555 1234>55555
+          cycle.mtx=>% c / 3 3 3 / 1 2 / 2 3 / 3 1 ! skip_lines=2 ! skip_lines=2 ! 1>2 2>3 3>1
+          real.mtx=>2 2 1 / 1 2 5 ! skip_lines=1 ! skip_lines=1 ! 1>2:5.0
+          3 2 / 1 2 5 / 2 3 6 ! skip_lines=1 ! skip_lines=1 ! 1>2:5.0 2>3:6.0
+          1;2;1,250 ! decimal_separator=, ! decimal_separator=, ! 1>2:1.25
+          """)
+  void refusesConflictWithAdviceThatGivesTheGraph(
+      String text, String advice, String options, String expected) throws IOException {
+    assertError(text, "", advice);
+    assertEdges(text, options, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '`',
+      emptyValue = "",
+      textBlock =
+          """
+          source\ttarget / di\t\\N ! `` ! missing value
+          target,weight / 2,5 ! `` ! cannot tell which columns
+          1,2 / 3,NULL ! `` ! missing value
+          "from","to","weight" / "a","b",1 / "c",NA,1 ! `` ! missing value
+          id / a / \\N ! vertices ! missing value
+          0 / ann / bob ! vertices ! vertex_header
+          "01" / "1" ! vertices ! leading zeros
+          star.graph=>5 4 / 2 3 4 5 / 1 / 1 / 1 / 1 ! `` ! METIS
+          star.graph=>5 4 / 2 3 4 5 / 1 / 1 / 1 / 1 ! format=adjacency ! METIS
+          5 4 / 2 3 4 5 / 1 / 1 / 1 / 1 ! `` ! METIS
+          a,b / 1,2 ++ 3,4 / 5,6 ! header=true ! differs from the header
+          u_id,v_id / 1,2 ++ v_id,u_id / 4,3 ! `` ! differs from the header
+          src,dst / 1,2 ++ dst,src / 2,1 ++ 3,1 ! `` ! has no header
+          src,dst / a,b ! bipartite=negate ! does not apply to string ids
+          0 0 ! bipartite=negate ! targets from 1
+          1 2 3 ! format=adjacency weight_column=3 ! weight_column does not apply
+          % sym unweighted / 1 2 ! bipartite=negate ! does not apply to a symmetric file
+          % asym unweighted / 1 2 ! header=true ! header does not apply
+          p sp 2 1 / a 1 2 3 ! delimiter=, ! delimiter does not apply
+          1 2 {} / 2 3 {'weight': 1 ! `` ! line 2: expected two ids and a dictionary
+          1 2 {} / 2 3 {"weight": 2} ! `` ! line 2: expected two ids and a dictionary
+          """)
+  void refusesInputAndNamesTheCause(String text, String options, String expectedMessage) {
+    assertError(text, options, expectedMessage);
+  }
+
+  @Property(tries = 200, seed = "3")
+  void findsColumnsInAnyOrder(@ForAll Random random) throws IOException {
+    String template = List.of("%s", "%s_user", "Account %s", "~%s", "%s.id").get(random.nextInt(5));
+    int role = random.nextInt(3);
+    Map<String, String> namesByValue =
+        Map.of(
+            "1",
+            template.formatted(List.of("source", "SRC", "From").get(role)),
+            "2",
+            template.formatted(List.of("target", "DST", "To").get(role)),
+            "3",
+            "weight",
+            "4",
+            "start_time");
+    List<String> values = new ArrayList<>(List.of("1", "2", "3", "4"));
+    Collections.shuffle(values, random);
+    String header = String.join(",", values.stream().map(namesByValue::get).toList());
+    assertEdges(header + " / " + String.join(",", values), "", "1>2:3.0");
+  }
+
+  @Test
+  void leavesReverseEdgesToCallerOfUndirectedInput() throws IOException {
+    assertEdges("Source,Target,Type / 1,2,Undirected", "undirected=true", "1>2");
+  }
+
+  @Test
+  void reportsOtherNumericAttributeAsWeightProblem() throws IOException {
+    assertThat(readFiles("1 2 {'km': 3}", "", 99).invalidWeightMessage).contains("[km]");
+    assertEdges("1 2 {'km': 3}", "weight_column=km", "1>2:3.0");
+  }
+
+  @Test
+  void summarizesHowFilesWereRead() throws IOException {
+    assertThat(readFiles("to,from,length / 2,1,5", "", 7).readings.createSummary())
+        .containsEntry("input_format", "csv")
+        .containsEntry("input_header", "to, from, length")
+        .containsEntry(
+            "input_columns",
+            "source = from (column 2), target = to (column 1), weight = length (column 3)")
+        .containsEntry("input_direction", "directed");
+    assertThat(readFiles("p edge 2 1 / e 1 2 ++ 1 2", "", 99).readings.createSummary())
+        .containsEntry("input_format", "dimacs; edges")
+        .containsEntry("input_direction", "directed; undirected, as the file declares");
+    RecordedGraph vertices = readFiles("Members 2024 / name,id / ann,7", "vertices", 7);
+    assertThat(vertices.ids).containsOnly("7");
+    assertThat(vertices.readings.createSummary())
+        .containsEntry("vertex_file_columns", "id = id (column 2)");
+  }
+}
