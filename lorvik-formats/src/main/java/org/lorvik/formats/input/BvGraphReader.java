@@ -46,7 +46,10 @@ final class BvGraphReader extends BVGraph {
     String location = getPropertiesLocation(file.location);
     if (file.storage.getStatus(location).isEmpty()) {
       throw file.createError(
-          "a BVGraph needs " + location + "; for lines of source and target, set the option format=edges; METIS graphs are not supported");
+          "a BVGraph needs "
+              + location
+              + "; for lines of source and target, set the option format=edges; METIS graphs are"
+              + " not supported");
     }
     Properties properties = new Properties();
     properties.load(new ByteArrayInputStream(file.storage.readFile(location)));

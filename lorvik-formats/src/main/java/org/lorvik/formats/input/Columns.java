@@ -132,8 +132,14 @@ record Columns(int source, int target, int weight, String weightProblem) {
             && !candidates.getFirst().qualifier().isEmpty()
             && !file.options.hasIdColumnOption();
     boolean takesWeightAsId =
-        !file.options.hasColumnOption() && names.size() == 2 && !findMatches(names, Pattern.compile("(edge)?weights?")).isEmpty();
-    if (source == NONE || target == NONE || source == target || contradictsOrder || takesWeightAsId) {
+        !file.options.hasColumnOption()
+            && names.size() == 2
+            && !findMatches(names, Pattern.compile("(edge)?weights?")).isEmpty();
+    if (source == NONE
+        || target == NONE
+        || source == target
+        || contradictsOrder
+        || takesWeightAsId) {
       throw file.createError(
           "cannot tell which columns %sare the source and the target%s; set the options source_column and target_column"
               .formatted(

@@ -187,7 +187,10 @@ final class HeaderDetector {
             && rows.stream()
                 .noneMatch(row -> !row.equals(names) && Columns.hasKnownNames(row, options));
     // Between spaces, a third word, as in "from to likes", may be an edge's label.
-    List<String> idNames = layout.delimiter == FieldScanner.WHITESPACE ? names.subList(0, Math.min(2, names.size())) : names;
+    List<String> idNames =
+        layout.delimiter == FieldScanner.WHITESPACE
+            ? names.subList(0, Math.min(2, names.size()))
+            : names;
     if (!differsFromIds && !isIdentifierPair && !Columns.hasReservedNames(idNames, options)) {
       throw createHeaderError(names);
     }

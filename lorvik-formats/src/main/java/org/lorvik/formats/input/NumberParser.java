@@ -154,8 +154,8 @@ final class NumberParser {
                           ? "remove any thousands separators, and if the comma marks decimals, set"
                               + " the option decimal_separator=,"
                           : "if the column holds ids, set the options source_column and"
-                                + " target_column; if it holds neither ids nor weights, set the"
-                                + " option weight_column=none"));
+                              + " target_column; if it holds neither ids nor weights, set the"
+                              + " option weight_column=none"));
     };
   }
 

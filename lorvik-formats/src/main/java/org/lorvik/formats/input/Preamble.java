@@ -171,9 +171,9 @@ final class Preamble {
           "the graph is bipartite, so a source and a target with equal ids are two vertices; "
               + (hasStringIds
                   ? "give each side its own prefix if they share ids, and set the option"
-                        + " bipartite=merge"
+                      + " bipartite=merge"
                   : "set the option bipartite=negate to negate the target ids, or bipartite=merge"
-                        + " if the sides share no ids"));
+                      + " if the sides share no ids"));
     }
     layout.negatesTargets = file.options.getValue("bipartite").equals("negate");
     if (layout.negatesTargets && (hasStringIds || layout.reverseWeightFactor != 0)) {

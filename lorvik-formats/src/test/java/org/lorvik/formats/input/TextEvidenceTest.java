@@ -142,7 +142,7 @@ class TextEvidenceTest {
       textBlock =
           """
           source\ttarget / di\t\\N ! `` ! missing value
-          target,weight / 2,5 ! `` ! cannot tell which columns
+          target,weight / 2,5 ! header=true ! cannot tell which columns
           1,2 / 3,NULL ! `` ! missing value
           "from","to","weight" / "a","b",1 / "c",NA,1 ! `` ! missing value
           id / a / \\N ! vertices ! missing value

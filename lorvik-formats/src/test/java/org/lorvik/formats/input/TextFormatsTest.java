@@ -63,6 +63,7 @@ class TextFormatsTest {
           source,destination/a,b ! '' ! a>b
           source target/a b ! '' ! a>b
           a b/b c ! '' ! a>b b>c
+          1;2;0,5 ! '' ! 1>2:0.5
           '#x,#y/#y,z' ! comments=false ! #x>#y #y>z
           007 7 ! id_type=string ! 007>7
           src,dst,note/1,2,"a/3,4,b"/5,6,c ! multiline=true ! 1>2 5>6
@@ -120,7 +121,7 @@ class TextFormatsTest {
           1;2;1.425 ! '' ! may mark decimals or thousands
           1 2 #NAME? ! '' ! weight '#NAME?' is not a number
           1,2/#NAME?,3 ! '' ! line 2: id '#NAME?'
-          1;2;0,5 ! '' ! decimal_separator
+          1;2;1,500 ! '' ! decimal_separator
           1;2;1.000 ! decimal_separator=, ! a weight contains '.'
           1,2,3/4,,6 ! '' ! line 2: an id is empty
           1~2~3/4~~6 ! '' ! line 2: the tabs may enclose an empty id
