@@ -106,14 +106,24 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
         spec.getSubmissionKey().isEmpty()
             ? Long.toHexString(scheduler.nextRandomLong())
             : spec.getSubmissionKey();
+    JobSpec submitted = spec.toBuilder().setSubmissionKey(key).build();
     LeaderContext context = getLeader().context;
     CompletableFuture<String> request = openRequest();
     context.proposeCommand(
-        Command.newBuilder().setSubmitJob(spec.toBuilder().setSubmissionKey(key)),
-        () ->
-            completeRequest(
-                request, Objects.requireNonNull(state.findSubmission(key)).getData().getId()));
+        Command.newBuilder().setSubmitJob(submitted), () -> answerSubmission(submitted, request));
     return request;
+  }
+
+  /** Runs after the command is applied, so the log's order decides between concurrent requests. */
+  private void answerSubmission(JobSpec submitted, CompletableFuture<String> request) {
+    var job = Objects.requireNonNull(state.findSubmission(submitted.getSubmissionKey())).getData();
+    if (job.getSpec().equals(submitted)) {
+      completeRequest(request, job.getId());
+    } else {
+      openRequests.remove(request);
+      request.completeExceptionally(
+          new SubmissionConflictException(job.getId(), job.getSpec(), submitted));
+    }
   }
 
   @Override

@@ -32,6 +32,7 @@ import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.coordinator.EventRange;
 import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.coordinator.SubmissionConflictException;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
@@ -140,7 +141,11 @@ final class ApiRoutes {
             .noneMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()))) {
       throw new HttpStatusException(HTTP_CONFLICT, conflict.get());
     }
-    return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
+    try {
+      return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
+    } catch (SubmissionConflictException exception) {
+      throw new HttpStatusException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
+    }
   }
 
   private JobStatus getJobStatus(String jobId, boolean includesPartitions)
