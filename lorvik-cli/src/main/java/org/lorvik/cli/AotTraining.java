@@ -34,7 +34,10 @@ public final class AotTraining {
       ClusterFiles.writeDocument(
           file,
           ClusterFiles.createCluster(
-              location + "/storage", List.of(new LoopbackPorts().createCoordinator("c0")), false));
+              location + "/storage",
+              List.of(new LoopbackPorts().createCoordinator("c0")),
+              false,
+              false));
       Files.writeString(directory.resolve("edges"), "1 2\n2 3\n3 1\n3 4\n");
       WorkerResources.computeShare(1, directory);
       ProcessIdentity.findProcess(new ProcessBuilder("true").start().pid());

@@ -58,11 +58,20 @@ final class ClusterInitCommand implements Callable<Integer> {
           "The first of a coordinator's 3 ports: HTTP, workers, Raft. Default: ${DEFAULT-VALUE}.")
   private int basePort = 7400;
 
-  @Option(names = "--tls", description = ClusterCommands.TLS_HELP)
-  private boolean usesTls;
+  @Option(names = "--tls", description = "Encrypt every connection. This is the default.")
+  private boolean requiresFullTls;
+
+  @Option(
+      names = "--plain-frames",
+      description =
+          "Do not encrypt the data between workers, which saves CPU time. Use it only if nobody can"
+              + " alter their traffic.")
+  private boolean usesPlainFrames;
 
   @Override
   public Integer call() throws IOException {
+    checkUsage(
+        !(requiresFullTls && usesPlainFrames), "--tls and --plain-frames exclude each other");
     checkUsage(
         Set.of(1, 3, 5).contains(hosts.size()),
         "--hosts must name 1, 3 or 5 hosts, but is " + hosts);
@@ -81,7 +90,9 @@ final class ClusterInitCommand implements Callable<Integer> {
     if (Files.exists(file)) {
       throw new LorvikException(file + " exists; replacing it would discard its secret");
     }
-    ClusterFiles.writeDocument(file, ClusterFiles.createCluster(storage, coordinators, usesTls));
+    ClusterFiles.writeDocument(
+        file,
+        ClusterFiles.createCluster(storage, coordinators, /* usesTls= */ true, usesPlainFrames));
     System.err.println("Wrote " + file);
     return 0;
   }

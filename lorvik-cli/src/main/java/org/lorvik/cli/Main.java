@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.protocol.ProductVersion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -52,8 +53,7 @@ public final class Main {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"lorvik " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"lorvik " + ProductVersion.CURRENT};
     }
   }
 

@@ -82,23 +82,25 @@ final class StatusText {
 
   static String formatCluster(ClusterStatus cluster) {
     List<List<Object>> coordinatorRows = new ArrayList<>();
-    coordinatorRows.add(List.of("COORDINATOR", "PID", "STATE"));
+    coordinatorRows.add(List.of("COORDINATOR", "PID", "STATE", "VERSION"));
     for (ClusterStatus.Coordinator member : cluster.coordinators()) {
       coordinatorRows.add(
           List.of(
               member.id(),
               Objects.toString(member.pid(), "-"),
-              member.alive() ? member.role() : "dead"));
+              member.alive() ? member.role() : "dead",
+              Objects.toString(member.version(), "-")));
     }
     List<List<Object>> workerRows = new ArrayList<>();
     workerRows.add(
-        List.of("WORKER", "PID", "STATE", "HOST", "THREADS", "MEMORY", "LOG", "PARTITIONS"));
+        List.of(
+            "WORKER", "PID", "STATE", "HOST", "THREADS", "MEMORY", "LOG", "PARTITIONS", "VERSION"));
     for (ClusterStatus.Worker worker : cluster.workers()) {
       workerRows.add(
           List.of(
               worker.id(),
               worker.pid(),
-              !worker.alive() ? "dead" : worker.draining() ? "draining" : "alive",
+              formatWorkerState(worker),
               worker.host(),
               worker.threadCount(),
               (worker.metrics().getOrDefault("native_memory_bytes", 0L) >> 20)
@@ -106,9 +108,25 @@ final class StatusText {
                   + (worker.memoryBytes() >> 20)
                   + " MiB",
               (worker.metrics().getOrDefault("log_bytes", 0L) >> 20) + " MiB",
-              worker.partitions().size()));
+              worker.partitions().size(),
+              Objects.toString(worker.version(), "-")));
     }
-    return formatTable(coordinatorRows) + "\n\n" + formatTable(workerRows);
+    return formatTable(coordinatorRows)
+        + "\n\n"
+        + formatTable(workerRows)
+        + cluster.workers().stream()
+            .map(ClusterStatus.Worker::refusal)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .map(cause -> "\n\nRefused: " + cause)
+            .orElse("");
+  }
+
+  private static String formatWorkerState(ClusterStatus.Worker worker) {
+    if (worker.alive()) {
+      return worker.draining() ? "draining" : "alive";
+    }
+    return worker.refusal() == null ? "dead" : "refused";
   }
 
   static String formatEvent(JobEvent event) {

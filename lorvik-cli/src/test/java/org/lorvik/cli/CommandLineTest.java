@@ -131,6 +131,8 @@ final class CommandLineTest {
     assertThat(cluster.coordinators())
         .extracting(ClusterFile.Coordinator::httpPort)
         .containsExactly(7400, 7400, 7403);
+    assertThat(cluster.tls()).isTrue();
+    assertThat(cluster.plainFrames()).isFalse();
     assertThat(Files.getPosixFilePermissions(file))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(executeCommand(arguments)).isEqualTo(1);

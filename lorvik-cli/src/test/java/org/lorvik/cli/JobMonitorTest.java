@@ -45,7 +45,8 @@ final class JobMonitorTest {
       var coordinator = new ClusterFile.Coordinator("c0", "127.0.0.1", port, port, port);
       var client =
           new LorvikClient(
-              ClusterFiles.createCluster("file:/s", List.of(coordinator), false), Duration.ZERO);
+              ClusterFiles.createCluster("file:/s", List.of(coordinator), false, false),
+              Duration.ZERO);
       assertThat(JobMonitor.followJob(client, "job", event -> {}).state())
           .isEqualTo(JobState.COMPLETED);
     } finally {

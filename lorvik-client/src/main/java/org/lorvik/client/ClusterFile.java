@@ -14,10 +14,16 @@ import org.lorvik.client.tls.HttpTls;
  * A cluster's addresses and credentials, stored as JSON.
  *
  * @param storage the location of the cluster's durable storage
- * @param tls whether every connection is encrypted
+ * @param tls whether connections are encrypted
+ * @param plainFrames exempts the connections between workers from {@code tls}
  */
 public record ClusterFile(
-    int formatVersion, String secret, String storage, List<Coordinator> coordinators, boolean tls) {
+    int formatVersion,
+    String secret,
+    String storage,
+    List<Coordinator> coordinators,
+    boolean tls,
+    boolean plainFrames) {
   public static final int FORMAT_VERSION = 1;
   public static final int MAX_PORT = 65_535;
 
@@ -49,6 +55,16 @@ public record ClusterFile(
     if (Objects.requireNonNull(secret, "secret is missing").isBlank() || coordinators.isEmpty()) {
       throw new IllegalArgumentException("secret and coordinators must not be empty");
     }
+  }
+
+  /** Creates a cluster file in which {@code tls} applies to every connection. */
+  public ClusterFile(
+      int formatVersion,
+      String secret,
+      String storage,
+      List<Coordinator> coordinators,
+      boolean tls) {
+    this(formatVersion, secret, storage, coordinators, tls, false);
   }
 
   /** Reads a cluster file, or the one inside a cluster directory. */

@@ -6,10 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The processes of a cluster as the leader sees them, at its Unix time {@code timeMs}. */
 public record ClusterStatus(List<Coordinator> coordinators, List<Worker> workers, long timeMs) {
-  /** {@code role} is {@code leader} or {@code follower}. {@code pid} is null if it is unknown. */
-  public record Coordinator(String id, @Nullable Long pid, String role, boolean alive) {}
+  /**
+   * {@code role} is {@code leader} or {@code follower}. {@code pid} and {@code version} are null if
+   * they are unknown.
+   */
+  public record Coordinator(
+      String id, @Nullable Long pid, String role, boolean alive, @Nullable String version) {}
 
-  /** A live worker, or the last incarnation of a lost one. */
+  /**
+   * A live worker, the last incarnation of a lost one, or one that the leader refuses with the
+   * cause {@code refusal}. A 0.1.0 leader reports no {@code version}.
+   */
   public record Worker(
       String id,
       long pid,
@@ -21,5 +28,7 @@ public record ClusterStatus(List<Coordinator> coordinators, List<Worker> workers
       int threadCount,
       long memoryBytes,
       Map<String, Long> metrics,
-      List<Integer> partitions) {}
+      List<Integer> partitions,
+      @Nullable String version,
+      @Nullable String refusal) {}
 }

@@ -23,7 +23,7 @@ public final class ClusterFiles {
 
   /** Returns a cluster file with a new random secret. */
   public static ClusterFile createCluster(
-      String storage, List<Coordinator> coordinators, boolean usesTls) {
+      String storage, List<Coordinator> coordinators, boolean usesTls, boolean usesPlainFrames) {
     byte[] secret = new byte[32];
     new SecureRandom().nextBytes(secret);
     return new ClusterFile(
@@ -31,7 +31,8 @@ public final class ClusterFiles {
         HexFormat.of().formatHex(secret),
         storage,
         coordinators,
-        usesTls);
+        usesTls,
+        usesPlainFrames);
   }
 
   /** Replaces {@code file} atomically and durably with {@code document} as JSON, in mode 600. */

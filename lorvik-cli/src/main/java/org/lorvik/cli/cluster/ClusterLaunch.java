@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.lorvik.client.ClusterFile;
@@ -18,6 +19,7 @@ import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.ClusterAddresses;
 import org.lorvik.engine.process.WorkerOptions;
+import org.lorvik.engine.protocol.ProductVersion;
 
 /**
  * One attempt to start processes and see them registered. Closing it before {@link #startWorkers}
@@ -80,13 +82,18 @@ final class ClusterLaunch implements AutoCloseable {
               pendingPids.remove(id);
             }
           });
+      ClusterStatus status = null;
       try {
-        if (removeRegistered(pendingPids, client.getClusterStatus())) {
-          progressNanos = System.nanoTime();
-        }
+        status = client.getClusterStatus();
         lastFailure = "";
       } catch (LorvikException exception) {
         lastFailure = exception.getMessage() + "; ";
+      }
+      if (status != null) {
+        checkLeaderVersion(status);
+        if (removeRegistered(pendingPids, status)) {
+          progressNanos = System.nanoTime();
+        }
       }
       if (!pendingPids.isEmpty()
           && System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
@@ -103,6 +110,21 @@ final class ClusterLaunch implements AutoCloseable {
     if (!isComplete) {
       startedProcesses.values().forEach(Process::destroyForcibly);
       startedProcesses.values().forEach(process -> process.onExit().join());
+    }
+  }
+
+  Map<String, Process> getStartedProcesses() {
+    return startedProcesses;
+  }
+
+  private static void checkLeaderVersion(ClusterStatus status) {
+    for (ClusterStatus.Coordinator member : status.coordinators()) {
+      String version = ProductVersion.resolveVersion(Objects.toString(member.version(), ""));
+      if (member.role().equals("leader") && !version.equals(ProductVersion.CURRENT)) {
+        throw new LorvikException(
+            "the cluster runs version %s, but this command has version %s; run 'cluster stop' first"
+                .formatted(version, ProductVersion.CURRENT));
+      }
     }
   }
 

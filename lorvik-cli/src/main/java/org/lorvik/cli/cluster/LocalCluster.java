@@ -35,15 +35,15 @@ public final class LocalCluster {
         : coreCount % 2 == 0 ? 2 : coreCount % 3 == 0 ? 3 : 1;
   }
 
-  /** Starts the processes that are not running, and returns when all are ready. */
-  public void startCluster(ClusterSettings requested) throws IOException, InterruptedException {
+  /** Starts the processes that are not running, and returns them by id when all are ready. */
+  public Map<String, Process> startCluster(ClusterSettings requested)
+      throws IOException, InterruptedException {
     try (var _ = directory.acquireLock()) {
       ClusterSettings settings = updateSettings(requested);
       for (int attempt = 1; ; attempt++) {
         ClusterFile cluster = assignPorts(settings);
         try {
-          launchMissingProcesses(cluster, settings);
-          return;
+          return launchMissingProcesses(cluster, settings);
         } catch (LorvikException exception) {
           // Another process may have bound a port between its choice and the coordinator's bind.
           if (attempt == MAX_PORT_ATTEMPT_COUNT || !hasPortConflict(cluster)) {
@@ -156,7 +156,12 @@ public final class LocalCluster {
           old.coordinators().stream().map(ports::replaceTakenPorts).toList();
       cluster =
           new ClusterFile(
-              old.formatVersion(), old.secret(), old.storage(), coordinators, old.tls());
+              old.formatVersion(),
+              old.secret(),
+              old.storage(),
+              coordinators,
+              old.tls(),
+              old.plainFrames());
     } else {
       cluster =
           ClusterFiles.createCluster(
@@ -164,7 +169,8 @@ public final class LocalCluster {
               IntStream.range(0, settings.coordinatorCount())
                   .mapToObj(index -> ports.createCoordinator("c" + index))
                   .toList(),
-              settings.usesTls());
+              settings.usesTls(),
+              /* usesPlainFrames= */ false);
     }
     ClusterFiles.writeDocument(directory.getClusterFile(), cluster);
     return cluster;
@@ -178,7 +184,7 @@ public final class LocalCluster {
                 !liveIds.contains(coordinator.id()) && !LoopbackPorts.hasFreePorts(coordinator));
   }
 
-  private void launchMissingProcesses(ClusterFile cluster, ClusterSettings settings)
+  private Map<String, Process> launchMissingProcesses(ClusterFile cluster, ClusterSettings settings)
       throws IOException, InterruptedException {
     Map<String, ProcessIdentity> liveProcesses = directory.findLiveProcesses();
     Map<String, ProcessIdentity> liveWorkers = new TreeMap<>(liveProcesses);
@@ -196,6 +202,7 @@ public final class LocalCluster {
         }
       }
       launch.startWorkers(missingWorkerIds, liveWorkers);
+      return launch.getStartedProcesses();
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.lorvik.engine.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -9,12 +11,16 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.transport.RpcClient;
 import org.lorvik.engine.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Polls the other members for their pid and role, on connections that carry no log entries. */
+/**
+ * Polls the other members for their pid, role and version, on connections that carry no log
+ * entries.
+ */
 final class MemberMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberMonitor.class);
   private static final long POLL_INTERVAL_MILLIS = 200;
@@ -35,7 +41,7 @@ final class MemberMonitor {
   void startPolling(
       Map<String, InetSocketAddress> addressesById, Transport transport, Executor executor) {
     for (String memberId : addressesById.keySet()) {
-      statusesById.put(memberId, new MemberStatus(memberId, 0, false, false));
+      statusesById.put(memberId, new MemberStatus(memberId, 0, false, false, ""));
       if (!memberId.equals(localId)) {
         RpcClient client = new RpcClient(transport, addressesById.get(memberId));
         executor.execute(() -> pollMember(memberId, client));
@@ -55,24 +61,32 @@ final class MemberMonitor {
                         status.id(),
                         status.pid(),
                         status.isLeader() && !local.isLeader(),
-                        status.isAlive()))
+                        status.isAlive(),
+                        status.version()))
         .toList();
   }
 
   byte[] encodeLocalStatus() {
     MemberStatus status = getLocalStatus();
-    return ByteBuffer.allocate(Long.BYTES + 1)
+    byte[] version = status.version().getBytes(UTF_8);
+    return ByteBuffer.allocate(Long.BYTES + 1 + version.length)
         .putLong(status.pid())
         .put((byte) (status.isLeader() ? 1 : 0))
+        .put(version)
         .array();
   }
 
   private MemberStatus getLocalStatus() {
-    return new MemberStatus(localId, ProcessHandle.current().pid(), isLeader.getAsBoolean(), true);
+    return new MemberStatus(
+        localId,
+        ProcessHandle.current().pid(),
+        isLeader.getAsBoolean(),
+        true,
+        ProductVersion.CURRENT);
   }
 
   private void pollMember(String memberId, RpcClient client) {
-    MemberStatus status = new MemberStatus(memberId, 0, false, false);
+    MemberStatus status = new MemberStatus(memberId, 0, false, false, "");
     try {
       while (true) {
         MemberStatus newStatus = fetchStatus(status, client);
@@ -81,6 +95,13 @@ final class MemberMonitor {
         if (newStatus.isAlive() != status.isAlive()) {
           LOGGER.info(
               "coordinator {} is {}", memberId, newStatus.isAlive() ? "reachable" : "unreachable");
+        }
+        if (!newStatus.version().equals(status.version())
+            && !newStatus.version().equals(ProductVersion.CURRENT)) {
+          LOGGER.error(
+              "refusing a coordinator: {}",
+              ProductVersion.describeMismatch(
+                  memberId, newStatus.version(), localId, ProductVersion.CURRENT));
         }
         status = newStatus;
       }
@@ -93,9 +114,14 @@ final class MemberMonitor {
     try {
       ByteBuffer reply = client.callMethod(RaftRpc.GET_STATUS, new byte[0], POLL_TIMEOUT_MILLIS);
       rpc.sendConcurrentHeartbeat(previous.id(), client, POLL_TIMEOUT_MILLIS);
-      return new MemberStatus(previous.id(), reply.getLong(), reply.get() != 0, true);
+      return new MemberStatus(
+          previous.id(),
+          reply.getLong(),
+          reply.get() != 0,
+          true,
+          ProductVersion.resolveVersion(UTF_8.decode(reply).toString()));
     } catch (IOException _) {
-      return new MemberStatus(previous.id(), previous.pid(), false, false);
+      return new MemberStatus(previous.id(), previous.pid(), false, false, previous.version());
     }
   }
 }

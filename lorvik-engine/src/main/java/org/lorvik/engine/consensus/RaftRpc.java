@@ -29,8 +29,10 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.transport.RpcClient;
 import org.lorvik.engine.transport.Transport;
 
@@ -42,6 +44,13 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private static final int REQUEST_VOTE = 1;
   private static final int APPEND_ENTRIES = 2;
   private static final int INSTALL_SNAPSHOT = 3;
+
+  /**
+   * Precedes every Raft request, because members of different versions could apply one command
+   * differently. 0.1.0 expects no prefix, and rejects the first byte as an invalid Protobuf tag.
+   */
+  private static final ByteString VERSION_PREFIX =
+      ByteString.copyFromUtf8("\0" + ProductVersion.CURRENT + "\0");
 
   /** Long enough for a slow disk. The transport detects a lost connection sooner. */
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
@@ -83,16 +92,15 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
       throws IOException {
     AppendEntriesRequestProto append = outstandingAppendsByMember.get(memberId);
     if (append != null) {
-      byte[] heartbeat =
+      Message heartbeat =
           append.toBuilder()
               .clearEntries()
               .clearPreviousLog()
               .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
-              .build()
-              .toByteArray();
+              .build();
       var reply =
           AppendEntriesReplyProto.parseFrom(
-              client.callMethod(APPEND_ENTRIES, heartbeat, timeoutMillis));
+              client.callMethod(APPEND_ENTRIES, encodeRequest(heartbeat), timeoutMillis));
       if (reply.getResult() == AppendResult.SUCCESS) {
         getFollower(memberId).updateLastRpcResponseTime();
       }
@@ -101,6 +109,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   /** Executes another member's request. */
   byte[] handleCall(int method, ByteBuffer request) throws IOException {
+    consumeVersionPrefix(request);
     Message reply =
         switch (method) {
           case REQUEST_VOTE -> handleVote(RequestVoteRequestProto.parseFrom(request));
@@ -109,6 +118,14 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
           default -> throw new IOException("unknown method " + method);
         };
     return reply.toByteArray();
+  }
+
+  private static void consumeVersionPrefix(ByteBuffer request) throws IOException {
+    int length = Math.min(VERSION_PREFIX.size(), request.remaining());
+    if (!ByteString.copyFrom(request, length).equals(VERSION_PREFIX)) {
+      throw new IOException(
+          "the receiver accepts only coordinators of its version, " + ProductVersion.CURRENT);
+    }
   }
 
   private Message handleVote(RequestVoteRequestProto request) throws IOException {
@@ -200,7 +217,11 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private ByteBuffer callMember(RaftRpcRequestProto header, int method, Message request)
       throws IOException {
     return requireNonNull(clientsByMember.get(header.getReplyId().toStringUtf8()))
-        .callMethod(method, request.toByteArray(), CALL_TIMEOUT_MILLIS);
+        .callMethod(method, encodeRequest(request), CALL_TIMEOUT_MILLIS);
+  }
+
+  private static byte[] encodeRequest(Message request) {
+    return VERSION_PREFIX.concat(request.toByteString()).toByteArray();
   }
 
   /** Returns the index up to which a follower that accepts the request matches the leader. */

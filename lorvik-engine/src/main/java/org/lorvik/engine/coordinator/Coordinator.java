@@ -120,9 +120,9 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
     if (job.getSpec().equals(submitted)) {
       completeRequest(request, job.getId());
     } else {
-      openRequests.remove(request);
       request.completeExceptionally(
           new SubmissionConflictException(job.getId(), job.getSpec(), submitted));
+      openRequests.removeIf(CompletableFuture::isDone);
     }
   }
 

@@ -6,8 +6,10 @@ import java.util.function.Function;
 
 /** The thread-safe entry to a coordinator process, for its HTTP API. */
 public interface CoordinatorService {
-  /** A coordinator as this member last saw it. {@code pid} is 0 if it is unknown. */
-  record MemberStatus(String id, long pid, boolean isLeader, boolean isAlive) {}
+  /**
+   * A coordinator as this member last saw it. An unknown pid is 0, and an unknown version is empty.
+   */
+  record MemberStatus(String id, long pid, boolean isLeader, boolean isAlive, String version) {}
 
   /**
    * Confirms with a quorum that this member leads, and then runs {@code request} on the event

@@ -12,7 +12,7 @@ final class Leader {
   final LeaderContext context;
   final Membership membership;
   final HistoryArchive archive;
-  private final Registrar registrar;
+  final Registrar registrar;
   private final JobScheduler jobs;
 
   Leader(

@@ -2,21 +2,28 @@ package org.lorvik.engine.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.ProductVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Admits workers, once they have shown that they see the cluster's storage. */
+/**
+ * Admits workers, once they have shown that they have this version and see the cluster's storage.
+ */
 final class Registrar {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
 
@@ -24,7 +31,9 @@ final class Registrar {
   private final Membership membership;
   // Registrations that wait for the cluster's name, or for the commit of a worker with their id.
   private final Map<Long, Register> pendingByConnection = new LinkedHashMap<>();
-  private final Set<String> proposedIds = new HashSet<>();
+  // The connections that wait for the commit of each proposed worker id.
+  private final Map<String, Set<Long>> connectionsByProposedId = new HashMap<>();
+  private final SequencedMap<String, WorkerStatus> refusedById = new LinkedHashMap<>();
 
   Registrar(LeaderContext context, Membership membership) {
     this.context = context;
@@ -39,9 +48,18 @@ final class Registrar {
     long incarnation = worker.getIncarnation();
     String clusterName = context.state.getClusterName();
     CoordinatorMessage.Builder reply =
-        CoordinatorMessage.newBuilder().setTerm(context.term).setClusterName(clusterName);
-    if (clusterName.isEmpty() || proposedIds.contains(worker.getId())) {
+        CoordinatorMessage.newBuilder()
+            .setTerm(context.term)
+            .setClusterName(clusterName)
+            .setVersion(ProductVersion.CURRENT);
+    Set<Long> waitingConnections = connectionsByProposedId.get(worker.getId());
+    if (!worker.getVersion().equals(ProductVersion.CURRENT)) {
+      reply.setRefusal(refuseVersion(worker));
+    } else if (clusterName.isEmpty() || waitingConnections != null) {
       pendingByConnection.put(connectionId, register);
+      if (waitingConnections != null) {
+        waitingConnections.add(connectionId);
+      }
       return;
     } else if (membership.isLive(incarnation)) {
       membership.attachConnection(incarnation, connectionId);
@@ -71,6 +89,31 @@ final class Registrar {
     pendingByConnection.remove(connectionId);
   }
 
+  /** Returns the workers that this leader refused for their version, and has not admitted since. */
+  Map<String, WorkerStatus> getRefusedWorkers() {
+    return refusedById;
+  }
+
+  /** Records the refusal for the cluster's status, and returns its cause. */
+  private String refuseVersion(WorkerInfo worker) {
+    String cause =
+        ProductVersion.describeMismatch(
+            "worker " + worker.getId(),
+            worker.getVersion(),
+            "the coordinator",
+            ProductVersion.CURRENT);
+    WorkerStatus status = WorkerStatus.newBuilder().setInfo(worker).setRefusal(cause).build();
+    if (!status.equals(refusedById.put(worker.getId(), status))) {
+      LOGGER.error("refusing a worker on {}: {}", worker.getHost(), cause);
+    }
+    if (refusedById.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
+      refusedById.pollFirstEntry();
+    }
+    // It is a member if it kept running while the coordinators were upgraded.
+    membership.evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
+    return cause;
+  }
+
   /** Evicts an earlier incarnation with the same id. Returns false if that one is still running. */
   private boolean evictPredecessor(WorkerInfo worker) {
     for (WorkerInfo other : membership.getLiveWorkers()) {
@@ -89,26 +132,26 @@ final class Registrar {
 
   private void addWorker(long connectionId, Register register) {
     String id = register.getInfo().getId();
-    proposedIds.add(id);
+    Set<Long> waitingConnections = new LinkedHashSet<>(List.of(connectionId));
+    connectionsByProposedId.put(id, waitingConnections);
+    refusedById.remove(id);
     pendingByConnection.put(connectionId, register);
     context.proposeCommand(
         Command.newBuilder().setAddWorker(register.getInfo()),
         () -> {
           membership.addMember(register.getInfo());
-          proposedIds.remove(id);
-          retryRegistrations(id::equals);
+          connectionsByProposedId.remove(id);
+          retryRegistrations(waitingConnections);
         });
   }
 
-  private void retryRegistrations(Predicate<String> isSelectedId) {
-    new LinkedHashMap<>(pendingByConnection)
-        .forEach(
-            (connectionId, register) -> {
-              if (isSelectedId.test(register.getInfo().getId())) {
-                pendingByConnection.remove(connectionId);
-                registerWorker(connectionId, register);
-              }
-            });
+  private void retryRegistrations(Collection<Long> connectionIds) {
+    for (long connectionId : connectionIds) {
+      Register register = pendingByConnection.remove(connectionId);
+      if (register != null) {
+        registerWorker(connectionId, register);
+      }
+    }
   }
 
   private void initializeCluster(String name) {
@@ -122,7 +165,7 @@ final class Registrar {
         _ ->
             context.proposeCommand(
                 Command.newBuilder().setInitializeCluster(name),
-                () -> retryRegistrations(_ -> true)),
+                () -> retryRegistrations(List.copyOf(pendingByConnection.keySet()))),
         (failure, isTransient) -> {
           LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
           ReplicatedJob job = context.state.getActiveJob();

@@ -10,6 +10,7 @@ import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.PartitionStatus;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerStatus;
 
 /** Builds what clients see from the replicated state and the leader's latest reports. */
@@ -72,18 +73,22 @@ final class StatusReports {
             ? Map.of()
             : job.getData().getShardsList().stream()
                 .collect(Collectors.groupingBy(ShardAssignment::getIncarnation));
-    return Stream.concat(state.getWorkers().values().stream(), state.getLostWorkers().stream())
-        .map(
-            worker -> {
-              long incarnation = worker.getIncarnation();
-              return WorkerStatus.newBuilder()
-                  .setInfo(worker)
-                  .setAlive(leader.membership.isLive(incarnation))
-                  .setDraining(state.isDraining(incarnation))
-                  .addAllShards(shardsByOwner.getOrDefault(incarnation, List.of()))
-                  .setMetrics(leader.membership.getMetrics(incarnation))
-                  .build();
-            })
-        .toList();
+    Map<String, WorkerStatus> refusedById = leader.registrar.getRefusedWorkers();
+    Stream<WorkerInfo> lostWorkers =
+        state.getLostWorkers().stream().filter(worker -> !refusedById.containsKey(worker.getId()));
+    Stream<WorkerStatus> admitted =
+        Stream.concat(state.getWorkers().values().stream(), lostWorkers)
+            .map(
+                worker -> {
+                  long incarnation = worker.getIncarnation();
+                  return WorkerStatus.newBuilder()
+                      .setInfo(worker)
+                      .setAlive(leader.membership.isLive(incarnation))
+                      .setDraining(state.isDraining(incarnation))
+                      .addAllShards(shardsByOwner.getOrDefault(incarnation, List.of()))
+                      .setMetrics(leader.membership.getMetrics(incarnation))
+                      .build();
+                });
+    return Stream.concat(admitted, refusedById.values().stream()).toList();
   }
 }

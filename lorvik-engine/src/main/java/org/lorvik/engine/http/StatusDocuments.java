@@ -21,6 +21,7 @@ import org.lorvik.engine.proto.TimeCategory;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMetrics;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.ProductVersion;
 
 /** Converts the coordinator's job and worker status to the API's documents. */
 final class StatusDocuments {
@@ -100,7 +101,8 @@ final class StatusDocuments {
                         member.id(),
                         member.pid() == 0 ? null : member.pid(),
                         member.isLeader() ? "leader" : "follower",
-                        member.isAlive()))
+                        member.isAlive(),
+                        convertText(member.version())))
             .toList(),
         workers.stream()
             .map(StatusDocuments::convertWorker)
@@ -165,6 +167,8 @@ final class StatusDocuments {
         info.getThreadCount(),
         info.getMemoryBytes(),
         metrics,
-        expandShards(worker.getShardsList()));
+        expandShards(worker.getShardsList()),
+        ProductVersion.resolveVersion(info.getVersion()),
+        convertText(worker.getRefusal()));
   }
 }

@@ -6,11 +6,13 @@ import org.lorvik.client.ClusterFile;
 /**
  * How the processes of a cluster reach each other. Every process is given the same value.
  *
- * @param usesTls encrypts the frame, control and Raft connections. It is off by default, because it
- *     multiplies the CPU time per byte (journal/transport.md). Turn it on if the network is not
- *     trusted.
+ * @param usesTls encrypts the frame, control and Raft connections.
+ * @param usesPlainFrames exempts the frame connections from TLS, which saves half or more of their
+ *     CPU time. It is off by default, because an altered frame can corrupt a worker's memory. Turn
+ *     it on if nobody can alter the traffic between workers (journal/default-encryption.md).
  */
-public record ClusterAddresses(List<ClusterFile.Coordinator> coordinators, boolean usesTls) {
+public record ClusterAddresses(
+    List<ClusterFile.Coordinator> coordinators, boolean usesTls, boolean usesPlainFrames) {
   public ClusterAddresses {
     coordinators = List.copyOf(coordinators);
     List<String> ids = coordinators.stream().map(ClusterFile.Coordinator::id).toList();
@@ -21,7 +23,7 @@ public record ClusterAddresses(List<ClusterFile.Coordinator> coordinators, boole
   }
 
   public static ClusterAddresses fromFile(ClusterFile file) {
-    return new ClusterAddresses(file.coordinators(), file.tls());
+    return new ClusterAddresses(file.coordinators(), file.tls(), file.plainFrames());
   }
 
   /** Returns the coordinator with this id, or throws {@link IllegalArgumentException}. */

@@ -51,6 +51,7 @@ public record WorkerOptions(
     properties.setProperty("log_budget_bytes", Long.toString(logBudgetBytes));
     properties.setProperty("secret", secret);
     properties.setProperty("tls", Boolean.toString(addresses.usesTls()));
+    properties.setProperty("plain_frames", Boolean.toString(addresses.usesPlainFrames()));
     for (int index = 0; index < addresses.coordinators().size(); index++) {
       ClusterFile.Coordinator coordinator = addresses.coordinators().get(index);
       String prefix = getCoordinatorPrefix(index);
@@ -82,7 +83,8 @@ public record WorkerOptions(
     }
     return new WorkerOptions(
         getText(properties, "id"),
-        new ClusterAddresses(coordinators, getBoolean(properties, "tls")),
+        new ClusterAddresses(
+            coordinators, getBoolean(properties, "tls"), getBoolean(properties, "plain_frames")),
         getText(properties, "bind_host"),
         getText(properties, "advertised_host"),
         getInt(properties, "port"),

@@ -56,7 +56,10 @@ public final class WorkerProcess implements AutoCloseable {
     Transport transport =
         resources.addResource(
             new Transport(
-                new ClusterSecret(options.secret(), options.addresses().usesTls()),
+                new ClusterSecret(
+                    options.secret(),
+                    options.addresses().usesTls(),
+                    options.addresses().usesPlainFrames()),
                 Math.ceilDiv(threadCount, 2)));
     WorkerEndpoint network =
         resources.addResource(
@@ -89,7 +92,7 @@ public final class WorkerProcess implements AutoCloseable {
                 new GraphPreparation(),
                 bufferPool,
                 computeThreads,
-                System::gc));
+                new IdleCollector(network::getHeartbeatTimeoutMillis)::collectGarbage));
     eventThread.execute(worker::start);
     List<InetSocketAddress> coordinators =
         options.addresses().coordinators().stream()

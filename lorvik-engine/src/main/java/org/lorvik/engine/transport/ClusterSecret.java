@@ -17,12 +17,19 @@ public final class ClusterSecret {
   private final SecureRandom random = new SecureRandom();
   private final Mac mac;
   private final @Nullable ClusterTls tls;
+  private final boolean usesPlainFrames;
 
   public ClusterSecret(String secret) {
     this(secret, false);
   }
 
   public ClusterSecret(String secret, boolean usesTls) {
+    this(secret, usesTls, false);
+  }
+
+  /** {@code usesPlainFrames} exempts the connections between workers from TLS. */
+  public ClusterSecret(String secret, boolean usesTls, boolean usesPlainFrames) {
+    this.usesPlainFrames = usesPlainFrames;
     if (secret.isBlank()) {
       throw new IllegalArgumentException("the cluster secret is empty");
     }
@@ -44,9 +51,9 @@ public final class ClusterSecret {
     return mac.doFinal();
   }
 
-  /** Returns null if connections are not encrypted. */
-  @Nullable ClusterTls getTls() {
-    return tls;
+  /** Returns null if the connections of {@code protocol} are not encrypted. */
+  @Nullable ClusterTls getTls(Transport.Protocol protocol) {
+    return usesPlainFrames && protocol == Transport.Protocol.FRAMES ? null : tls;
   }
 
   byte[] createNonce() {

@@ -116,7 +116,7 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private void completeHandshake(ChannelHandlerContext context) {
-    ClusterTls tls = secret.getTls();
+    ClusterTls tls = secret.getTls(protocol);
     if (tls != null) {
       Transport.addHandler(
           context.channel(), tls.createHandler(context.channel(), isServer, timeoutMillis));
@@ -127,7 +127,7 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private byte[] computeProof(String role, byte[] serverNonce, byte[] clientNonce) {
-    String encryption = secret.getTls() == null ? "plain" : "tls";
+    String encryption = secret.getTls(protocol) == null ? "plain" : "tls";
     return secret.computeDigest(role + " " + protocol + " " + encryption, serverNonce, clientNonce);
   }
 

@@ -185,8 +185,9 @@ public final class Transport implements AutoCloseable {
     return controlEventLoops.next();
   }
 
+  /** Returns whether frames are encrypted. */
   boolean usesTls() {
-    return secret.getTls() != null;
+    return secret.getTls(Protocol.FRAMES) != null;
   }
 
   boolean isClosed() {

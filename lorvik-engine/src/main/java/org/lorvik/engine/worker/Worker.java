@@ -8,6 +8,7 @@ import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerMetrics;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,11 @@ public final class Worker implements WorkerEvents {
 
   @Override
   public void onCoordinatorMessage(CoordinatorMessage message) {
+    if (!message.getClusterName().isEmpty()
+        && !message.getVersion().equals(ProductVersion.CURRENT)) {
+      refuseCoordinator(message.getVersion());
+      return;
+    }
     if (!message.getClusterName().isEmpty() && !message.getClusterName().equals(clusterName)) {
       enterCluster(message.getClusterName());
     }
@@ -72,7 +78,10 @@ public final class Worker implements WorkerEvents {
       case HEARTBEAT -> {}
       case NONCE_LOCATION -> readNonce(message.getNonceLocation());
       case REFUSAL -> LOGGER.warn("the coordinator refused this worker: {}", message.getRefusal());
-      case FENCED -> startNewIncarnation();
+      case FENCED -> {
+        LOGGER.warn("worker={} was evicted, and rejoins without state", config.info().getId());
+        startNewIncarnation();
+      }
       case WELCOME -> {
         LOGGER.info("worker={} registered in term {}", config.info().getId(), term);
         isMember = true;
@@ -152,8 +161,19 @@ public final class Worker implements WorkerEvents {
     clusterName = name;
   }
 
+  /** A 0.1.0 coordinator checks no version, but admits no new incarnation without the nonce. */
+  private void refuseCoordinator(String version) {
+    LOGGER.error(
+        "this worker cannot join: {}",
+        ProductVersion.describeMismatch(
+            "worker " + config.info().getId(), ProductVersion.CURRENT, "the coordinator", version));
+    if (!nonce.isEmpty()) {
+      nonce = ByteString.EMPTY;
+      startNewIncarnation();
+    }
+  }
+
   private void startNewIncarnation() {
-    LOGGER.warn("worker={} was evicted, and rejoins without state", config.info().getId());
     jobs.closeJobs(_ -> true);
     incarnation = scheduler.nextRandomLong() | 1;
     isMember = false;
@@ -165,7 +185,10 @@ public final class Worker implements WorkerEvents {
         WorkerMessage.newBuilder()
             .setRegister(
                 Register.newBuilder()
-                    .setInfo(config.info().toBuilder().setIncarnation(incarnation))
+                    .setInfo(
+                        config.info().toBuilder()
+                            .setIncarnation(incarnation)
+                            .setVersion(ProductVersion.CURRENT))
                     .setIsMember(isMember)
                     .setNonce(nonce))
             .build());

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.protocol.ProductVersion;
 
 class ReplicatedLogTest {
   @TempDir Path root;
@@ -58,8 +59,8 @@ class ReplicatedLogTest {
       long pid = ProcessHandle.current().pid();
       List<MemberStatus> expectedStatuses =
           List.of(
-              new MemberStatus(firstId, pid, false, false),
-              new MemberStatus(leader.id(), pid, true, true));
+              new MemberStatus(firstId, pid, false, false, ProductVersion.CURRENT),
+              new MemberStatus(leader.id(), pid, true, true, ProductVersion.CURRENT));
       waitUntil(
           "the status is known", () -> leader.log().listMembers().containsAll(expectedStatuses));
       for (int index = 0; index < 40; index++) {

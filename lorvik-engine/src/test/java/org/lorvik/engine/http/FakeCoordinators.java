@@ -20,6 +20,7 @@ import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.coordinator.EventRange;
 import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.coordinator.SubmissionConflictException;
 import org.lorvik.engine.process.RuntimeFixtures;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
@@ -74,7 +75,8 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
     @Override
     public List<MemberStatus> listMembers() {
       return List.of(
-          new MemberStatus("c0", 101, true, true), new MemberStatus("c1", 0, false, false));
+          new MemberStatus("c0", 101, true, true, "1.2.3"),
+          new MemberStatus("c1", 0, false, false, ""));
     }
   }
 
@@ -119,8 +121,13 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
   @Override
   public CompletableFuture<String> submitJob(JobSpec spec) {
-    jobs.computeIfAbsent(
-        spec.getSubmissionKey(), id -> JobStatus.newBuilder().setId(id).setSpec(spec).build());
+    JobStatus job =
+        jobs.computeIfAbsent(
+            spec.getSubmissionKey(), id -> JobStatus.newBuilder().setId(id).setSpec(spec).build());
+    if (!job.getSpec().equals(spec)) {
+      return CompletableFuture.failedFuture(
+          new SubmissionConflictException(job.getId(), job.getSpec(), spec));
+    }
     if (losesNextAnswer) {
       losesNextAnswer = false;
       leaderIndex = (leaderIndex + 1) % servers.size();

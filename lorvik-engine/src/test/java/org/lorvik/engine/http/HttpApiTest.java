@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobStatus;
@@ -68,6 +69,19 @@ final class HttpApiTest {
     assertThat(refusal.statusCode()).isEqualTo(409);
     assertThat(refusal.body()).contains("file:/o is not empty");
     assertThat(coordinators.listJobs()).hasSize(1);
+  }
+
+  @Test
+  void answersConflictForReusedSubmissionKey() throws Exception {
+    JobRequest job = JobRequest.createImport("/i", "/o");
+    assertThat(sendRequest("POST", "/api/v1/jobs", job.toJson(), TOKEN).statusCode())
+        .isEqualTo(200);
+
+    job.setField("output_location", "/other");
+    HttpResponse<String> refusal = sendRequest("POST", "/api/v1/jobs", job.toJson(), TOKEN);
+
+    assertThat(refusal.statusCode()).isEqualTo(409);
+    assertThat(refusal.body()).contains("differs in output_location;");
   }
 
   @Test
@@ -236,8 +250,9 @@ final class HttpApiTest {
     assertHasFields(
         status,
         """
-        {"coordinators": [{"id": "c0", "pid": 101, "role": "leader", "alive": true},
-                          {"id": "c1", "pid": null, "role": "follower", "alive": false}]}
+        {"coordinators": [
+          {"id": "c0", "pid": 101, "role": "leader", "alive": true, "version": "1.2.3"},
+          {"id": "c1", "pid": null, "role": "follower", "alive": false, "version": null}]}
         """);
     JsonObject worker = status.getAsJsonArray("workers").get(0).getAsJsonObject();
     assertHasFields(

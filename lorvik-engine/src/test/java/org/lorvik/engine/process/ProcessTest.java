@@ -23,6 +23,7 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.ProductVersion;
 
 class ProcessTest {
   @TempDir Path root;
@@ -65,19 +66,21 @@ class ProcessTest {
     assertThatThrownBy(() -> listLivePids(first)).hasCauseInstanceOf(NotLeaderException.class);
     try (CoordinatorProcess second = startCoordinator(false)) {
       assertThat(second.getService().listMembers())
-          .containsExactly(new MemberStatus("c0", ProcessHandle.current().pid(), true, true));
+          .containsExactly(
+              new MemberStatus(
+                  "c0", ProcessHandle.current().pid(), true, true, ProductVersion.CURRENT));
     }
   }
 
   private CoordinatorProcess startCoordinator(boolean usesTls) throws IOException {
-    var addresses = new ClusterAddresses(List.of(address), usesTls);
+    var addresses = new ClusterAddresses(List.of(address), usesTls, false);
     return CoordinatorProcess.startCoordinator(
         new CoordinatorOptions(
             "c0", addresses, HOST, root.resolve("c0"), "file:" + root, SECRET, 4000, List.of()));
   }
 
   private WorkerOptions createWorkerOptions(boolean usesTls) {
-    var addresses = new ClusterAddresses(List.of(address), usesTls);
+    var addresses = new ClusterAddresses(List.of(address), usesTls, false);
     return new WorkerOptions(
         "w0", addresses, HOST, HOST, 0, root.resolve("w0"), 1, 1 << 26, 1 << 26, SECRET);
   }

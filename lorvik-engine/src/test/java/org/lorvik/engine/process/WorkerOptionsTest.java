@@ -38,7 +38,8 @@ class WorkerOptionsTest {
 
   private static WorkerOptions createOptions(String text, long memoryBytes, boolean usesTls) {
     var addresses =
-        new ClusterAddresses(List.of(new ClusterFile.Coordinator(text, "::1", 1, 2, 3)), usesTls);
+        new ClusterAddresses(
+            List.of(new ClusterFile.Coordinator(text, "::1", 1, 2, 3)), usesTls, !usesTls);
     return new WorkerOptions(
         text, addresses, "a", "b", 4, Path.of("/c d"), 5, memoryBytes, 6, text);
   }

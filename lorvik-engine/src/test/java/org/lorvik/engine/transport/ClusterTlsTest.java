@@ -12,6 +12,15 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class ClusterTlsTest {
+  @Test
+  void plainFramesExemptOnlyFrameConnections() {
+    for (Transport.Protocol protocol : Transport.Protocol.values()) {
+      assertThat(new ClusterSecret("secret", true).getTls(protocol)).isNotNull();
+      assertThat(new ClusterSecret("secret", true, true).getTls(protocol) == null)
+          .isEqualTo(protocol == Transport.Protocol.FRAMES);
+    }
+  }
+
   private static final String PAYLOAD = "a confidential payload";
 
   private final StringBuilder wireText = new StringBuilder();
@@ -34,7 +43,8 @@ class ClusterTlsTest {
 
   private static EmbeddedChannel createChannel(String secret, boolean isServer) {
     EmbeddedChannel channel = new EmbeddedChannel();
-    ClusterTls tls = requireNonNull(new ClusterSecret(secret, true).getTls());
+    ClusterTls tls =
+        requireNonNull(new ClusterSecret(secret, true).getTls(Transport.Protocol.CONTROL));
     channel.pipeline().addLast(tls.createHandler(channel, isServer, 0));
     return channel;
   }

@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
 
 class WorkerTest {
@@ -55,6 +56,18 @@ class WorkerTest {
     assertThat(calls).containsExactly("submitWork");
   }
 
+  @Test
+  void readsNonceOnlyForCoordinatorOfSameVersion() {
+    var reply = createMessage(1).setClusterName("cluster").setNonceLocation("file:/nonce");
+    calls.clear();
+
+    worker.onCoordinatorMessage(reply.clone().clearVersion().build());
+    assertThat(calls).isEmpty();
+
+    worker.onCoordinatorMessage(reply.build());
+    assertThat(calls).containsExactly("submitWork");
+  }
+
   private void sendHeartbeats() {
     worker.start();
     for (int index = 0; index < 10; index++) {
@@ -63,7 +76,7 @@ class WorkerTest {
   }
 
   private static CoordinatorMessage.Builder createMessage(long term) {
-    return CoordinatorMessage.newBuilder().setTerm(term);
+    return CoordinatorMessage.newBuilder().setTerm(term).setVersion(ProductVersion.CURRENT);
   }
 
   private <T> T createRecorder(Class<T> type) {

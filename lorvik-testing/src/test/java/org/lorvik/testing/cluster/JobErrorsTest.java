@@ -170,7 +170,7 @@ final class JobErrorsTest {
     ClusterFile file = ClusterFile.readFile(cluster.getDirectory());
     Path otherFile = directory.resolve("other.json");
     ClusterFiles.writeDocument(
-        otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators(), false));
+        otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators(), false, false));
     assertThat(getErrorMessage(runCommand("job", "list", "--cluster", otherFile), 1))
         .contains("secret is wrong");
   }

@@ -94,7 +94,7 @@ final class OperationsTest {
     ClusterFile file = ClusterFile.readFile(cluster.getDirectory());
     Path otherFile = directory.resolve("other.json");
     ClusterFiles.writeDocument(
-        otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators(), true));
+        otherFile, ClusterFiles.createCluster(file.storage(), file.coordinators(), true, false));
     assertThat(runInProcess("job", "list", "--cluster", otherFile).stderr())
         .contains("secret is wrong");
     try (var _ =

@@ -5,10 +5,14 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.ProductVersion;
 
 class RegistrationTest {
   private final Cluster cluster =
@@ -23,15 +27,42 @@ class RegistrationTest {
     runEventsUntil(SECOND);
 
     for (int number = 1; number <= 2; number++) {
-      Register.Builder register =
-          Register.newBuilder()
-              .setInfo(WorkerInfo.newBuilder().setId("w").setIncarnation(number).setPort(number))
-              .setNonce(ByteString.copyFromUtf8(coordinator.takeSnapshot().getClusterName()));
-      coordinator.onWorkerMessage(number, WorkerMessage.newBuilder().setRegister(register).build());
+      registerWorker(number, ProductVersion.CURRENT);
     }
     runEventsUntil(2 * SECOND);
 
     assertThat(cluster.members).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0.1.0", "9.9.9, 9.9.9"})
+  void refusesWorkerOfAnotherVersionUntilItIsUpgraded(String reported, String expected) {
+    runEventsUntil(SECOND);
+    registerWorker(1, reported);
+    runEventsUntil(2 * SECOND);
+
+    assertThat(cluster.members).isEmpty();
+    assertThat(coordinator.listWorkers().getFirst().getRefusal())
+        .contains(expected, ProductVersion.CURRENT);
+
+    registerWorker(2, ProductVersion.CURRENT);
+    runEventsUntil(3 * SECOND);
+
+    assertThat(cluster.members).containsExactly(2L);
+    assertThat(coordinator.listWorkers()).extracting(WorkerStatus::getRefusal).containsExactly("");
+  }
+
+  private void registerWorker(int number, String version) {
+    Register.Builder register =
+        Register.newBuilder()
+            .setInfo(
+                WorkerInfo.newBuilder()
+                    .setId("w")
+                    .setIncarnation(number)
+                    .setPort(number)
+                    .setVersion(version))
+            .setNonce(ByteString.copyFromUtf8(coordinator.takeSnapshot().getClusterName()));
+    coordinator.onWorkerMessage(number, WorkerMessage.newBuilder().setRegister(register).build());
   }
 
   private void runEventsUntil(long time) {
