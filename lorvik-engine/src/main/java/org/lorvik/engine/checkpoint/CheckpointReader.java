@@ -18,7 +18,7 @@ import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
 
 /** Restores partitions from a committed checkpoint with ranged reads. Thread-safe. */
-public final class CheckpointReader {
+public final class CheckpointReader implements StateSource {
   private static final long MAX_PREFETCHED_BYTES = 8 << 20;
 
   /** A partition's entry in the index of {@code block}. */
@@ -35,7 +35,13 @@ public final class CheckpointReader {
     this.manifest = manifest;
   }
 
-  /** Restores a new partition. A damaged file gives a failure of the kind DAMAGED_CHECKPOINT. */
+  @Override
+  public int getSuperstep() {
+    return manifest.getSuperstep();
+  }
+
+  /** A damaged file gives a failure of the kind DAMAGED_CHECKPOINT. */
+  @Override
   public void restorePartition(Partition partition) throws IOException {
     try {
       readState(partition);

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.compute.FrontierReports;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
@@ -16,7 +17,6 @@ import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
@@ -41,7 +41,7 @@ final class Shard implements AutoCloseable {
   Shard(
       JobContext context,
       ShardAssignment assignment,
-      @Nullable CheckpointManifest checkpoint,
+      @Nullable StateSource checkpoint,
       ShardPartitions contents,
       ShardExchange exchange) {
     this.context = context;
@@ -54,7 +54,7 @@ final class Shard implements AutoCloseable {
   }
 
   /** Returns the superstep of {@code checkpoint}, or -1 for the initial state. */
-  static int getRestoredSuperstep(@Nullable CheckpointManifest checkpoint) {
+  static int getRestoredSuperstep(@Nullable StateSource checkpoint) {
     return checkpoint == null ? -1 : checkpoint.getSuperstep();
   }
 
@@ -63,7 +63,7 @@ final class Shard implements AutoCloseable {
   }
 
   /** Becomes a new shard with the same range, without loading the topology again. */
-  void rollBack(ShardAssignment newAssignment, @Nullable CheckpointManifest checkpoint) {
+  void rollBack(ShardAssignment newAssignment, @Nullable StateSource checkpoint) {
     closeStartedSuperstep();
     sender.close();
     sender = new ShardSender(context, newAssignment.getId(), exchange, partitions);
@@ -72,7 +72,7 @@ final class Shard implements AutoCloseable {
     reports.clear();
     completedSuperstep = getRestoredSuperstep(checkpoint);
     contents.discardStates();
-    contents.readPartitions(context.openCheckpoint(checkpoint), () -> false);
+    contents.readPartitions(checkpoint, () -> false);
   }
 
   /** Closes this shard, but leaves its partitions to {@code retired}. */

@@ -4,11 +4,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.checkpoint.CheckpointReader;
+import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.ParallelExecutor;
-import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
@@ -60,7 +59,7 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /** Reads the rest of the topology, and the states of {@code reader} or else the initial ones. */
-  public void readPartitions(@Nullable CheckpointReader reader) {
+  public void readPartitions(@Nullable StateSource reader) {
     partitions.readPartitions(reader, isCancelled);
   }
 
@@ -92,7 +91,7 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /** Takes partitions instead of reading them, with their states if those are the checkpoint's. */
-  void takePartitions(RetiredPartitions retired, @Nullable CheckpointManifest checkpoint) {
+  void takePartitions(RetiredPartitions retired, @Nullable StateSource checkpoint) {
     partitions.takePartitions(retired, Shard.getRestoredSuperstep(checkpoint));
   }
 
@@ -109,9 +108,9 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /** Runs the missing steps, and passes their results to a new shard. */
-  Shard finishShard(@Nullable CheckpointManifest checkpoint) {
+  Shard finishShard(@Nullable StateSource checkpoint) {
     buildExchange();
-    readPartitions(context.openCheckpoint(checkpoint));
+    readPartitions(checkpoint);
     isFinished = true;
     return new Shard(context, assignment, checkpoint, partitions, getExchange());
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.checkpoint.CheckpointReader;
+import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.graph.PartitionRange;
@@ -91,7 +91,7 @@ final class ShardPartitions implements AutoCloseable {
   /**
    * Reads the rest of the topologies, and the states of {@code reader} or else the initial ones.
    */
-  void readPartitions(@Nullable CheckpointReader reader, BooleanSupplier isCancelled) {
+  void readPartitions(@Nullable StateSource reader, BooleanSupplier isCancelled) {
     context.runReadLoop(
         partitions.length,
         isCancelled,
@@ -113,7 +113,7 @@ final class ShardPartitions implements AutoCloseable {
     IntStream.range(0, partitions.length).forEach(this::freePartition);
   }
 
-  private Partition restorePartition(PartitionTopology topology, @Nullable CheckpointReader reader)
+  private Partition restorePartition(PartitionTopology topology, @Nullable StateSource reader)
       throws IOException {
     Partition partition = new Partition(topology, context.schema, context.channels, context.pool);
     try {

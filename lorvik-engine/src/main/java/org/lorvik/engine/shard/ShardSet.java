@@ -11,10 +11,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.CheckpointReader;
+import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.PartitionRange;
-import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -33,6 +34,7 @@ public final class ShardSet implements AutoCloseable {
   private final Map<ShardAssignment, ShardLoad> preloads = new HashMap<>();
   private Map<Integer, ShardLoad> backgroundLoads = Map.of();
   private volatile @Nullable JobContext context;
+  private @Nullable StateSource peerStates;
 
   public ShardSet(ShardResources resources) {
     this.resources = resources;
@@ -48,6 +50,11 @@ public final class ShardSet implements AutoCloseable {
   public void announceShards(List<ShardAssignment> ownShards) {
     isAnnounced =
         ownShards.stream().map(ShardAssignment::getId).collect(Collectors.toSet())::contains;
+  }
+
+  /** Makes new shards start from {@code states}, or with null from the storage checkpoint. */
+  public void setPeerStates(@Nullable StateSource states) {
+    peerStates = states;
   }
 
   /** Returns a new load, or null before the first configuration or preload. Thread-safe. */
@@ -94,7 +101,7 @@ public final class ShardSet implements AutoCloseable {
   /** Completes a background load whose steps have ended, unless its shard exists already. */
   public void finishLoad(int shardId, Configure configuration) {
     shards.computeIfAbsent(
-        shardId, id -> getBackgroundLoad(id).finishShard(getCheckpoint(configuration)));
+        shardId, id -> getBackgroundLoad(id).finishShard(openCheckpoint(configuration)));
   }
 
   private void replaceShards(
@@ -102,7 +109,7 @@ public final class ShardSet implements AutoCloseable {
       throws IOException {
     supersteps.checkUsable();
     JobContext current = openContext(configuration);
-    CheckpointManifest checkpoint = getCheckpoint(configuration);
+    StateSource checkpoint = openCheckpoint(configuration);
 
     retainPreloads(ownShards);
     for (int id : List.copyOf(shards.keySet())) {
@@ -120,8 +127,8 @@ public final class ShardSet implements AutoCloseable {
         rollBackShard(shard, successor, checkpoint);
       }
     }
-    if (checkpoint != null) {
-      releaseLog(checkpoint.getSuperstep());
+    if (configuration.hasCheckpoint()) {
+      releaseLog(configuration.getCheckpoint().getSuperstep());
     }
     for (ShardAssignment assignment : ownShards) {
       int id = assignment.getId();
@@ -193,7 +200,7 @@ public final class ShardSet implements AutoCloseable {
   }
 
   private void rollBackShard(
-      Shard shard, ShardAssignment successor, @Nullable CheckpointManifest checkpoint) {
+      Shard shard, ShardAssignment successor, @Nullable StateSource checkpoint) {
     try {
       shard.rollBack(successor, checkpoint);
       shards.put(successor.getId(), shard);
@@ -203,8 +210,10 @@ public final class ShardSet implements AutoCloseable {
     }
   }
 
-  private static @Nullable CheckpointManifest getCheckpoint(Configure configuration) {
-    return configuration.hasCheckpoint() ? configuration.getCheckpoint() : null;
+  private @Nullable StateSource openCheckpoint(Configure configuration) {
+    return peerStates != null || !configuration.hasCheckpoint()
+        ? peerStates
+        : new CheckpointReader(resources.storage(), configuration.getCheckpoint());
   }
 
   private ShardLoad getBackgroundLoad(int id) {
