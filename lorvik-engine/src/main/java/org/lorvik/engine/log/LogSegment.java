@@ -3,7 +3,6 @@ package org.lorvik.engine.log;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,7 @@ import org.lorvik.storage.CorruptFileException;
 /**
  * One shard's outboxes of one superstep, as independently readable chunks. Thread-safe.
  *
- * <p>A chunk stays in memory until it is on disk, so a failed write loses nothing. The file has a
+ * <p>A chunk stays in memory until it is on disk, so a failed write loses nothing. Its extent has a
  * header (magic number, version, shard, superstep) and then the chunks. Their offsets and CRC32C
  * values stay in memory, because only the process that wrote a log reads it.
  */
@@ -33,7 +32,7 @@ public final class LogSegment {
   private final int shard;
   private final int superstep;
   private final Map<Long, Chunk> chunks = new ConcurrentSkipListMap<>();
-  private volatile LogDisk.@Nullable LogFile file;
+  private volatile LogSpace.@Nullable Extent extent;
 
   LogSegment(int shard, int superstep) {
     this.shard = shard;
@@ -60,7 +59,7 @@ public final class LogSegment {
         return address;
       }
     }
-    LogDisk.LogFile source = Objects.requireNonNull(file);
+    LogDisk.LogFile source = Objects.requireNonNull(extent).getFile();
     source.readBytes(chunk.offset, destination);
     if (NativeMemory.computeChecksum(destination) != chunk.checksum) {
       throw new CorruptFileException(source.getName(), "wrong checksum at offset " + chunk.offset);
@@ -74,33 +73,36 @@ public final class LogSegment {
   }
 
   /** Writes the chunks and frees their memory. Called once, after the last chunk was added. */
-  public void writeToDisk(LogDisk disk) throws IOException {
+  public void writeToDisk(LogSpace space) throws IOException {
     if (chunks.isEmpty()) {
       return;
     }
-    LogDisk.LogFile target = disk.acquireFile();
-    file = target;
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
-    target.writeBytes(0, MemorySegment.ofArray(header.array()));
+    long size = HEADER_BYTES + getSize();
+    LogSpace.Extent target = space.allocateExtent(size);
+    extent = target;
     try (Arena arena = Arena.ofConfined()) {
-      writeChunks(target, arena.allocate(Math.min(BLOCK_BYTES, getSize())));
+      // The header may cross the end of an aligned block.
+      MemorySegment block = arena.allocate(Math.min(HEADER_BYTES + BLOCK_BYTES, size));
+      block.asByteBuffer().putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
+      writeChunks(target.getFile(), target.offset(), block);
     }
   }
 
   /** Frees the memory and the file, after the last read and the write have returned. */
   public void releaseSegment() {
     chunks.values().forEach(Chunk::freeContent);
-    LogDisk.LogFile usedFile = file;
-    if (usedFile != null) {
-      usedFile.releaseFile();
+    LogSpace.Extent usedExtent = extent;
+    if (usedExtent != null) {
+      usedExtent.releaseExtent();
     }
   }
 
-  private void writeChunks(LogDisk.LogFile target, MemorySegment block) throws IOException {
+  /** Writes the header, which {@code block} starts with, and the chunks. */
+  private void writeChunks(LogDisk.LogFile target, long startOffset, MemorySegment block)
+      throws IOException {
     List<Chunk> copiedChunks = new ArrayList<>();
-    long writtenOffset = HEADER_BYTES;
-    long offset = HEADER_BYTES;
+    long writtenOffset = startOffset;
+    long offset = startOffset + HEADER_BYTES;
     for (Chunk chunk : chunks.values()) {
       MemorySegment content = Objects.requireNonNull(chunk.content).getSegment();
       chunk.offset = offset;

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.log.LogSpace;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.LogSink;
 import org.slf4j.Logger;
@@ -24,7 +25,7 @@ final class LogWriter implements LogSink {
   private record Request(LogSegment segment, boolean isRelease) {}
 
   private final JobChannel channel;
-  private final LogDisk disk;
+  private final LogSpace space;
   private final long budgetBytes;
   private final Runnable onBatchDone;
   // Filled by the compute lane.
@@ -36,7 +37,7 @@ final class LogWriter implements LogSink {
 
   LogWriter(JobChannel channel, LogDisk disk, long budgetBytes, Runnable onBatchDone) {
     this.channel = channel;
-    this.disk = disk;
+    this.space = new LogSpace(disk);
     this.budgetBytes = budgetBytes;
     this.onBatchDone = onBatchDone;
   }
@@ -103,7 +104,7 @@ final class LogWriter implements LogSink {
         continue;
       }
       try {
-        request.segment().writeToDisk(disk);
+        request.segment().writeToDisk(space);
       } catch (IOException exception) {
         LOGGER.warn(
             "{} keeps a log segment in memory: {}", channel.logPrefix, exception.getMessage());

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,11 +33,34 @@ class LogSegmentTest {
       LogSegment segment = new LogSegment(0, round);
       List<byte[]> chunks = addChunks(segment, random, 2 << round % 20);
       checkChunks(segment, chunks);
-      segment.writeToDisk(disk);
+      segment.writeToDisk(new LogSpace(disk));
       checkChunks(segment, chunks);
       segment.releaseSegment();
     }
     assertThat(directory.toFile().list()).hasSize(1);
+    disk.deleteUnusedFiles();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void smallSegmentsShareFilesUntilTheLastIsReleased() throws IOException {
+    LogDisk disk = new FileLogDisk(directory);
+    LogSpace space = new LogSpace(disk);
+    Random random = new Random(4);
+    LinkedHashMap<LogSegment, List<byte[]>> liveSegments = new LinkedHashMap<>();
+    for (int superstep = 1; superstep <= 2000; superstep++) {
+      LogSegment segment = new LogSegment(0, superstep);
+      liveSegments.put(segment, addChunks(segment, random, 1000));
+      segment.writeToDisk(space);
+      while (superstep % 500 == 0 && liveSegments.size() > 3) {
+        Map.Entry<LogSegment, List<byte[]>> oldest = liveSegments.pollFirstEntry();
+        checkChunks(oldest.getKey(), oldest.getValue());
+        oldest.getKey().releaseSegment();
+      }
+    }
+
+    assertThat(directory.toFile().list()).hasSize(2);
+    liveSegments.keySet().forEach(LogSegment::releaseSegment);
     disk.deleteUnusedFiles();
     assertThat(directory).isEmptyDirectory();
   }
@@ -47,7 +72,7 @@ class LogSegmentTest {
       LogDisk disk = new FileLogDisk(directory);
       LogSegment segment = new LogSegment(0, round);
       List<byte[]> chunks = addChunks(segment, random, 500);
-      segment.writeToDisk(disk);
+      segment.writeToDisk(new LogSpace(disk));
       Path file = directory.resolve("segment-0");
       byte[] content = Files.readAllBytes(file);
       int offset = random.nextInt(HEADER_BYTES, content.length);
@@ -70,7 +95,8 @@ class LogSegmentTest {
     LogSegment segment = new LogSegment(0, 0);
     List<byte[]> chunks = addChunks(segment, new Random(3), 500);
 
-    assertThatThrownBy(() -> segment.writeToDisk(disk)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> segment.writeToDisk(new LogSpace(disk)))
+        .isInstanceOf(IOException.class);
     checkChunks(segment, chunks);
     segment.releaseSegment();
   }
