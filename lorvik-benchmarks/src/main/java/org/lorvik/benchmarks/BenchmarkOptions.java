@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
 
 /** The options of the benchmark command. */
 final class BenchmarkOptions {
+  private static final int DEFAULT_CHECKPOINT_INTERVAL = 10;
+
   /** Supersteps between the crash and the next checkpoint, which cover the latency of the kill. */
   private static final int CRASH_MARGIN = 3;
 
@@ -138,9 +140,7 @@ final class BenchmarkOptions {
   int getCheckpointInterval() {
     return Objects.requireNonNullElse(
         checkpointInterval,
-        Math.max(
-            JobRequest.DEFAULT_CHECKPOINT_INTERVAL,
-            crashCount == 0 ? 0 : crashOffset + CRASH_MARGIN));
+        Math.max(DEFAULT_CHECKPOINT_INTERVAL, crashCount == 0 ? 0 : crashOffset + CRASH_MARGIN));
   }
 
   /** Returns the superstep whose completion triggers a job's fault number {@code faultIndex}. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.client.JobRequest;
 import org.lorvik.engine.job.TopValues;
 import picocli.CommandLine.Command;
@@ -59,8 +60,8 @@ final class RunCommand implements Callable<Integer> {
       converter = Converters.NonNegativeInteger.class,
       description =
           "Supersteps between checkpoints; 0 turns checkpoints and the message log off. Default:"
-              + " ${DEFAULT-VALUE}.")
-  private int checkpointInterval = JobRequest.DEFAULT_CHECKPOINT_INTERVAL;
+              + " automatic, from the predicted redo time and the measured cost of a checkpoint.")
+  private @Nullable Integer checkpointInterval;
 
   @Option(
       names = "--recovery-strategy",
@@ -112,10 +113,12 @@ final class RunCommand implements Callable<Integer> {
         "--top must be at most " + TopValues.MAX_COUNT + ", but is " + topCount);
     JobRequest request = program.createRequest(input.location, outputLocation);
     input.addFields(request, "run.input");
+    if (checkpointInterval != null) {
+      request.setField("run.checkpoint_interval", checkpointInterval);
+    }
     return request
         .setField("run.output_format", outputFormat)
         .setField("run.top_count", topCount)
-        .setField("run.checkpoint_interval", checkpointInterval)
         .setRecoveryStrategy(recoveryStrategy)
         .setField("run.routing", routing.toUpperCase(Locale.ROOT))
         .setField("run.delivery", "DELIVERY_" + delivery.toUpperCase(Locale.ROOT))

@@ -11,7 +11,6 @@ import java.util.UUID;
  * Locations are absolute and have a scheme, such as {@code file:/data/edges.txt}.
  */
 public final class JobRequest {
-  public static final int DEFAULT_CHECKPOINT_INTERVAL = 10;
   public static final List<String> RECOVERY_STRATEGIES =
       List.of("planned", "standby", "even-scatter", "one-replacement", "global-rollback");
 

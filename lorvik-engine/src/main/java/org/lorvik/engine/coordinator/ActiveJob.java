@@ -34,6 +34,8 @@ final class ActiveJob {
   final WorkerSpeeds speeds = new WorkerSpeeds();
   final ShardRevocations revocations = new ShardRevocations(this);
   final MoveCosts moveCosts = new MoveCosts();
+  final RedoPredictor redo;
+  final CheckpointTrigger storageTrigger = new CheckpointTrigger();
   private @Nullable PartitionCosts partitionCosts;
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
   private StateChanged proposedState;
@@ -46,6 +48,7 @@ final class ActiveJob {
     this.replicated = replicated;
     this.data = replicated.getData();
     this.computeCounts = new ComputeCounts(replicated);
+    this.redo = new RedoPredictor(data.getSpec().getRun(), replicated.getCheckpointSuperstep());
     this.proposedState = data.getState();
   }
 

@@ -2,13 +2,16 @@ package org.lorvik.engine.coordinator;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CommitCheckpoint;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.TimeCategory;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /**
  * Decides at each barrier of one epoch whether to take a checkpoint, and whether to wait for it.
@@ -19,6 +22,12 @@ final class CheckpointScheduler {
   private static final double WAITING_PRESSURE = 0.5;
   // After this time, supersteps go on without the upload until the log budget is spent.
   private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
+  // Limits the work that an automatic interval loses if every worker stops.
+  private static final double MAX_INTERVAL_MILLIS = 300_000;
+  // The cost before the first measurement. It is low, so that a measurement follows early.
+  private static final double FIXED_COST_MILLIS = 10;
+  private static final double LOCAL_VERTICES_PER_MILLI = 20_000;
+  private static final double REMOTE_VERTICES_PER_MILLI = 7000;
 
   private final ActiveJob job;
   private final EpochOwners owners;
@@ -36,6 +45,8 @@ final class CheckpointScheduler {
     this.owners = owners;
     this.moves = moves;
     this.lastStartedSuperstep = job.replicated.getCheckpointSuperstep();
+    job.storageTrigger.initializeCost(estimateCostMillis());
+    job.storageTrigger.cancelMeasurement();
   }
 
   void addLogPressure(double pressure) {
@@ -49,6 +60,7 @@ final class CheckpointScheduler {
 
   void markFailing() {
     isFailing = true;
+    job.storageTrigger.cancelMeasurement();
   }
 
   boolean isOverdue() {
@@ -61,17 +73,28 @@ final class CheckpointScheduler {
     return isMoveReady ? moves.getPreparedMove() : List.of();
   }
 
+  /** Called with the last record before {@link #passBarrier}. Ignores a repeated call. */
+  void observeSuperstep(SuperstepRecord record) {
+    if (job.redo.addSuperstep(record, owners.getIncarnations().size())) {
+      job.storageTrigger.addSuperstepTime(record.getMetrics().getDurationMs());
+    }
+  }
+
   /** Called while every shard waits after {@code superstep}. Returns whether the next may start. */
   boolean passBarrier(int superstep) {
-    int interval = job.getRun().getCheckpointInterval();
-    if (interval == 0 || superstep < 0) {
+    if (!CheckpointIntervals.keepsLog(job.getRun()) || superstep < 0) {
       return true;
     }
-    boolean isDue = superstep / interval > Math.max(0, lastStartedSuperstep) / interval;
+    boolean isAutomatic = CheckpointIntervals.isAutomatic(job.getRun());
+    // Only an explicit interval makes a barrier wait for the previous upload.
+    boolean isDue =
+        CheckpointIntervals.hasMultipleBetween(
+            job.getRun(), Math.max(0, lastStartedSuperstep), superstep);
     moves.updatePlan(isDue && pending == null);
     if (pending == null
         && superstep > lastStartedSuperstep
         && (isDue
+            || (isAutomatic && (isAutomaticCheckpointDue() || !moves.getPreparedMove().isEmpty()))
             || moves.needsCheckpoint()
             || job.revocations.needsCheckpoint()
             || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
@@ -89,7 +112,10 @@ final class CheckpointScheduler {
       }
       return false;
     }
-    if (lastStartedSuperstep == superstep && !isOverdue() && moves.isPreloadAwaited()) {
+    if (!isAutomatic
+        && lastStartedSuperstep == superstep
+        && !isOverdue()
+        && moves.isPreloadAwaited()) {
       return false;
     }
     // Moving at any other barrier would leave the logs of the moved partitions on the old owner.
@@ -107,6 +133,7 @@ final class CheckpointScheduler {
       return;
     }
     CheckpointManifest manifest = pending.build();
+    job.storageTrigger.setUploadMillis((double) (job.context.getNowMillis() - pendingStartMillis));
     job.proposeCommand(
         Command.newBuilder()
             .setCommitCheckpoint(
@@ -122,8 +149,24 @@ final class CheckpointScheduler {
           if (job.data.getCheckpoint().equals(manifest)) {
             owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
             CheckpointRetention.deleteObsoleteCheckpoints(job);
+            job.redo.forgetCheckpointsBefore(manifest.getSuperstep());
           }
         });
+  }
+
+  private boolean isAutomaticCheckpointDue() {
+    RedoPredictor.Work work = job.redo.getWorkSince(lastStartedSuperstep);
+    return work.runMillis() >= MAX_INTERVAL_MILLIS
+        || job.storageTrigger.isDue(work, job.data.getEventTotals());
+  }
+
+  private double estimateCostMillis() {
+    boolean isOnOneHost =
+        job.membership.getLiveWorkers().stream().map(WorkerInfo::getHost).distinct().count() == 1;
+    return FIXED_COST_MILLIS
+        + (double) job.data.getGraph().getVertexCount()
+            / owners.getIncarnations().size()
+            / (isOnOneHost ? LOCAL_VERTICES_PER_MILLI : REMOTE_VERTICES_PER_MILLI);
   }
 
   private void startCheckpoint(int superstep) {
@@ -132,6 +175,8 @@ final class CheckpointScheduler {
     pendingStartMillis = job.context.getNowMillis();
     isFailing = false;
     lastStartedSuperstep = superstep;
+    job.redo.markCheckpoint();
+    job.storageTrigger.startMeasurement();
     owners.broadcastMessage(
         job.createMessage()
             .setTakeCheckpoint(

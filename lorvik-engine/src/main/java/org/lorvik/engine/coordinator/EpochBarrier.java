@@ -246,6 +246,9 @@ final class EpochBarrier {
         && nextSuperstep == minSuperstep + 1
         && !records.hasHalted()
         && progress.isAtBarrier()) {
+      if (records.getCount() > 0) {
+        checkpoints.observeSuperstep(records.getLastRecord());
+      }
       // Every shard waits at the same superstep, which is the only time to take a checkpoint.
       isHeld = !checkpoints.passBarrier(minSuperstep);
       if (isHeld) {

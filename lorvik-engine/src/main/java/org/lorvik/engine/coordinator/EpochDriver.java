@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
@@ -50,7 +51,7 @@ final class EpochDriver {
   /** Without a log, the next epoch would restart an intact job from its input. */
   boolean canEndEpoch() {
     return !isEpochProposed
-        && (job.getRun().getCheckpointInterval() > 0
+        && (CheckpointIntervals.keepsLog(job.getRun())
             || barrier == null
             || !barrier.areOwnersConnected());
   }
@@ -153,7 +154,7 @@ final class EpochDriver {
     boolean hasLostShard = liveShards.size() < shards.size();
     boolean restoresAll =
         !damagedCheckpoint.isEmpty()
-            || job.getRun().getCheckpointInterval() == 0
+            || !CheckpointIntervals.keepsLog(job.getRun())
             || (hasLostShard
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = new ShardPlanner(job).planRecovery(restoresAll);
@@ -264,10 +265,9 @@ final class EpochDriver {
               job.membership.logUnreachablePeer(reporter, peer);
               peerFaults
                   .startRedelivery(job.membership::isLive)
-                  .ifPresent(
-                      incarnation ->
-                          job.membership.quarantineWorker(
-                              incarnation, "other workers cannot exchange frames with it"));
+                  .ifPresent(incarnation ->
+                      job.membership.quarantineWorker(
+                          incarnation, "other workers cannot exchange frames with it"));
             }
           });
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.lorvik.engine.graph.StandbyShards;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.MoveModel;
 import org.lorvik.engine.placement.MovePlanner;
@@ -35,7 +36,6 @@ final class ShardPlanner {
   private static final double TRANSFER_MILLIS = 0.02;
   private static final double STANDBY_LOAD_FACTOR = 1;
   private static final double EPOCH_MILLIS = 80;
-  private static final double REPLAY_BYTES_PER_MILLI = 600_000;
 
   // What a worker that has not run the job yet loses to opening the graph and to the JIT compiler.
   private static final double COLD_START_MILLIS = 2000;
@@ -156,7 +156,10 @@ final class ShardPlanner {
             : (double) job.replicated.getHistory().getRecord(superstep).getMetrics().getLogBytes();
     return EPOCH_MILLIS
         + job.speeds.getSuperstepMillis() / 2
-        + model.redoSuperstepCount() * logBytes / workers.size() / REPLAY_BYTES_PER_MILLI;
+        + model.redoSuperstepCount()
+            * logBytes
+            / workers.size()
+            / RedoPredictor.REPLAY_BYTES_PER_MILLI;
   }
 
   /** Returns the capacities with each idle worker's speed reduced by its cold start. */
@@ -182,10 +185,9 @@ final class ShardPlanner {
 
   private List<Placement> listStandbyRuns() {
     return workers.stream()
-        .flatMap(
-            worker ->
-                StandbyShards.selectPieces(job.data.getFirstShardsList(), worker.getIncarnation())
-                    .stream())
+        .flatMap(worker ->
+            StandbyShards.selectPieces(job.data.getFirstShardsList(), worker.getIncarnation())
+                .stream())
         .map(this::convertShard)
         .toList();
   }
@@ -203,7 +205,7 @@ final class ShardPlanner {
         job.replicated.getCommittedSuperstep() - job.replicated.getCheckpointSuperstep();
     // At the next checkpoint, a move gives an idle worker its full share.
     int laterCount =
-        hasIdleWorker
+        hasIdleWorker && !CheckpointIntervals.isAutomatic(job.getRun())
             ? Math.clamp(
                 job.getRun().getCheckpointInterval() - redoCount,
                 1,

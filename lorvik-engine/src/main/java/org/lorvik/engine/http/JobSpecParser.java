@@ -6,7 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.lorvik.client.JobRequest;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.DeliveryTiming;
 import org.lorvik.engine.proto.InputSpec;
@@ -62,7 +62,7 @@ final class JobSpecParser {
     JsonObject fields = JsonParser.parseString(json).getAsJsonObject().getAsJsonObject("run");
     if (Stream.of("checkpoint_interval", "checkpointInterval")
         .noneMatch(name -> fields.has(name) && !fields.get(name).isJsonNull())) {
-      run.setCheckpointInterval(JobRequest.DEFAULT_CHECKPOINT_INTERVAL);
+      run.setCheckpointInterval(CheckpointIntervals.AUTOMATIC);
     }
   }
 

@@ -13,6 +13,7 @@ import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.program.ProgramClass;
@@ -55,7 +56,7 @@ final class JobContext implements AutoCloseable {
             .mapToInt(manifest -> storage.getRequestConcurrency(manifest.getDataDirectory()))
             .max()
             .orElseThrow();
-    this.keepsLog = configuration.getRun().getCheckpointInterval() > 0;
+    this.keepsLog = CheckpointIntervals.keepsLog(configuration.getRun());
     this.run = configuration.getRun();
     this.graph =
         StoredGraph.open(storage, resources.sections(), configuration.getGraphDescriptor());

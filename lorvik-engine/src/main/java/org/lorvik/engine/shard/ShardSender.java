@@ -7,6 +7,7 @@ import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportPipeline;
 import org.lorvik.engine.exchange.ExportRequest;
 import org.lorvik.engine.exchange.ShardExchange;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.MessageLog;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -107,7 +108,7 @@ final class ShardSender implements AutoCloseable {
     boolean hasNewTarget = !delivery.targets().equals(lastTargets);
     // An early delivery precedes the snapshot, which would otherwise have to log it again.
     boolean isCheckpointDue =
-        context.keepsLog && superstep % context.run.getCheckpointInterval() == 0;
+        CheckpointIntervals.hasMultipleBetween(context.run, superstep - 1, superstep);
     LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
     return new ExportRequest(
         partitions,

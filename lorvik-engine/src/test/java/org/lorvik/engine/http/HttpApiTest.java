@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikClient;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
@@ -143,7 +144,7 @@ final class HttpApiTest {
         "POST", "/api/v1/jobs", template.formatted("b", "\"checkpoint_interval\":0,"), TOKEN);
     assertThat(coordinators.listJobs())
         .extracting(job -> job.getSpec().getRun().getCheckpointInterval())
-        .containsExactly(10, 0);
+        .containsExactly(CheckpointIntervals.AUTOMATIC, 0);
   }
 
   @Test

@@ -85,6 +85,9 @@ final class Cluster {
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
       checkEviction(command.getRemoveWorker());
+    } else if (command.hasCommitCheckpoint()) {
+      boolean hasBase = command.getCommitCheckpoint().getManifest().hasBase();
+      countEvent(hasBase ? "differential checkpoint" : "full checkpoint");
     } else if (command.hasArchiveEvents()
         || command.hasArchiveRecords()
         || command.hasActivateJob()) {

@@ -1,5 +1,7 @@
 package org.lorvik.testing.simulator;
 
+import static org.lorvik.engine.job.CheckpointIntervals.AUTOMATIC;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -198,7 +200,7 @@ record Scenario(
         queue.drawBoolean(0.9)
             ? Defect.NONE
             : queue.drawElement(List.of(Defect.THROWS, Defect.NONDETERMINISTIC)),
-        queue.drawElement(List.of(0, 1, 2, 3, 3, 5, 5, 100)),
+        queue.drawElement(List.of(0, 1, 2, 3, 3, 5, 5, 100, AUTOMATIC, AUTOMATIC, AUTOMATIC)),
         queue.drawBoolean(0.7) ? 1 : 1 + queue.random.nextInt(workerCount),
         queue.drawElement(List.of(0, 0, 0, 20, 300)),
         RecoveryStrategy.forNumber(queue.random.nextInt(5)),
