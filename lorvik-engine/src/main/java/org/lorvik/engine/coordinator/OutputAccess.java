@@ -5,6 +5,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.storage.Durability;
@@ -50,7 +51,7 @@ record OutputAccess(Storage storage, String output, String jobDirectory) {
       case NotDirectoryException _ -> "its path contains a file that is not a directory";
       case NoSuchFileException _ -> "no file can be created there";
       case FileSystemException exception when exception.getReason() != null ->
-          exception.getReason();
+          exception.getReason().toLowerCase(Locale.ROOT);
       default ->
           throwable.getCause() == null
               ? throwable.getMessage()
