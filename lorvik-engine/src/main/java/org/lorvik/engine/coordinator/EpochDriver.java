@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
@@ -216,6 +217,9 @@ final class EpochDriver {
     if (!retiredShards.isEmpty()) {
       start.addAllRetiredComputeCounts(job.computeCounts.getTotalCounts(retiredShards));
     }
+    start.setAdopters(
+        AdopterMap.updateMap(
+            job.data.getAdopters(), start.getShardsList(), job.context.state.getWorkers()));
     barrier = null;
     isEpochProposed = true;
     job.revocations.startEpoch(start.getShardsList());
@@ -265,9 +269,10 @@ final class EpochDriver {
               job.membership.logUnreachablePeer(reporter, peer);
               peerFaults
                   .startRedelivery(job.membership::isLive)
-                  .ifPresent(incarnation ->
-                      job.membership.quarantineWorker(
-                          incarnation, "other workers cannot exchange frames with it"));
+                  .ifPresent(
+                      incarnation ->
+                          job.membership.quarantineWorker(
+                              incarnation, "other workers cannot exchange frames with it"));
             }
           });
     }

@@ -94,6 +94,7 @@ final class EpochOwners {
     Configure.Builder configuration =
         job.createConfiguration()
             .addAllShards(job.data.getShardsList())
+            .setAdopters(job.data.getAdopters())
             .addAllFutureShards(futureShards);
     for (long incarnation : connectionIds.keySet()) {
       WorkerInfo owner = Objects.requireNonNull(job.context.state.getWorkers().get(incarnation));

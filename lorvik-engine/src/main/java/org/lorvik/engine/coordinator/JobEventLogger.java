@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.RecoveryStarted;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +16,10 @@ final class JobEventLogger {
 
   static void logEvents(JobDataOrBuilder job, List<JobEvent> events) {
     for (JobEvent event : events) {
-      boolean isFrequent = event.hasSuperstepCompleted() || event.hasCheckpointCommitted();
+      boolean isFrequent =
+          event.hasSuperstepCompleted()
+              || event.hasCheckpointCommitted()
+              || event.hasPeerCheckpointCommitted();
       (isFrequent ? LOGGER.atDebug() : LOGGER.atInfo())
           .log(
               () ->
@@ -36,6 +40,9 @@ final class JobEventLogger {
           "completed superstep " + event.getSuperstepCompleted().getSuperstep();
       case CHECKPOINT_COMMITTED ->
           "committed the checkpoint of superstep " + event.getCheckpointCommitted().getSuperstep();
+      case PEER_CHECKPOINT_COMMITTED ->
+          "committed the peer checkpoint of superstep "
+              + event.getPeerCheckpointCommitted().getSuperstep();
       case WORKER_LOST ->
           "worker=%s was lost with %d partitions: %s"
               .formatted(
@@ -46,7 +53,7 @@ final class JobEventLogger {
           "recomputing %d partitions, supersteps %d to %d"
               .formatted(
                   countPartitions(event.getRecoveryStarted().getAssignmentsList()),
-                  event.getRecoveryStarted().getCheckpointSuperstep() + 1,
+                  getRestoredSuperstep(event.getRecoveryStarted()) + 1,
                   event.getRecoveryStarted().getTargetSuperstep());
       case RECOVERY_COMPLETED ->
           "recovered: reload %.0f ms, redo %.0f ms"
@@ -59,6 +66,12 @@ final class JobEventLogger {
               + " partitions";
       case TYPE_NOT_SET -> "unknown event";
     };
+  }
+
+  private static int getRestoredSuperstep(RecoveryStarted recovery) {
+    return recovery.hasPeerCheckpointSuperstep()
+        ? recovery.getPeerCheckpointSuperstep()
+        : recovery.getCheckpointSuperstep();
   }
 
   private static int countPartitions(List<ShardAssignment> shards) {

@@ -87,6 +87,13 @@ final class ReplicatedJob {
     return data.hasCheckpoint() ? data.getCheckpoint().getSuperstep() : -1;
   }
 
+  /** Returns the superstep at which a new shard starts, from peers or else from storage. */
+  int getRestoreSuperstep() {
+    return data.hasPeerCheckpoint()
+        ? data.getPeerCheckpoint().getSuperstep()
+        : getCheckpointSuperstep();
+  }
+
   List<ShardAssignment> getShardsOf(long incarnation) {
     return data.getShardsList().stream()
         .filter(shard -> shard.getIncarnation() == incarnation)
@@ -179,6 +186,8 @@ final class ReplicatedJob {
         .clearPublication()
         .clearStage()
         .clearPreviousCheckpoint()
+        .clearAdopters()
+        .clearPeerCheckpoint()
         .clearCrashedShards();
     if (data.hasGraph()) {
       data.setGraph(
@@ -222,6 +231,7 @@ final class ReplicatedJob {
           data.getRestoredSuperstepsOrDefault(shard.getId(), getCheckpointSuperstep()));
     }
     data.setEpoch(epoch)
+        .setAdopters(start.getAdopters())
         .clearShards()
         .addAllShards(start.getShardsList())
         .clearRestoredSupersteps()

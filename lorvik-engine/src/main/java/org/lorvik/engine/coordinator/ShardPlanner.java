@@ -185,9 +185,10 @@ final class ShardPlanner {
 
   private List<Placement> listStandbyRuns() {
     return workers.stream()
-        .flatMap(worker ->
-            StandbyShards.selectPieces(job.data.getFirstShardsList(), worker.getIncarnation())
-                .stream())
+        .flatMap(
+            worker ->
+                StandbyShards.selectPieces(job.data.getFirstShardsList(), worker.getIncarnation())
+                    .stream())
         .map(this::convertShard)
         .toList();
   }
@@ -201,8 +202,7 @@ final class ShardPlanner {
     boolean hasIdleWorker =
         IntStream.range(0, capacities.size())
             .anyMatch(worker -> capacities.get(worker).acceptsWork() && !owners.contains(worker));
-    int redoCount =
-        job.replicated.getCommittedSuperstep() - job.replicated.getCheckpointSuperstep();
+    int redoCount = job.replicated.getCommittedSuperstep() - job.replicated.getRestoreSuperstep();
     // At the next checkpoint, a move gives an idle worker its full share.
     int laterCount =
         hasIdleWorker && !CheckpointIntervals.isAutomatic(job.getRun())

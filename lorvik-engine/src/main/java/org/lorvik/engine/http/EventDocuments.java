@@ -36,9 +36,13 @@ final class EventDocuments {
         json.addProperty("network_bytes", completed.getNetworkBytes());
         json.addProperty("log_bytes", completed.getLogBytes());
       }
-      case CHECKPOINT_COMMITTED -> {
-        json.addProperty("superstep", event.getCheckpointCommitted().getSuperstep());
-        json.addProperty("bytes", event.getCheckpointCommitted().getBytes());
+      case CHECKPOINT_COMMITTED, PEER_CHECKPOINT_COMMITTED -> {
+        var committed =
+            event.hasCheckpointCommitted()
+                ? event.getCheckpointCommitted()
+                : event.getPeerCheckpointCommitted();
+        json.addProperty("superstep", committed.getSuperstep());
+        json.addProperty("bytes", committed.getBytes());
       }
       case WORKER_LOST -> {
         var lost = event.getWorkerLost();
@@ -51,6 +55,9 @@ final class EventDocuments {
         json.addProperty("epoch", started.getEpoch());
         json.addProperty(
             "checkpoint_superstep", convertCheckpoint(started.getCheckpointSuperstep()));
+        json.addProperty(
+            "peer_checkpoint_superstep",
+            started.hasPeerCheckpointSuperstep() ? started.getPeerCheckpointSuperstep() : null);
         json.addProperty("target_superstep", started.getTargetSuperstep());
         json.add("assignments", convertAssignments(started.getAssignmentsList()));
         json.addProperty("predicted_ms", started.getPredictedMs());
