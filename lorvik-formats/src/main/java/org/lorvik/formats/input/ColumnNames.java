@@ -16,6 +16,7 @@ final class ColumnNames {
           + "|(?:node|vertex|id)2";
   private static final String ROLE = "(" + SOURCE_WORDS + "|" + TARGET_WORDS + ")";
   private static final Pattern SOURCE_WORD = Pattern.compile(SOURCE_WORDS);
+  private static final Pattern DOMAIN_WORD = Pattern.compile("sender|receiver|recipient|(pay|call|follow)e[red]|citing|cited");
   private static final Pattern UNQUALIFIED_NAME = Pattern.compile(ROLE + "(node|vertex)?(id)?");
   private static final Pattern SEPARATE_ROLE = Pattern.compile("(.*? )??" + ROLE + "( .*)?");
   private static final Pattern PREFIX_ROLE = Pattern.compile("()" + ROLE + "(.+)");
@@ -35,6 +36,11 @@ final class ColumnNames {
   record Candidate(int index, String roleWord, String qualifier, boolean isAttribute) {
     boolean isSource() {
       return SOURCE_WORD.matcher(roleWord).matches();
+    }
+
+    /** Returns whether the role word, such as "sender", can also name a property of an edge. */
+    boolean isDomainWord() {
+      return DOMAIN_WORD.matcher(roleWord).matches();
     }
 
     boolean isPairedWith(Candidate other) {
@@ -68,8 +74,12 @@ final class ColumnNames {
   static List<Candidate> findCandidates(
       List<String> names, boolean allowsAttributes, IntPredicate isNumeric) {
     List<Candidate> all = parseNames(names);
+    boolean hasGraphTerms =
+        retainPairs(all.stream().filter(column -> column.roleWord.matches("source|src|from|target|tgt|dst|to")).toList()).stream()
+            .anyMatch(column -> column.qualifier.isEmpty());
     List<Candidate> candidates =
         all.stream()
+            .filter(column -> !hasGraphTerms || !column.isDomainWord())
             .filter(column -> allowsAttributes || !column.isAttribute)
             .filter(column -> all.stream().noneMatch(id -> describesColumn(column, id, isNumeric)))
             .toList();
@@ -83,7 +93,8 @@ final class ColumnNames {
   private static boolean describesColumn(Candidate column, Candidate id, IntPredicate isNumeric) {
     return id.qualifier.isEmpty()
         && !column.qualifier.isEmpty()
-        && id.roleWord.equals(column.roleWord)
+        && id.isSource() == column.isSource()
+ && (id.roleWord.equals(column.roleWord) || id.roleWord.matches("src|dst|tgt") || column.qualifier.equals("label"))
         && (!column.qualifier.matches("ur[il]") || isNumeric.test(id.index));
   }
 

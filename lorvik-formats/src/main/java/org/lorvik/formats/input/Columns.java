@@ -125,21 +125,20 @@ record Columns(int source, int target, int weight, String weightProblem) {
     int target = findColumn(file, names, "target_column", targets);
     source = source == NONE && isPositional ? (target == 0 ? 1 : 0) : source;
     target = target == NONE && isPositional ? (source == 1 ? 0 : 1) : target;
-    // One qualified name, as in "user,start_page", is too weak to reverse the column order.
+    // One name, as in "user,start_page" or "user,follower", cannot reverse the column order.
     boolean contradictsOrder =
         source > target
             && candidates.size() == 1
-            && !candidates.getFirst().qualifier().isEmpty()
+            && (!candidates.getFirst().qualifier().isEmpty() || candidates.getFirst().isDomainWord())
             && !file.options.hasIdColumnOption();
-    boolean takesWeightAsId =
-        !file.options.hasColumnOption()
-            && names.size() == 2
-            && !findMatches(names, Pattern.compile("(edge)?weights?")).isEmpty();
+    List<Integer> properties = findMatches(names, Pattern.compile(candidates.isEmpty() ? "(edge)?weights?" : "(edge)?(weights?|type)"));
+    boolean takesPropertyAsId =
+        !file.options.hasIdColumnOption() && (properties.contains(source) || properties.contains(target));
     if (source == NONE
         || target == NONE
         || source == target
         || contradictsOrder
-        || takesWeightAsId) {
+        || takesPropertyAsId) {
       throw file.createError(
           "cannot tell which columns %sare the source and the target%s; set the options source_column and target_column"
               .formatted(

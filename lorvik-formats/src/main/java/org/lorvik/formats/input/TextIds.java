@@ -53,9 +53,19 @@ final class TextIds {
     return "id '" + field + "' stands for a missing value; remove the rows that have no id";
   }
 
-  /** Quotes make 007 text, which may differ from 7 unless all ids are padded to one length. */
   long parseInteger(int start, int end) throws IOException {
+    int length = end - start;
+    byte[] bytes = lines.bytes;
+    if (bytes[start] > '0' && length >= paddedIdLength && NumberParser.countDigits(bytes, start) == length) {
+      return NumberParser.convertDigits(bytes, start, length);
+    }
     long id = numbers.parseId(start, end);
+    checkLeadingZeros(start, end);
+    return id;
+  }
+
+  /** Quotes make 007 text, which may differ from 7 unless all ids are padded to one length. */
+  private void checkLeadingZeros(int start, int end) throws IOException {
     byte[] bytes = lines.bytes;
     int length = end - start;
     boolean isPadded = bytes[start] <= '0' && length > 1 && bytes[start] != '-';
@@ -67,7 +77,6 @@ final class TextIds {
           "quoted ids have leading zeros or plus signs, so id '%s' may differ from another spelling of its number; set the option id_type=string to keep the spellings apart, or id_type=integer to merge them"
               .formatted(new String(bytes, start, length, UTF_8)));
     }
-    return id;
   }
 
   void setString(StringId id, int start, int end) throws IOException {

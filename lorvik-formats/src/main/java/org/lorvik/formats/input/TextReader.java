@@ -108,6 +108,8 @@ final class TextReader {
         readAdjacencyList();
       } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
         continue;
+      } else if (layout.hasAttributeDictionary) {
+        readAttributeRow();
       } else {
         readRow();
       }
@@ -179,8 +181,7 @@ final class TextReader {
     int fieldCount = 0;
     boolean isUndirected = false;
     int directionColumn = direction.index();
-    int columnLimit = layout.hasAttributeDictionary ? 2 : Integer.MAX_VALUE;
-    for (int column = 0; column < columnLimit && fields.findField(column == 0); column++) {
+    for (int column = 0; fields.findField(column == 0); column++) {
       if (column == 0 && layout.edgeTag != 0 && !isEdgeTag()) {
         return;
       }
@@ -207,17 +208,30 @@ final class TextReader {
         || (columns.target() != Columns.NONE && targetStart == targetEnd)) {
       throw lines.createError("an id is empty");
     }
-    if (layout.hasAttributeDictionary) {
-      attributes.findWeight();
-      weightStart = attributes.weightStart;
-      weightEnd = attributes.weightEnd;
-    }
     if (columns.target() == Columns.NONE) {
       addVertex(sourceStart, sourceEnd);
-    } else if (hasStringIds) {
+    } else {
+      addEdge(sourceStart, sourceEnd, targetStart, targetEnd, readWeight(weightStart, weightEnd), isUndirected);
+    }
+  }
+
+  private void readAttributeRow() throws IOException {
+    if (!fields.findField(true)) {
+      return;
+    }
+    int sourceStart = fields.start;
+    int sourceEnd = fields.end;
+    if (sourceStart == sourceEnd || !fields.findField(false) || fields.start == fields.end) {
+      throw lines.createError("an id is empty");
+    }
+    attributes.findWeight();
+    addEdge(sourceStart, sourceEnd, fields.start, fields.end, readWeight(attributes.weightStart, attributes.weightEnd), false);
+  }
+
+  private void addEdge(int sourceStart, int sourceEnd, int targetStart, int targetEnd, double weight, boolean isUndirected) throws IOException {
+    if (hasStringIds) {
       sourceIds.setString(sourceId, sourceStart, sourceEnd);
       targetIds.setString(targetId, targetStart, targetEnd);
-      double weight = readWeight(weightStart, weightEnd);
       edges.addEdge(sourceId, targetId, weight);
       if (isUndirected) {
         edges.addReverseEdge(sourceId, targetId, weight);
@@ -225,7 +239,6 @@ final class TextReader {
     } else {
       long source = sourceIds.parseInteger(sourceStart, sourceEnd);
       long target = targetIds.parseInteger(targetStart, targetEnd);
-      double weight = readWeight(weightStart, weightEnd);
       edges.addEdge(source, target, weight);
       if (isUndirected) {
         edges.addReverseEdge(source, target, weight);

@@ -54,6 +54,9 @@ final class TitleLines {
 
   private static boolean hasTitle(
       InputFile file, List<Line> lines, int headerIndex, Pattern delimiter) {
+    if (lines.get(headerIndex - 1).text().startsWith("```")) {
+      throw file.createError("the table is inside a Markdown code fence; remove both fence lines");
+    }
     List<List<String>> rows = lines.stream().map(line -> splitLine(line, delimiter)).toList();
     List<String> names = rows.get(headerIndex);
     List<List<String>> dataRows = rows.subList(headerIndex + 1, rows.size());

@@ -58,6 +58,8 @@ class TextEvidenceTest {
           userTo,userFrom / b,a ! a>b
           DSTIP,SRCIP / 10.0.0.2,10.0.0.1 ! 10.0.0.1>10.0.0.2
           to_port,from_port / 2,1 ! 1>2
+          source,target,sender / a,b,c ! a>b
+          src,dst,source_label,target_label / a,b,x,y ! a>b
           receiver,sender / b,a ! a>b
           to_page_id,from_user_id / 2,1 ! 1>2
           dst_ip,dst_port,src_ip,src_port / b,80,a,99 ! a>b
@@ -106,6 +108,7 @@ class TextEvidenceTest {
           src_url,dst_url,source,target / a,b,html,_blank ! source_column and target_column ! source_column=src_url target_column=dst_url ! a>b
           source_url,target_url,source,target / a,b,html,_top ! each of [source_url, source] ! source_column=1 target_column=2 ! a>b
           user_id,start_page_id / 1,2 ! source_column ! source_column=1 target_column=2 ! 1>2
+          user_id,follower_id / 1,2 ! source_column ! source_column=2 target_column=1 ! 2>1
           a.email,b.email / a@x.org,b@x.org ! option header ! header=true ! a@x.org>b@x.org
           Account #,Payee # / a1,a2 ! option header ! header=true ! a1>a2
           Account #,Payee # / 1,2 ! option header ! header=true ! 1>2
@@ -143,6 +146,8 @@ class TextEvidenceTest {
           """
           source\ttarget / di\t\\N ! `` ! missing value
           target,weight / 2,5 ! header=true ! cannot tell which columns
+          Target,Type,Weight / b,Directed,2 ! `` ! cannot tell which columns
+          v=>```csv / id,age / a,1 / ``` ! vertices ! Markdown
           1,2 / 3,NULL ! `` ! missing value
           "from","to","weight" / "a","b",1 / "c",NA,1 ! `` ! missing value
           id / a / \\N ! vertices ! missing value
@@ -214,5 +219,13 @@ class TextEvidenceTest {
     assertThat(vertices.ids).containsOnly("7");
     assertThat(vertices.readings.createSummary())
         .containsEntry("vertex_file_columns", "id = id (column 2)");
+  }
+
+  @Test
+  void abbreviatesLongRowInError() {
+    assertThatThrownBy(() -> readFiles("a".repeat(800_000) + ",b / c,d", "", 1 << 20))
+        .hasMessageEndingWith("skip_lines=1")
+        .message()
+        .hasSizeLessThan(4000);
   }
 }
