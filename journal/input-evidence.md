@@ -26,6 +26,10 @@ Release 0.1.0 read ordinary files as a wrong graph with exit code 0. The cases h
 - That the counts identify METIS. A 3-cycle in Matrix Market without its banner, `3 3 3` above three pairs, has the counts of a METIS graph too. The size line is tested first.
 - That the leading-zero check could live in the general path alone. An unquoted `1234` took the one-pass path and still merged with `"01234"`, so such files do not use that path.
 - That any third name proves a header. Between spaces, `from to likes` is also a labelled edge.
+- That more role words cost nothing. Of 342 generated files compared with 0.1.0, 54 such as `source,target,sender` were newly refused, and two with `user_id,follower_id`
+  changed direction. Words such as `sender` now yield to `source,target`, and one of them alone cannot reverse the columns.
+- That a column limit in the field loop was free. Quoted integers went from about 52 to 70 ns per edge. A separate method for NetworkX rows, together with a shortcut for plain digits,
+  restored parity (loaded machine, a guide only; the two were not measured apart).
 
 ## What no rule can decide
 

@@ -16,7 +16,8 @@ final class ColumnNames {
           + "|(?:node|vertex|id)2";
   private static final String ROLE = "(" + SOURCE_WORDS + "|" + TARGET_WORDS + ")";
   private static final Pattern SOURCE_WORD = Pattern.compile(SOURCE_WORDS);
-  private static final Pattern DOMAIN_WORD = Pattern.compile("sender|receiver|recipient|(pay|call|follow)e[red]|citing|cited");
+  private static final Pattern DOMAIN_WORD =
+      Pattern.compile("sender|receiver|recipient|(pay|call|follow)e[red]|citing|cited");
   private static final Pattern UNQUALIFIED_NAME = Pattern.compile(ROLE + "(node|vertex)?(id)?");
   private static final Pattern SEPARATE_ROLE = Pattern.compile("(.*? )??" + ROLE + "( .*)?");
   private static final Pattern PREFIX_ROLE = Pattern.compile("()" + ROLE + "(.+)");
@@ -75,7 +76,11 @@ final class ColumnNames {
       List<String> names, boolean allowsAttributes, IntPredicate isNumeric) {
     List<Candidate> all = parseNames(names);
     boolean hasGraphTerms =
-        retainPairs(all.stream().filter(column -> column.roleWord.matches("source|src|from|target|tgt|dst|to")).toList()).stream()
+        retainPairs(
+                all.stream()
+                    .filter(column -> column.roleWord.matches("source|src|from|target|tgt|dst|to"))
+                    .toList())
+            .stream()
             .anyMatch(column -> column.qualifier.isEmpty());
     List<Candidate> candidates =
         all.stream()
@@ -94,7 +99,9 @@ final class ColumnNames {
     return id.qualifier.isEmpty()
         && !column.qualifier.isEmpty()
         && id.isSource() == column.isSource()
- && (id.roleWord.equals(column.roleWord) || id.roleWord.matches("src|dst|tgt") || column.qualifier.equals("label"))
+        && (id.roleWord.equals(column.roleWord)
+            || id.roleWord.matches("src|dst|tgt")
+            || column.qualifier.equals("label"))
         && (!column.qualifier.matches("ur[il]") || isNumeric.test(id.index));
   }
 

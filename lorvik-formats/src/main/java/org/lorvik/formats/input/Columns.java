@@ -129,11 +129,16 @@ record Columns(int source, int target, int weight, String weightProblem) {
     boolean contradictsOrder =
         source > target
             && candidates.size() == 1
-            && (!candidates.getFirst().qualifier().isEmpty() || candidates.getFirst().isDomainWord())
+            && (!candidates.getFirst().qualifier().isEmpty()
+                || candidates.getFirst().isDomainWord())
             && !file.options.hasIdColumnOption();
-    List<Integer> properties = findMatches(names, Pattern.compile(candidates.isEmpty() ? "(edge)?weights?" : "(edge)?(weights?|type)"));
+    List<Integer> properties =
+        findMatches(
+            names,
+            Pattern.compile(candidates.isEmpty() ? "(edge)?weights?" : "(edge)?(weights?|type)"));
     boolean takesPropertyAsId =
-        !file.options.hasIdColumnOption() && (properties.contains(source) || properties.contains(target));
+        !file.options.hasIdColumnOption()
+            && (properties.contains(source) || properties.contains(target));
     if (source == NONE
         || target == NONE
         || source == target

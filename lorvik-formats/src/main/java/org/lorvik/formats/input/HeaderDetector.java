@@ -110,7 +110,9 @@ final class HeaderDetector {
   }
 
   private static IntStream getPunctuation(String text) {
-    return text.codePoints().filter(character -> !Character.isLetterOrDigit(character)).distinct();
+    return text.chars()
+        .filter(character -> character < 128 && !Character.isLetterOrDigit(character))
+        .distinct();
   }
 
   /** Rejects a {@code comment} above the {@code first} row that is a header and affects reading. */

@@ -65,7 +65,8 @@ final class InputFile {
   /** Refuses an option that would have no effect on this file, whose format is {@code format}. */
   void checkOptions(String format) {
     for (String name : InputOptions.listInapplicableOptions(format)) {
-      if (options.hasValue(name) && !options.getValue(name).equals("none")) {
+      // weight_column=none and header=false describe such a format correctly.
+      if (options.hasValue(name) && !options.getValue(name).matches("none|false")) {
         throw createError(
             "the option %s does not apply to the format %s; remove it"
                 .formatted(name.equals("header") ? options.getHeaderOptionName() : name, format));

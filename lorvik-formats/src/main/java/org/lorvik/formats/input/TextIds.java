@@ -23,6 +23,9 @@ final class TextIds {
   private final boolean checksLeadingZeros;
   private final int paddedIdLength;
 
+  /** The style of the string ids that need no further check, or -1. */
+  private final int plainStyle;
+
   TextIds(
       InputOptions options, TextLayout layout, LineBuffer lines, NumberParser numbers, int column) {
     this.lines = lines;
@@ -33,6 +36,7 @@ final class TextIds {
     expectedStyle = hasStyle ? styles.get(column) : 0;
     checksSpaces = hasStyle && isDelimited && !layout.isAligned && !options.hasValue("trim");
     keepsSpaces = isDelimited && options.getValue("trim").equals("false");
+    plainStyle = keepsSpaces ? -1 : expectedStyle;
     checksLeadingZeros = options.isTrue(InputOptions.ID_TYPE_DETECTED);
     paddedIdLength = layout.paddedIdLength;
   }
@@ -56,7 +60,9 @@ final class TextIds {
   long parseInteger(int start, int end) throws IOException {
     int length = end - start;
     byte[] bytes = lines.bytes;
-    if (bytes[start] > '0' && length >= paddedIdLength && NumberParser.countDigits(bytes, start) == length) {
+    if (bytes[start] > '0'
+        && length >= paddedIdLength
+        && NumberParser.countDigits(bytes, start) == length) {
       return NumberParser.convertDigits(bytes, start, length);
     }
     long id = numbers.parseId(start, end);
@@ -80,17 +86,26 @@ final class TextIds {
   }
 
   void setString(StringId id, int start, int end) throws IOException {
+    byte[] bytes = lines.bytes;
+    boolean isPlain = getStyle(bytes, start, end) == plainStyle && bytes[start] != '\\';
+    setRange(id, start, end);
+    if (!isPlain) {
+      applyStyle(id, start, end);
+    }
+  }
+
+  private void setRange(StringId id, int start, int end) throws IOException {
     String defect = id.setRange(lines.bytes, start, end);
     if (!defect.isEmpty()) {
       throw lines.createError(defect);
     }
-    int style = getStyle(lines.bytes, start, end);
-    if ((style != expectedStyle || keepsSpaces || lines.bytes[start] == '\\') && style != QUOTED) {
-      applyStyle(id, start, end, style);
-    }
   }
 
-  private void applyStyle(StringId id, int start, int end, int style) throws IOException {
+  private void applyStyle(StringId id, int start, int end) throws IOException {
+    int style = getStyle(lines.bytes, start, end);
+    if (style == QUOTED) {
+      return;
+    }
     // A writer that quotes every string leaves only nulls unquoted.
     if (id.hasText(DATABASE_NULL)
         || (expectedStyle == QUOTED && end - start <= 4 && isNullMarker(id.toString()))) {
@@ -110,10 +125,7 @@ final class TextIds {
       while (lines.bytes[paddedEnd] == ' ') {
         paddedEnd++;
       }
-      String defect = id.setRange(lines.bytes, paddedStart, paddedEnd);
-      if (!defect.isEmpty()) {
-        throw lines.createError(defect);
-      }
+      setRange(id, paddedStart, paddedEnd);
     }
   }
 }

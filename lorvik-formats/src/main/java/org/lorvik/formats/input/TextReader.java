@@ -211,7 +211,13 @@ final class TextReader {
     if (columns.target() == Columns.NONE) {
       addVertex(sourceStart, sourceEnd);
     } else {
-      addEdge(sourceStart, sourceEnd, targetStart, targetEnd, readWeight(weightStart, weightEnd), isUndirected);
+      addEdge(
+          sourceStart,
+          sourceEnd,
+          targetStart,
+          targetEnd,
+          readWeight(weightStart, weightEnd),
+          isUndirected);
     }
   }
 
@@ -225,10 +231,23 @@ final class TextReader {
       throw lines.createError("an id is empty");
     }
     attributes.findWeight();
-    addEdge(sourceStart, sourceEnd, fields.start, fields.end, readWeight(attributes.weightStart, attributes.weightEnd), false);
+    addEdge(
+        sourceStart,
+        sourceEnd,
+        fields.start,
+        fields.end,
+        readWeight(attributes.weightStart, attributes.weightEnd),
+        false);
   }
 
-  private void addEdge(int sourceStart, int sourceEnd, int targetStart, int targetEnd, double weight, boolean isUndirected) throws IOException {
+  private void addEdge(
+      int sourceStart,
+      int sourceEnd,
+      int targetStart,
+      int targetEnd,
+      double weight,
+      boolean isUndirected)
+      throws IOException {
     if (hasStringIds) {
       sourceIds.setString(sourceId, sourceStart, sourceEnd);
       targetIds.setString(targetId, targetStart, targetEnd);
