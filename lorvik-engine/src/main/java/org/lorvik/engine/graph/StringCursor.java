@@ -32,6 +32,7 @@ public final class StringCursor {
   private int blockEndOffset;
   private byte[] bytes = new byte[0];
   private int length;
+  private int sharedLength;
   private long number;
   private long position = -1;
 
@@ -77,12 +78,19 @@ public final class StringCursor {
     return length;
   }
 
+  /**
+   * Returns the length of the longest prefix that the current string shares with the previous one.
+   */
+  public int getSharedLength() {
+    return sharedLength;
+  }
+
   public long getNumber() {
     return number;
   }
 
   /** Returns the count of the strings before the current one. */
-  long getPosition() {
+  public long getPosition() {
     return position;
   }
 
@@ -133,6 +141,12 @@ public final class StringCursor {
     int prefixLength = (int) readVarint();
     int suffixLength = (int) readVarint();
     number = readVarint();
+    // The first string of a block is stored whole.
+    int mismatch =
+        prefixLength > 0
+            ? prefixLength
+            : Arrays.mismatch(bytes, 0, length, window, offset, offset + suffixLength);
+    sharedLength = mismatch < 0 ? length : mismatch;
     length = prefixLength + suffixLength;
     if (length > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * length);

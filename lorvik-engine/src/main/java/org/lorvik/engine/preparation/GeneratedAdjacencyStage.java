@@ -20,10 +20,7 @@ final class GeneratedAdjacencyStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     GraphGenerator generator = GenerateStage.createGenerator(task.getContext());
     long vertexCount = generator.getDenseVertexCount();
-    long[] firstIds =
-        LongStream.concat(Arrays.stream(task.getFirstVertexIds()), LongStream.of(vertexCount))
-            .map(id -> Math.clamp(id, 0, vertexCount))
-            .toArray();
+    long[] firstIds = task.getFirstDenseIds(vertexCount);
     int chunkCount = generator.getChunkCount();
     boolean hasLocality = generator.getFirstSource(chunkCount) > 0;
     long firstId = firstIds[task.getFirstItem()];
@@ -74,7 +71,7 @@ final class GeneratedAdjacencyStage implements PreparationStage {
     return Manifests.publishManifest(planner, results.getColumnsList());
   }
 
-  private static void writeIds(PreparationTask task, long[] firstIds, SectionWriter writer)
+  static void writeIds(PreparationTask task, long[] firstIds, SectionWriter writer)
       throws IOException {
     try (SectionBuilder section = new SectionBuilder()) {
       task.forEachItem(

@@ -23,6 +23,9 @@ import org.lorvik.storage.Durability;
 
 /** Generates, imports and lays out graphs. Stateless. docs/stored-graphs.md lists the stages. */
 public final class GraphPreparation implements StageRunner {
+  /** The version of the states and temporary files. Lorvik 0.1.0 wrote version 0. */
+  private static final int FORMAT_VERSION = 1;
+
   private static final int MAX_INLINE_STATE_BYTES = 32 << 10;
 
   /** A planning step runs a stage with one task and this few edges itself. */
@@ -35,6 +38,9 @@ public final class GraphPreparation implements StageRunner {
   @Override
   public ByteString runTask(TaskContext context, Stage stage, int taskIndex) throws IOException {
     PreparationState state = loadState(context, stage);
+    if (state.getFormatVersion() != FORMAT_VERSION) {
+      return ByteString.EMPTY;
+    }
     if (taskIndex == 0) {
       for (String directory : state.getObsoleteDirectoriesList()) {
         context.storage().deleteRecursively(directory);
@@ -61,9 +67,14 @@ public final class GraphPreparation implements StageRunner {
       PreparationState state = loadState(context, finishedStage);
       directories.add(state.getTemporaryDirectory());
       directories.addAll(state.getRunDirectoriesList());
-      next = finishStage(context, state, PreparationResult.parseFrom(ByteString.copyFrom(results)));
+      next =
+          state.getFormatVersion() == FORMAT_VERSION
+              ? finishStage(
+                  context, state, PreparationResult.parseFrom(ByteString.copyFrom(results)))
+              : JobPlanner.planFirstStage(context);
     }
     for (int stageIndex = 0; next instanceof NextStep.RunStage(var state); stageIndex++) {
+      state.setFormatVersion(FORMAT_VERSION);
       state.setTemporaryDirectory(
           "%s/%s-%s"
               .formatted(
@@ -95,9 +106,10 @@ public final class GraphPreparation implements StageRunner {
       TaskContext context, PreparationState state, PreparationResult results) throws IOException {
     PreparationTask planner = new PreparationTask(context, state, PreparationTask.PLANNING_INDEX);
     NextStep next = getStage(state).finishStage(planner, results);
+    boolean hasChunks = state.getInputChunksCount() + results.getInputChunksCount() > 0;
     boolean hasNewRuns =
-        state.getPhase() == PreparationPhase.SORT_STRING_IDS
-            || (results.getEdgeRunsCount() > 0 && state.getPhase() != PreparationPhase.MERGE_RUNS);
+        state.getPhase() != PreparationPhase.MERGE_RUNS
+            && (results.getEdgeRunsCount() > 0 || (hasChunks && results.getIdRunsCount() > 0));
     return hasNewRuns && next instanceof NextStep.RunStage(var readerState)
         ? new NextStep.RunStage(MergeStage.insertMerge(context, readerState))
         : next;
@@ -132,7 +144,7 @@ public final class GraphPreparation implements StageRunner {
   private static PreparationStage getStage(PreparationState state) {
     return switch (state.getPhase()) {
       case GENERATE_TEXT -> new GenerateStage();
-      case READ_INPUT, NUMBER_EDGES -> new InputStage();
+      case READ_INPUT -> new InputStage();
       case SAMPLE_EDGES -> new EdgeSampleStage();
       case GENERATE_ADJACENCY -> new GeneratedAdjacencyStage();
       case MERGE_RUNS -> new MergeStage();
@@ -140,7 +152,7 @@ public final class GraphPreparation implements StageRunner {
       case MERGE_STRING_IDS -> new StringMergeStage();
       case SORT_STRING_IDS -> new StringSortStage();
       case COLLECT_VERTICES -> new VertexStage();
-      case INDEX_TARGETS -> new TargetIndexStage();
+      case NUMBER_EDGES -> new NumberingStage();
       case WRITE_ADJACENCY -> new AdjacencyStage();
       case TRANSPOSE_EDGES -> new TransposeStage();
       case BUILD_EXPORTS -> new ExportStage();

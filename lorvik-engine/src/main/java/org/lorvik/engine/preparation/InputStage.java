@@ -3,7 +3,6 @@ package org.lorvik.engine.preparation;
 import java.io.IOException;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
-import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
@@ -18,8 +17,7 @@ import org.lorvik.formats.input.IntegerIds;
 import org.lorvik.formats.input.UnsignedIdException;
 
 /**
- * Parses, generates or numbers the edges. If the ids are small, it shuffles (source id, target id)
- * and a bitmap of the ids. Otherwise it shuffles (target id, source id) and the other ids.
+ * Parses or generates edges with integer ids, for a {@link SmallIdSink} or a {@link LargeIdSink}.
  */
 final class InputStage implements PreparationStage {
   /** Returns the input options of any job that builds a graph. */
@@ -37,17 +35,14 @@ final class InputStage implements PreparationStage {
     JobSpec spec = task.getContext().spec();
     InputSpec input = getInput(spec);
     PreparationResult.Builder result = PreparationResult.newBuilder();
-    boolean hasStringIds = task.getState().getPhase() == PreparationPhase.NUMBER_EDGES;
-    try (RecordSorter edges = RecordSorter.createForShuffle(task, hasStringIds ? 7 : 10);
-        RecordSorter ids = new RecordSorter(task, 2);
-        PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount());
+    try (PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount());
         ShuffleSink sink =
-            new ShuffleSink(
-                edges, ids, sampler, input.getUndirected(), task.getState().getSmallIdLimit())) {
+            task.getState().getSmallIdLimit() > 0
+                ? new SmallIdSink(task, sampler, result)
+                : new LargeIdSink(task, sampler, result)) {
       if (spec.hasGenerate()) {
         GenerateStage.generateChunks(task, sink);
-      } else if (hasStringIds) {
-        NumberedEdges.readChunks(task, sink);
+
       } else {
         EdgeSink idSink =
             task.getState().getManifest().getProperties().getUnsignedIds()
@@ -58,8 +53,8 @@ final class InputStage implements PreparationStage {
       }
       sink.finishInput();
       sampler.finishSamples(result);
-      return result.addAllEdgeRuns(edges.finishRuns()).addAllIdRuns(ids.finishRuns()).build();
-    } catch (ShuffleSink.LargeIdException _) {
+      return result.build();
+    } catch (SmallIdSink.LargeIdException _) {
       return PreparationResult.newBuilder().setHasLargeId(true).build();
     } catch (UnsignedIdException exception) {
       return PreparationResult.newBuilder().addUnsignedIdMessages(exception.getMessage()).build();
@@ -110,7 +105,11 @@ final class InputStage implements PreparationStage {
         planner
             .createNextState(phase, results.getEdgeRunsList())
             .addAllIdRuns(results.getIdRunsList())
+            .addAllInputChunks(results.getInputChunksList())
             .setEdgeCount(edgeCount);
+    for (int chunk = 0; chunk < state.getInputChunksCount(); chunk++) {
+      state.getIdRunsBuilder(chunk).setValueBase(IdPositions.getFirstOrigin(chunk));
+    }
     Manifests.startManifest(context, state, properties);
     return TaskBounds.assignTasks(context, state, properties.getFirstVertexIdsCount(), _ -> 1);
   }

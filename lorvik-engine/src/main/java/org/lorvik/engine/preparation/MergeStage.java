@@ -31,7 +31,8 @@ final class MergeStage implements PreparationStage {
       throws IOException {
     int readerCount = reader.getTaskBoundsCount() - 1;
     boolean readsPositions = reader.getPhase() == PreparationPhase.NUMBER_EDGES;
-    int runCount = readsPositions ? reader.getIdRunsCount() : reader.getEdgeRunsCount();
+    boolean readsChunks = reader.getInputChunksCount() > 0;
+    int runCount = readsChunks ? reader.getIdRunsCount() : reader.getEdgeRunsCount();
     long totalBytes =
         Stream.concat(reader.getEdgeRunsList().stream(), reader.getIdRunsList().stream())
             .mapToLong(SortedRun::getIndexOffset)
@@ -44,9 +45,9 @@ final class MergeStage implements PreparationStage {
         new PreparationTask(context, reader.build(), PreparationTask.PLANNING_INDEX);
     long[] firstKeys =
         readsPositions
-            ? NumberedEdges.getFirstKeys(reader.getStringChunksCount())
-            : reader.hasGraph()
-                ? task.openGraph().getFirstVertexIndexes()
+            ? IdPositions.getFirstKeys(reader.getInputChunksCount())
+            : reader.hasGraph() || reader.getPhase() == PreparationPhase.WRITE_ADJACENCY
+                ? task.getFirstVertexIndexes()
                 : task.getFirstVertexIds();
     PreparationState.Builder state =
         PreparationState.newBuilder()
@@ -54,8 +55,8 @@ final class MergeStage implements PreparationStage {
             .addAllEdgeRuns(reader.getEdgeRunsList())
             .addAllIdRuns(reader.getIdRunsList())
             .addAllRunDirectories(reader.getRunDirectoriesList());
-    // The chunks of string ids are not merged, so their directory stays in use.
-    if (!readsPositions) {
+    // The edges of chunks are not merged, so their directory stays in use.
+    if (!readsChunks) {
       reader.clearRunDirectories();
     }
     state.setReaderState(reader.clearEdgeRuns().clearIdRuns());

@@ -1,8 +1,10 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.stream.LongStream;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.TaskContext;
@@ -10,7 +12,9 @@ import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.engine.proto.StringFile;
 import org.lorvik.storage.Storage;
 
 /** One attempt of a task or of a planning step, with the state of its stage. */
@@ -119,6 +123,34 @@ final class PreparationTask implements SortContext {
         .toArray();
   }
 
+  /** Returns the size of the dictionary of the graph under construction, or 0 if it has none. */
+  long getStringIdCount() {
+    return state.getManifest().getProperties().getDictionaryFilesList().stream()
+        .mapToLong(StringFile::getStringCount)
+        .sum();
+  }
+
+  /** Returns each partition's first vertex index, and then the vertex count. */
+  long[] getFirstVertexIndexes() throws IOException {
+    if (state.hasGraph()) {
+      return openGraph().getFirstVertexIndexes();
+    }
+    long stringCount = getStringIdCount();
+    return stringCount > 0
+        ? getFirstDenseIds(stringCount)
+        : getUnfinishedTable().getFirstElementIndexes(SectionKind.VERTEX_IDS);
+  }
+
+  /**
+   * Returns each partition's first id, and then {@code vertexCount}, if the ids are their own
+   * indexes.
+   */
+  long[] getFirstDenseIds(long vertexCount) {
+    return LongStream.concat(Arrays.stream(getFirstVertexIds()), LongStream.of(vertexCount))
+        .map(id -> Math.clamp(id, 0, vertexCount))
+        .toArray();
+  }
+
   /** Returns the next stage's state, which reads {@code runs} and keeps the manifests. */
   PreparationState.Builder createNextState(PreparationPhase phase, List<SortedRun> runs) {
     return state.toBuilder()
@@ -127,7 +159,8 @@ final class PreparationTask implements SortContext {
         .clearIdRuns()
         .clearEdgeRuns()
         .addAllEdgeRuns(runs)
-        .clearStringChunks()
+        .clearInputChunks()
+        .clearFirstRangeIndexes()
         .clearFirstStrings()
         .clearMergedStrings()
         .clearRunDirectories()

@@ -15,13 +15,13 @@ final class StringMergeStage implements PreparationStage {
   static NextStep planSort(TaskContext context, PreparationState.Builder state) {
     int readerCount = state.getFirstStringsCount();
     long totalBytes =
-        state.getStringChunksList().stream()
-            .mapToLong(chunk -> chunk.getIds().getIndexOffset())
+        state.getInputChunksList().stream()
+            .mapToLong(chunk -> chunk.getStrings().getSortedIds().getIndexOffset())
             .sum();
     int rangeCount =
-        MergeStage.chooseRangeCount(context, readerCount, state.getStringChunksCount(), totalBytes);
+        MergeStage.chooseRangeCount(context, readerCount, state.getInputChunksCount(), totalBytes);
     if (rangeCount == 0) {
-      return StringSortStage.planStage(context, state);
+      return StringSortStage.planStage(state);
     }
     state.setPhase(PreparationPhase.MERGE_STRING_IDS).setStringMergeRangeCount(rangeCount);
     return new NextStep.RunStage(MergeStage.assignTasks(state, readerCount, rangeCount));
@@ -55,7 +55,6 @@ final class StringMergeStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results) {
     return StringSortStage.planStage(
-        planner.getContext(),
         planner.getState().toBuilder()
             .addAllMergedStrings(results.getMergedStringsList())
             .addRunDirectories(planner.getState().getTemporaryDirectory()));

@@ -6,30 +6,25 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StringCursor;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
 
 /** Merges a range of the string ids in a task's chunks, or in the files merged from them. */
 final class StringMerger {
-  /** The bits of a pair's second member, which is below 2^40. */
-  static final int PAIR_SHIFT = 40;
-
   private static final long MAX_WINDOW_BYTES = 1 << 20;
+  private static final long STORED_ORIGINS = -1;
 
-  /** Receives ascending ids, each once per chunk, with the pair (chunk, number in the chunk). */
+  /**
+   * Receives ascending ids, each once per chunk, with the origin that {@link IdPositions} defines.
+   */
   interface Sink {
     void addString(byte[] bytes, int length, long origin) throws IOException;
   }
 
-  private record Source(long originBase, StringCursor cursor) implements Comparable<Source> {
-    @Override
-    public int compareTo(Source other) {
-      return StringCursor.compareStrings(cursor, other.cursor);
-    }
-  }
+  private record Source(long originBase, StringCursor cursor) {}
 
   private final PreparationTask task;
   private final ByteString firstString;
@@ -47,9 +42,9 @@ final class StringMerger {
 
   /** Adds every {@code step}-th chunk from {@code first} on. */
   void addChunks(int first, int step) {
-    for (int chunk = first; chunk < task.getState().getStringChunksCount(); chunk += step) {
-      files.add(task.getState().getStringChunks(chunk).getIds());
-      originBases.add((long) chunk << PAIR_SHIFT);
+    for (int chunk = first; chunk < task.getState().getInputChunksCount(); chunk += step) {
+      files.add(task.getState().getInputChunks(chunk).getStrings().getSortedIds());
+      originBases.add(IdPositions.getFirstOrigin(chunk));
     }
   }
 
@@ -57,28 +52,33 @@ final class StringMerger {
   void addMergedFiles(int first, int step) {
     for (int file = first; file < task.getState().getMergedStringsCount(); file += step) {
       files.add(task.getState().getMergedStrings(file));
-      originBases.add(0L);
+      originBases.add(STORED_ORIGINS);
     }
   }
 
   void mergeStrings(Sink sink) throws IOException {
-    PriorityQueue<Source> queue = openSources();
-    Source smallest = queue.poll();
-    while (smallest != null
-        && (endString == null || smallest.cursor().compareString(endString) < 0)) {
-      StringCursor cursor = smallest.cursor();
-      sink.addString(
-          cursor.getBytes(), cursor.getLength(), smallest.originBase() + cursor.getNumber());
-      if (!cursor.readNextString()) {
-        smallest = queue.poll();
-      } else if (!queue.isEmpty() && smallest.compareTo(queue.element()) > 0) {
-        queue.add(smallest);
-        smallest = queue.poll();
+    List<Source> sources = openSources();
+    StringLoserTree tree =
+        new StringLoserTree(sources.stream().map(Source::cursor).toArray(StringCursor[]::new));
+    for (long count = 0; tree.hasString(); tree.advanceWinner()) {
+      Source source = sources.get(tree.getWinner());
+      StringCursor cursor = source.cursor();
+      if (endString != null && cursor.compareString(endString) >= 0) {
+        return;
       }
+      if (count++ % RecordBatch.CAPACITY == 0) {
+        task.checkCancellation();
+      }
+      sink.addString(
+          cursor.getBytes(),
+          cursor.getLength(),
+          source.originBase() == STORED_ORIGINS
+              ? cursor.getNumber()
+              : source.originBase() + cursor.getPosition());
     }
   }
 
-  private PriorityQueue<Source> openSources() {
+  private List<Source> openSources() {
     long windowBytes =
         Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / Math.max(1, files.size()));
     @Nullable Source[] sources = new Source[files.size()];
@@ -92,6 +92,6 @@ final class StringMerger {
             sources[position] = new Source(originBases.get(position), cursor);
           }
         });
-    return new PriorityQueue<>(Arrays.stream(sources).filter(Objects::nonNull).toList());
+    return Arrays.stream(sources).filter(Objects::nonNull).toList();
   }
 }

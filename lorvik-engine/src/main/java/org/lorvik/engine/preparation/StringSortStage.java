@@ -1,11 +1,7 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.util.List;
 import org.lorvik.engine.graph.StringFileWriter;
-import org.lorvik.engine.job.TaskContext;
-import org.lorvik.engine.preparation.sort.RecordSink;
-import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
@@ -13,22 +9,21 @@ import org.lorvik.engine.proto.StringFile;
 import org.lorvik.storage.Durability;
 
 /**
- * Merges the chunks' ids into one dictionary file per range, and shuffles to each chunk where its
- * ids are: records ((chunk, number in the chunk), (range, position in the range)).
+ * Merges the chunks' ids into one dictionary file per range, and writes their {@link IdPositions}.
  */
 final class StringSortStage implements PreparationStage {
   private static final int DICTIONARY_BLOCK_BYTES = 32 << 10;
 
-  static NextStep planStage(TaskContext context, PreparationState.Builder state) {
+  static NextStep planStage(PreparationState.Builder state) {
     state.setPhase(PreparationPhase.SORT_STRING_IDS);
-    return TaskBounds.assignTasks(context, state, state.getFirstStringsCount(), _ -> 1);
+    return new NextStep.RunStage(MergeStage.assignTasks(state, state.getFirstStringsCount(), 1));
   }
 
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     PreparationResult.Builder result = PreparationResult.newBuilder();
-    try (RecordSorter positions = new RecordSorter(task, 10)) {
-      task.forEachItem(range -> result.addDictionaryFiles(mergeRange(task, range, positions)));
+    try (IdPositions positions = new IdPositions(task, 10)) {
+      result.addDictionaryFiles(mergeRange(task, task.getTaskIndex(), positions));
       return result.addAllIdRuns(positions.finishRuns()).build();
     }
   }
@@ -36,28 +31,18 @@ final class StringSortStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results) {
     PreparationState.Builder state =
-        planner
-            .createNextState(PreparationPhase.NUMBER_EDGES, List.of())
-            .addAllRunDirectories(planner.getState().getRunDirectoriesList())
-            .addAllStringChunks(planner.getState().getStringChunksList())
-            .addAllIdRuns(results.getIdRunsList());
+        NumberingStage.createState(
+            planner,
+            results,
+            results.getDictionaryFilesList().stream().mapToLong(StringFile::getStringCount));
     state
         .getManifestBuilder()
         .getPropertiesBuilder()
         .addAllDictionaryFiles(results.getDictionaryFilesList());
-    long idCount =
-        results.getDictionaryFilesList().stream().mapToLong(StringFile::getStringCount).sum();
-    if (idCount > state.getSmallIdLimit()) {
-      state.clearSmallIdLimit();
-    }
-    return TaskBounds.assignTasks(
-        planner.getContext(),
-        state,
-        state.getStringChunksCount(),
-        chunk -> StringInputStage.countRecords(state.getStringChunks(chunk)));
+    return new NextStep.RunStage(state);
   }
 
-  private static StringFile mergeRange(PreparationTask task, int range, RecordSink positions)
+  private static StringFile mergeRange(PreparationTask task, int range, IdPositions positions)
       throws IOException {
     PreparationState state = task.getState();
     StringMerger merger = new StringMerger(task, range, range + 1);
@@ -77,8 +62,7 @@ final class StringSortStage implements PreparationStage {
             if (!writer.isLastString(bytes, length)) {
               writer.addString(bytes, length, 0);
             }
-            long position = (long) range << StringMerger.PAIR_SHIFT | (writer.getStringCount() - 1);
-            positions.addRecord(origin, position, RecordSink.UNIT_WEIGHT);
+            positions.addPosition(origin, writer.getStringCount() - 1);
           });
       return writer.commitFile(name);
     }

@@ -24,6 +24,13 @@ import org.lorvik.formats.input.StringId;
  */
 final class StringTable implements AutoCloseable {
   private static final int INITIAL_SLOT_COUNT = 64;
+  private static final int MAX_STAGED_COUNT = 256;
+  private static final int PREFETCH_COUNT = 64;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  /** Keeps the word offsets within 32 bits. */
+  private static final long MAX_MEMORY_BYTES = 4L << 30;
+
   private static final long SORT_RECORD_BYTES = 2 * Long.BYTES;
 
   /** 6 slots while the table grows. They are freed before the sort allocates 2 records. */
@@ -37,6 +44,20 @@ final class StringTable implements AutoCloseable {
   /** Keeps an input from causing collisions. No stored byte depends on it. */
   private final long seed = ThreadLocalRandom.current().nextLong();
 
+  private final long memoryBytes;
+  private final long maxEntryBytes;
+
+  // The staged strings' entries follow the table's. Looking them up together overlaps their cache
+  // misses.
+  private final int[] stagedHashes = new int[MAX_STAGED_COUNT];
+  private final int[] stagedNumbers = new int[MAX_STAGED_COUNT];
+  private final long[] prefetchedOffsets = new long[MAX_STAGED_COUNT];
+  private int stagedCount;
+  private long stagedWordCount;
+
+  /** Keeps the compiler from removing the loads that prefetch the entries. */
+  long prefetchedBits;
+
   private NativeBuffer entries;
 
   /** Per slot: 32 bits of the hash, and the entry's offset in words. 0 is a free slot. */
@@ -46,7 +67,9 @@ final class StringTable implements AutoCloseable {
   private long usedWordCount = 1;
   private int stringCount;
 
-  StringTable() {
+  StringTable(long memoryBytes) {
+    this.memoryBytes = Math.min(memoryBytes, MAX_MEMORY_BYTES);
+    maxEntryBytes = this.memoryBytes / 5 * 3;
     entries = NativeBuffer.allocate(0);
     slots = NativeBuffer.allocateLongs(INITIAL_SLOT_COUNT, 0);
   }
@@ -55,58 +78,75 @@ final class StringTable implements AutoCloseable {
     return stringCount;
   }
 
-  /** Returns the peak memory of the strings so far, including a growing buffer's two copies. */
-  long getMemoryBytes() {
-    return usedWordCount * Long.BYTES * 5 / 2 + stringCount * OVERHEAD_BYTES_PER_STRING;
+  boolean isFull() {
+    return (usedWordCount + stagedWordCount) * Long.BYTES >= maxEntryBytes
+        || Math.min(entries.getSize(), maxEntryBytes)
+                + (stringCount + stagedCount) * OVERHEAD_BYTES_PER_STRING
+            >= memoryBytes;
   }
 
-  /** Returns the number of {@code id}, which is the string count if it is new. */
-  int addString(StringId id) {
-    int wordCount = id.getLength() / Long.BYTES + 1;
-    long candidate = reserveWords(1 + wordCount);
-    int hash = copyAndHash(id, candidate);
-    long slotsAddress = slots.getAddress();
-    int slot = hash & slotMask;
-    for (long content;
-        (content = NativeMemory.getLong(slotsAddress, slot)) != 0;
-        slot = (slot + 1) & slotMask) {
-      if ((int) (content >>> 32) == hash) {
-        long entry = getEntryAddress(content & 0xffff_ffffL);
-        if (areEqual(entry, candidate, wordCount)) {
-          return NativeMemory.getInt(entry, 1);
-        }
-      }
-    }
-    NativeMemory.setInt(candidate, 0, id.getLength());
-    NativeMemory.setInt(candidate, 1, stringCount);
-    NativeMemory.setLong(slotsAddress, slot, (long) hash << 32 | usedWordCount);
-    usedWordCount += 1 + wordCount;
-    if (++stringCount > slotMask / 2) {
+  boolean canStageEdge() {
+    return stagedCount + 2 <= MAX_STAGED_COUNT && !isFull();
+  }
+
+  /** Copies {@code id}, and returns its index in the result of {@link #numberStagedStrings}. */
+  int stageString(StringId id) {
+    int wordCount = countEntryWords(id.getLength());
+    long entry = reserveWords(wordCount);
+    NativeMemory.setInt(entry, 0, id.getLength());
+    stagedHashes[stagedCount] = copyAndHash(id, entry);
+    stagedWordCount += wordCount;
+    return stagedCount++;
+  }
+
+  /** Adds the staged strings that are new, and returns a reused array with the numbers of all. */
+  int[] numberStagedStrings() {
+    while (stringCount + stagedCount > slotMask / 2) {
       growSlots();
     }
-    return stringCount - 1;
+    long slotsAddress = slots.getAddress();
+    for (int index = 0; index < stagedCount; index++) {
+      long content = NativeMemory.getLong(slotsAddress, stagedHashes[index] & slotMask);
+      long equalMask = ((content >>> 32 ^ Integer.toUnsignedLong(stagedHashes[index])) - 1) >>> 32;
+      prefetchedOffsets[index] = content & equalMask;
+    }
+    prefetchEntries(stagedCount);
+    long candidate = getEntryAddress(usedWordCount);
+    for (int index = 0; index < stagedCount; index++) {
+      int wordCount = countEntryWords(NativeMemory.getInt(candidate, 0));
+      stagedNumbers[index] = findOrAddEntry(candidate, wordCount, stagedHashes[index]);
+      candidate += (long) wordCount * Long.BYTES;
+    }
+    stagedCount = 0;
+    stagedWordCount = 0;
+    return stagedNumbers;
   }
 
-  /** Writes the strings in ascending order with their numbers, and empties the table. */
-  void transferStrings(StringFileWriter writer) throws IOException {
+  /** Writes the strings in ascending order, stores their numbers, and empties the table. */
+  void transferStrings(StringFileWriter writer, IntArray numbersByRank) throws IOException {
     replaceSlots(NativeBuffer.allocateLongs(INITIAL_SLOT_COUNT, 0));
     try (NativeBuffer records = NativeBuffer.allocate(2L * stringCount * SORT_RECORD_BYTES)) {
       long address = records.getAddress();
       long offset = 1;
       for (int index = 0; index < stringCount; index++) {
         NativeMemory.setLong(address + index * SORT_RECORD_BYTES, 1, offset);
-        offset += 2 + NativeMemory.getInt(getEntryAddress(offset), 0) / Long.BYTES;
+        offset += countEntryWords(NativeMemory.getInt(getEntryAddress(offset), 0));
       }
       sortRecords(address, address + stringCount * SORT_RECORD_BYTES);
       MemorySegment segment = entries.getSegment();
       byte[] bytes = new byte[0];
       for (int index = 0; index < stringCount; index++) {
-        offset = NativeMemory.getLong(address + index * SORT_RECORD_BYTES, 1);
+        if (index % PREFETCH_COUNT == 0) {
+          prefetchRecords(
+              address + index * SORT_RECORD_BYTES, Math.min(PREFETCH_COUNT, stringCount - index));
+        }
+        offset = prefetchedOffsets[index % PREFETCH_COUNT];
         int length = NativeMemory.getInt(getEntryAddress(offset), 0);
         bytes = length > bytes.length ? new byte[2 * length] : bytes;
         MemorySegment.copy(
             segment, ValueLayout.JAVA_BYTE, (offset + 1) * Long.BYTES, bytes, 0, length);
-        writer.addString(bytes, length, NativeMemory.getInt(getEntryAddress(offset), 1));
+        writer.addString(bytes, length, 0);
+        numbersByRank.setValue(index, NativeMemory.getInt(getEntryAddress(offset), 1));
       }
     }
     usedWordCount = 1;
@@ -119,9 +159,56 @@ final class StringTable implements AutoCloseable {
     slots.close();
   }
 
+  private static int countEntryWords(int length) {
+    return 2 + length / Long.BYTES;
+  }
+
+  private int findOrAddEntry(long candidate, int wordCount, int hash) {
+    long slotsAddress = slots.getAddress();
+    int slot = hash & slotMask;
+    for (long content;
+        (content = NativeMemory.getLong(slotsAddress, slot)) != 0;
+        slot = (slot + 1) & slotMask) {
+      if ((int) (content >>> 32) == hash) {
+        long entry = getEntryAddress(content & 0xffff_ffffL);
+        if (areEqual(entry, candidate, wordCount - 1)) {
+          return NativeMemory.getInt(entry, 1);
+        }
+      }
+    }
+    // The new entry starts at or before the candidate.
+    long entry = getEntryAddress(usedWordCount);
+    for (int index = 0; index < wordCount; index++) {
+      NativeMemory.setLong(entry, index, NativeMemory.getLong(candidate, index));
+    }
+    NativeMemory.setInt(entry, 1, stringCount);
+    NativeMemory.setLong(slotsAddress, slot, (long) hash << 32 | usedWordCount);
+    usedWordCount += wordCount;
+    return stringCount++;
+  }
+
+  private void prefetchRecords(long address, int count) {
+    for (int index = 0; index < count; index++) {
+      prefetchedOffsets[index] = NativeMemory.getLong(address + index * SORT_RECORD_BYTES, 1);
+    }
+    prefetchEntries(count);
+  }
+
+  /** Loads the first two cache lines of the entries at the prefetched offsets. */
+  private void prefetchEntries(int count) {
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      long offset = prefetchedOffsets[index];
+      bits |=
+          NativeMemory.getLong(getEntryAddress(offset), 0)
+              | NativeMemory.getLong(getEntryAddress(Math.min(offset + 8, usedWordCount - 1)), 0);
+    }
+    prefetchedBits = bits;
+  }
+
   /** Sorts records (word, entry offset) by the first word, each tie by the next word, and so on. */
   private void sortRecords(long records, long scratch) {
-    RadixSort sort = new RadixSort(2, 2);
+    RadixSort sort = new RadixSort(2, 1);
     ArrayDeque<Range> ranges = new ArrayDeque<>(List.of(new Range(0, stringCount, 1)));
     while (!ranges.isEmpty()) {
       Range range = ranges.pop();
@@ -155,11 +242,16 @@ final class StringTable implements AutoCloseable {
     for (int index = 0; index < wholeWordCount; index++, offset += Long.BYTES) {
       long word = (long) WORDS.get(bytes, offset);
       NativeMemory.setLong(entry, 1L + index, word);
-      hash = SplitMix.mixBits(hash ^ word);
+      hash = ((hash ^ word) * HASH_MULTIPLIER) ^ Math.multiplyHigh(hash ^ word, HASH_MULTIPLIER);
     }
+    int lastByteCount = id.getLength() % Long.BYTES;
     long lastWord = 0;
-    for (int index = id.getLength() % Long.BYTES - 1; index >= 0; index--) {
-      lastWord = lastWord << 8 | (bytes[offset + index] & 255L);
+    if (offset + Long.BYTES <= bytes.length) {
+      lastWord = (long) WORDS.get(bytes, offset) & ((1L << (Byte.SIZE * lastByteCount)) - 1);
+    } else {
+      for (int index = lastByteCount - 1; index >= 0; index--) {
+        lastWord = lastWord << 8 | (bytes[offset + index] & 255L);
+      }
     }
     NativeMemory.setLong(entry, 1L + wholeWordCount, lastWord);
     return (int) SplitMix.mixBits(hash ^ lastWord);
@@ -175,17 +267,23 @@ final class StringTable implements AutoCloseable {
   }
 
   private long reserveWords(int wordCount) {
-    long requiredBytes = (usedWordCount + wordCount) * Long.BYTES;
+    long endOffset = usedWordCount + stagedWordCount;
+    long requiredBytes = (endOffset + wordCount) * Long.BYTES;
     if (requiredBytes > entries.getSize()) {
-      NativeBuffer larger = NativeBuffer.allocate(requiredBytes + requiredBytes / 2);
+      // The last copy is made early, while the old and the new buffer fit in memory together.
+      NativeBuffer larger =
+          NativeBuffer.allocate(
+              requiredBytes < maxEntryBytes / 16
+                  ? 2 * requiredBytes
+                  : Math.max(requiredBytes, maxEntryBytes + maxEntryBytes / 16));
       NativeMemory.copyBytes(
           entries.getAddress(),
           larger.getAddress(),
-          Math.min(entries.getSize(), usedWordCount * Long.BYTES));
+          Math.min(entries.getSize(), endOffset * Long.BYTES));
       entries.close();
       entries = larger;
     }
-    return getEntryAddress(usedWordCount);
+    return getEntryAddress(endOffset);
   }
 
   private void growSlots() {

@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.InputChunk;
 import org.lorvik.engine.proto.PreparationState;
 
 /** Groups consecutive splits, chunks or partitions into tasks. */
@@ -26,6 +27,24 @@ final class TaskBounds {
         usefulCount >= 2 * threadCount ? 2 * threadCount : Math.min(usefulCount, threadCount);
     long retryCount = edgeCount / MAX_EDGES_PER_TASK;
     return Math.clamp(Math.max(parallelCount, retryCount), 1, MAX_TASK_COUNT);
+  }
+
+  /** Sets bounds of tasks whose chunks one task wrote, so that one worker has their files. */
+  static void assignChunks(TaskContext context, PreparationState.Builder state) {
+    long edgesPerTask = state.getEdgeCount() / chooseTaskCount(context, state.getEdgeCount());
+    state.clearTaskBounds();
+    long edgeCount = 0;
+    for (int index = 0; index < state.getInputChunksCount(); index++) {
+      InputChunk chunk = state.getInputChunks(index);
+      if (index == 0
+          || edgeCount > edgesPerTask
+          || chunk.getTaskIndex() != state.getInputChunks(index - 1).getTaskIndex()) {
+        state.addTaskBounds(index);
+        edgeCount = 0;
+      }
+      edgeCount += chunk.getEdgeCount();
+    }
+    state.addTaskBounds(state.getInputChunksCount());
   }
 
   /** Sets bounds of tasks with similar total costs, each with at least one item if there is one. */

@@ -1,7 +1,6 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -11,12 +10,14 @@ import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
 
 /**
  * Writes each partition's distinct vertex ids, which defines the dense indexes. Small ids also go
- * to every task of the next stage, as a bitmap.
+ * to every task of the next stage, as a bitmap. Of other ids, each chunk gets the positions of its
+ * own.
  */
 final class VertexStage implements PreparationStage {
   @Override
@@ -33,19 +34,21 @@ final class VertexStage implements PreparationStage {
   public NextStep finishStage(PreparationTask planner, PreparationResult results) {
     PreparationState previous = planner.getState();
     PreparationState.Builder state =
-        planner.createNextState(PreparationPhase.INDEX_TARGETS, previous.getEdgeRunsList());
+        previous.getSmallIdLimit() > 0
+            ? planner
+                .createNextState(PreparationPhase.WRITE_ADJACENCY, previous.getEdgeRunsList())
+                .addAllIdRuns(results.getIdRunsList())
+                .addAllRunDirectories(previous.getRunDirectoriesList())
+            : NumberingStage.createState(
+                planner,
+                results,
+                results.getColumnsList().stream().mapToLong(VertexStage::countIds));
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
-    if (state.getSmallIdLimit() > 0) {
-      return new NextStep.RunStage(
-          state
-              .setPhase(PreparationPhase.WRITE_ADJACENCY)
-              .addAllIdRuns(results.getIdRunsList())
-              .addAllRunDirectories(previous.getRunDirectoriesList()));
-    }
-    // This stage wrote no runs for the next one.
-    state.clearRunDirectories().addAllRunDirectories(previous.getRunDirectoriesList());
-    return TaskBounds.assignTasks(
-        planner.getContext(), state, results.getEdgeCountsCount(), results::getEdgeCounts);
+    return new NextStep.RunStage(state);
+  }
+
+  private static long countIds(SectionColumn column) {
+    return column.getElementCountsList().stream().mapToLong(Integer::longValue).sum();
   }
 
   private static PreparationResult writeSmallIds(
@@ -70,23 +73,29 @@ final class VertexStage implements PreparationStage {
 
   private static PreparationResult writeSortedIds(
       PreparationTask task, SectionBuilder section, SectionWriter writer) throws IOException {
-    long[] firstIds = task.getFirstVertexIds();
-    List<Long> inEdgeCounts = new ArrayList<>();
-    try (ShuffleReader edges = task.openRuns(task.getState().getEdgeRunsList(), firstIds);
-        ShuffleReader otherIds = task.openRuns(task.getState().getIdRunsList(), firstIds);
-        RecordSorter ids = new RecordSorter(task, 10)) {
+    try (ShuffleReader reader =
+            task.openRuns(task.getState().getIdRunsList(), task.getFirstVertexIds());
+        RecordSorter origins = RecordSorter.createForShuffle(task, 6);
+        IdPositions positions = new IdPositions(task, 7)) {
+      long[] firstPosition = {0};
       task.forEachItem(
           partition -> {
-            DistinctKeySink sink = new DistinctKeySink(ids);
-            edges.readBatches(partition, sink);
-            inEdgeCounts.add(sink.getRecordCount());
-            otherIds.readBatches(partition, sink);
+            reader.readBatches(partition, origins);
             AscendingListWriter list = new AscendingListWriter(section);
-            ids.scanBatches(batch -> list.addValues(batch.keys, batch.count));
-            ids.clearRecords();
+            origins.scanBatches(
+                batch -> {
+                  for (int index = 0; index < batch.count; index++) {
+                    list.addValue(batch.keys[index]);
+                    positions.addPosition(
+                        batch.values[index], firstPosition[0] + list.getCount() - 1);
+                  }
+                });
+            origins.clearRecords();
+            firstPosition[0] += list.getCount();
             writer.writeSection(section, SectionKind.VERTEX_IDS, partition, list.getCount());
           });
-      return writer.commitFile().addAllEdgeCounts(inEdgeCounts).build();
+      List<SortedRun> runs = positions.finishRuns();
+      return writer.commitFile().addAllIdRuns(runs).build();
     }
   }
 }

@@ -71,7 +71,7 @@ class DamagedFilesTest {
                     _ -> random.nextInt(hasSmallIds ? 0 : -9, 90) + " " + random.nextInt(90) + "\n")
                 .collect(Collectors.joining()));
     String stageName =
-        List.of("collect vertices", "write adjacency", "build rows", "index targets")
+        List.of("collect vertices", "write adjacency", "build rows", "number edges")
             .get(random.nextInt(hasSmallIds ? 3 : 4));
     List<String> damagedLocations = new ArrayList<>();
     cluster.stageListener =

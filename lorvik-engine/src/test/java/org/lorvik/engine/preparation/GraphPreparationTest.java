@@ -61,8 +61,8 @@ class GraphPreparationTest {
     cluster.prepareGraph(
         cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40) + id + " 1\n"), REQUIREMENTS);
 
-    assertThat(runDirectories).hasSize(5);
-    assertThat(stageNames.contains("index targets")).isEqualTo(isLargeId);
+    assertThat(runDirectories).hasSize(isLargeId ? 6 : 5);
+    assertThat(stageNames.contains("number edges")).isEqualTo(isLargeId);
     assertThat(cluster.listFiles("mem:/cluster/job0/shuffle/"))
         .isNotEmpty()
         .allMatch(location -> location.startsWith(runDirectories.getLast() + "/"));

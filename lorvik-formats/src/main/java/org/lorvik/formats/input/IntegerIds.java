@@ -42,9 +42,13 @@ public final class IntegerIds {
     return options.withValue(UNSIGNED_ID_OPTION, unsignedIdMessage).encodeText();
   }
 
+  boolean isInRange(long bits, boolean isUnsigned) {
+    return bits >= 0 || isUnsigned != unsignedIdMessage.isEmpty();
+  }
+
   /** Returns {@code bits}, a signed or an unsigned number, if it is in the input's id range. */
   long checkRange(long bits, boolean isUnsigned) {
-    if (isUnsigned == unsignedIdMessage.isEmpty() && bits < 0) {
+    if (!isInRange(bits, isUnsigned)) {
       throw createRangeError(bits, isUnsigned);
     }
     return bits;

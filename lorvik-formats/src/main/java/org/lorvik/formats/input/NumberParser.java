@@ -17,8 +17,15 @@ final class NumberParser {
   private static final long ZERO_DIGITS = 0x3030303030303030L;
   private static final Pattern GROUPED_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
 
+  /** The first 16 of the 20 digits of 2^64. */
+  private static final long MAX_LEADING_DIGITS = 1844_6744_0737_0955L;
+
+  /** The result of {@link #scanPlainId}. */
+  long scannedId;
+
   private final LineBuffer lines;
   private final IntegerIds integerIds;
+  private final boolean hasUnsignedIds;
   private final boolean hasDecimalComma;
   private final boolean hasDecimalPoint;
 
@@ -28,6 +35,7 @@ final class NumberParser {
   NumberParser(LineBuffer lines, InputOptions options, char delimiter) {
     this.lines = lines;
     this.integerIds = new IntegerIds(options);
+    this.hasUnsignedIds = integerIds.isInRange(Long.MIN_VALUE, true);
     this.hasDecimalComma = options.getValue("decimal_separator").equals(",");
     this.hasDecimalPoint = options.getValue("decimal_separator").equals(".");
     this.mayGroupWithPoints = delimiter == ';' && !options.hasValue("decimal_separator");
@@ -45,6 +53,30 @@ final class NumberParser {
         ? convertWord(bytes, start, count)
         : convertWord(bytes, start, 8) * POWERS_OF_TEN[count - 8]
             + convertWord(bytes, start + 8, count - 8);
+  }
+
+  /**
+   * Parses an optional minus sign and digits, and returns the index after them. Returns -1 for any
+   * text that may not be a valid id.
+   */
+  int scanPlainId(byte[] bytes, int start) {
+    int signLength = bytes[start] == '-' ? 1 : 0;
+    int digitCount = countDigits(bytes, start + signLength);
+    if (digitCount == 0) {
+      return -1;
+    }
+    long magnitude = convertDigits(bytes, start + signLength, digitCount);
+    int end = start + signLength + digitCount;
+    int extraCount = digitCount == 16 ? countWordDigits(bytes, end) : 0;
+    if (extraCount > 0) {
+      if (extraCount > 4 || (extraCount == 4 && magnitude >= MAX_LEADING_DIGITS)) {
+        return -1;
+      }
+      magnitude = magnitude * POWERS_OF_TEN[extraCount] + convertWord(bytes, end, extraCount);
+    }
+    // The signs of hashes are random, so no branch may depend on them.
+    scannedId = (magnitude ^ -signLength) + signLength;
+    return (hasUnsignedIds ? signLength == 0 : magnitude >= 0) ? end + extraCount : -1;
   }
 
   private static int countWordDigits(byte[] bytes, int start) {

@@ -118,7 +118,7 @@ final class TextReader {
   }
 
   /**
-   * Reads a line of two unsigned ids and an optional weight, with single delimiters, in one pass.
+   * Reads a line of two plain ids and an optional weight, with single delimiters, in one pass.
    * Returns false, having consumed nothing, for any other line.
    */
   private boolean readPlainLine(int firstColumn) throws IOException {
@@ -128,16 +128,15 @@ final class TextReader {
         && (bytes[sourceStart - 2] != layout.edgeTag || bytes[sourceStart - 1] != ' ')) {
       return false;
     }
-    int sourceLength = NumberParser.countDigits(bytes, sourceStart);
-    if (sourceLength == 0 || !isDelimiter(bytes[sourceStart + sourceLength])) {
+    int sourceEnd = numbers.scanPlainId(bytes, sourceStart);
+    if (sourceEnd < 0 || !isDelimiter(bytes[sourceEnd])) {
       return false;
     }
-    int targetStart = sourceStart + sourceLength + 1;
-    int targetLength = NumberParser.countDigits(bytes, targetStart);
-    if (targetLength == 0) {
+    long source = numbers.scannedId;
+    int end = numbers.scanPlainId(bytes, sourceEnd + 1);
+    if (end < 0) {
       return false;
     }
-    int end = targetStart + targetLength;
     double weight = 1;
     if (isDelimiter(bytes[end])) {
       int weightStart = ++end;
@@ -154,10 +153,7 @@ final class TextReader {
     } else if (!LineBuffer.isTerminator(bytes[end]) || layout.minFieldCount > firstColumn + 2) {
       return false;
     }
-    edges.addEdge(
-        NumberParser.convertDigits(bytes, sourceStart, sourceLength),
-        NumberParser.convertDigits(bytes, targetStart, targetLength),
-        weight);
+    edges.addEdge(source, numbers.scannedId, weight);
     lines.position = end + 1;
     if (bytes[end] == '\r') {
       lines.skipLineFeed();

@@ -2,7 +2,6 @@ package org.lorvik.engine.preparation.sort;
 
 import org.lorvik.engine.graph.BitPacking;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.memory.NativeMemory;
 
 /** Holds records without weights, whose keys and values span at most 63 bits, as one word each. */
 final class PackedRecords implements SortBuffer {
@@ -38,21 +37,13 @@ final class PackedRecords implements SortBuffer {
     static final Range EMPTY = new Range(Long.MAX_VALUE, Long.MIN_VALUE, true);
 
     Range addColumn(long[] column, int start, int end) {
-      if (ascends && column[start] >= max && isAscending(column, start, end)) {
+      if (ascends && column[start] >= max && RecordBatch.isAscending(column, start, end)) {
         return new Range(Math.min(min, column[start]), column[end - 1], true);
       }
       return new Range(
           RecordBatch.findMin(column, start, end, min),
           RecordBatch.findMax(column, start, end, max),
           false);
-    }
-
-    static boolean isAscending(long[] column, int start, int end) {
-      int index = start + 1;
-      while (index < end && column[index] >= column[index - 1]) {
-        index++;
-      }
-      return index == end;
     }
 
     int countBits() {
@@ -180,10 +171,9 @@ final class PackedRecords implements SortBuffer {
 
   private void reserveWords(long newCount) {
     if (newCount * Long.BYTES > words.getSize()) {
-      NativeBuffer larger = NativeBuffer.allocate(Math.min(4 * newCount, maxCount) * Long.BYTES);
-      NativeMemory.copyBytes(words.getAddress(), larger.getAddress(), (long) count * Long.BYTES);
-      words.close();
-      words = larger;
+      words =
+          SortBuffer.growBuffer(
+              words, (long) count * Long.BYTES, Math.min(4 * newCount, maxCount) * Long.BYTES);
     }
   }
 }

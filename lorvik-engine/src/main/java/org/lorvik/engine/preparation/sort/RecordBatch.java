@@ -45,6 +45,23 @@ public final class RecordBatch {
     return max;
   }
 
+  static boolean isAscending(long[] column, int start, int end) {
+    int index = start + 1;
+    while (index < end && column[index] >= column[index - 1]) {
+      index++;
+    }
+    return index == end;
+  }
+
+  /** Returns the number of groups of consecutive records with equal keys. */
+  int countKeyGroups() {
+    int groupCount = 0;
+    for (int start = 0; start < count; start = findKeyEnd(start, count)) {
+      groupCount++;
+    }
+    return groupCount;
+  }
+
   public void setRecord(int index, long key, long value, long weightBits) {
     keys[index] = key;
     values[index] = value;

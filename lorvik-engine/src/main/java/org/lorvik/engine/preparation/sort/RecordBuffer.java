@@ -126,11 +126,8 @@ public final class RecordBuffer implements RecordSink, SortBuffer {
     }
     freeScratch();
     int newCapacity = Math.clamp(capacity * 4L, MIN_CAPACITY, maxCount);
-    NativeBuffer larger = NativeBuffer.allocate(getBytes(newCapacity));
-    NativeMemory.copyBytes(address, larger.getAddress(), getBytes(count));
-    records.close();
-    records = larger;
-    address = larger.getAddress();
+    records = SortBuffer.growBuffer(records, getBytes(count), getBytes(newCapacity));
+    address = records.getAddress();
     capacity = newCapacity;
   }
 

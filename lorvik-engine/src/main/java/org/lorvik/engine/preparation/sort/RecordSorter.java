@@ -25,6 +25,7 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
   private SortBuffer records;
   private long spilledCount;
   private boolean sorted;
+  private boolean isBufferChosen;
 
   /** Creates a sorter that uses at most {@code memoryShare} sixteenths of the task's memory. */
   public RecordSorter(SortContext task, int memoryShare) {
@@ -55,6 +56,10 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
   /** Leaves {@code batch} unchanged. */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
+    if (!isBufferChosen && !sortsValues && GroupedRecords.isSuitable(batch)) {
+      replaceBuffer(new GroupedRecords(batch.isWeighted(), memoryBytes));
+    }
+    isBufferChosen = true;
     for (int start = 0; start < batch.count; ) {
       if (records.getCount() == records.getMaxCount()) {
         spillRecords();
@@ -65,9 +70,10 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
         start = end;
       } else {
         spillRecords();
-        SortBuffer widerRecords = new RecordBuffer(batch.isWeighted(), memoryBytes);
-        records.close();
-        records = widerRecords;
+        replaceBuffer(
+            records instanceof GroupedRecords
+                ? new PackedRecords(memoryBytes)
+                : new RecordBuffer(batch.isWeighted(), memoryBytes));
       }
     }
   }
@@ -125,6 +131,11 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
     records.close();
   }
 
+  private void replaceBuffer(SortBuffer newRecords) {
+    records.close();
+    records = newRecords;
+  }
+
   private void scanBuffer(BatchSink sink) throws IOException {
     if (!sorted) {
       records.sortRecords(sortsValues);
@@ -143,10 +154,7 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
       return;
     }
     task.checkCancellation();
-    int blockBytes = getBlockBytes(memoryBytes);
-    runs.add(
-        RunWriter.writeRun(
-            task.getStorage(), task.createRunLocation(), this::scanBuffer, blockBytes));
+    runs.add(RunWriter.writeRun(task, memoryBytes, this::scanBuffer));
     spilledCount += records.getCount();
     records.clearRecords();
   }

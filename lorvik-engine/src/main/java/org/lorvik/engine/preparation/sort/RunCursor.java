@@ -137,7 +137,10 @@ final class RunCursor implements AutoCloseable {
       frameRecordCount = NativeMemory.getUnsignedShort(frameEndAddress, 0);
       frameEndAddress += Character.BYTES;
       for (PackedColumn column : columns) {
-        frameEndAddress = column.openColumn(frameEndAddress, frameRecordCount);
+        frameEndAddress = column.decodeColumn(frameEndAddress, frameRecordCount, keys);
+      }
+      if (run.getValueBase() != 0) {
+        values.addToValues(frameRecordCount, run.getValueBase());
       }
     }
     key = keys.getValue(position);

@@ -5,7 +5,6 @@ import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.storage.Durability;
-import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 
 /**
@@ -14,52 +13,62 @@ import org.lorvik.storage.StorageOutput;
  * <p>A block is a sequence of frames. A frame is a uint16 record count and a {@link PackedColumn}
  * each for the keys, values and weights. The index holds three int64 per block: first key, end
  * offset and checksum.
+ *
+ * <p>A run whose records are not sorted can only be read whole.
  */
-final class RunWriter implements BatchSink {
+public final class RunWriter implements BatchSink, AutoCloseable {
   static final int INDEX_FIELD_COUNT = 3;
-
-  private static final int MAX_FRAME_RECORD_COUNT = 256;
 
   private final StorageOutput output;
   private final SectionBuilder block;
   private final SectionBuilder index;
   private final int blockBytes;
   private final SortedRun.Builder run = SortedRun.newBuilder().setMinKey(Long.MAX_VALUE);
+  private final ColumnEncoder[] encoders = {
+    new ColumnEncoder(), new ColumnEncoder(), new ColumnEncoder()
+  };
   private boolean isBlockStarted;
 
-  private RunWriter(
-      StorageOutput output, SectionBuilder block, SectionBuilder index, int blockBytes) {
-    this.output = output;
-    this.block = block;
-    this.index = index;
-    this.blockBytes = blockBytes;
+  /** Starts a run whose blocks suit a sort buffer of {@code memoryBytes}. */
+  public RunWriter(SortContext task, long memoryBytes) throws IOException {
+    run.setLocation(task.createRunLocation());
+    output = task.getStorage().createFile(run.getLocation(), Durability.TEMPORARY);
+    blockBytes = RecordSorter.getBlockBytes(memoryBytes);
+    block = new SectionBuilder();
+    index = new SectionBuilder();
   }
 
-  /** Writes {@code records}, which are sorted and not empty. */
-  static SortedRun writeRun(Storage storage, String location, RecordSource records, int blockBytes)
+  /** Writes {@code records}, which are not empty. */
+  public static SortedRun writeRun(SortContext task, long memoryBytes, RecordSource records)
       throws IOException {
-    try (StorageOutput output = storage.createFile(location, Durability.TEMPORARY);
-        SectionBuilder block = new SectionBuilder();
-        SectionBuilder index = new SectionBuilder()) {
-      RunWriter writer = new RunWriter(output, block, index, blockBytes);
+    try (RunWriter writer = new RunWriter(task, memoryBytes)) {
       records.scanBatches(writer);
-      writer.finishBlock();
-      writer
-          .run
-          .setLocation(location)
-          .setIndexLength(index.getSize())
-          .setIndexChecksum(index.writeSection(output, SectionKind.RUN_INDEX, 0));
-      output.commit();
-      return writer.run.build();
+      return writer.commitRun();
     }
   }
 
+  public SortedRun commitRun() throws IOException {
+    finishBlock();
+    run.setIndexLength(index.getSize())
+        .setIndexChecksum(index.writeSection(output, SectionKind.RUN_INDEX, 0));
+    output.commit();
+    return run.build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    block.close();
+    index.close();
+    output.close();
+  }
+
+  /** Leaves {@code batch} unchanged. */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
     run.setMinKey(Math.min(run.getMinKey(), batch.keys[0]))
         .setMaxKey(batch.keys[batch.count - 1])
         .setWeighted(run.getWeighted() || batch.isWeighted());
-    int frameRecordCount = Math.min(MAX_FRAME_RECORD_COUNT, blockBytes / Long.BYTES);
+    int frameRecordCount = Math.min(PackedColumn.MAX_VALUE_COUNT, blockBytes / Long.BYTES);
     for (int start = 0; start < batch.count; start += frameRecordCount) {
       if (!isBlockStarted) {
         isBlockStarted = true;
@@ -67,8 +76,9 @@ final class RunWriter implements BatchSink {
       }
       int end = Math.min(batch.count, start + frameRecordCount);
       block.appendBytes(end - start, Character.BYTES);
-      for (long[] column : new long[][] {batch.keys, batch.values, batch.weights}) {
-        PackedColumn.appendColumn(column, start, end, block);
+      long[][] columns = {batch.keys, batch.values, batch.weights};
+      for (int column = 0; column < columns.length; column++) {
+        encoders[column].appendColumn(columns[column], batch.keys, start, end, block);
       }
       if (block.getSize() >= blockBytes) {
         finishBlock();

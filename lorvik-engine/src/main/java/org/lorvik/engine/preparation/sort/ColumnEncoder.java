@@ -1,0 +1,154 @@
+package org.lorvik.engine.preparation.sort;
+
+import java.util.Arrays;
+import org.lorvik.engine.graph.BitPacking;
+import org.lorvik.engine.graph.SectionBuilder;
+
+/** Encodes one column of a run's frames in the smaller of the formats of {@link PackedColumn}. */
+final class ColumnEncoder {
+  /** After a prediction that saved nothing, this many frames are written without trying one. */
+  private static final int SKIPPED_FRAME_COUNT = 7;
+
+  private final long[] residuals = new long[PackedColumn.MAX_VALUE_COUNT];
+  private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
+  private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
+  private final int[] countsByWidth = new int[Long.SIZE + 1];
+  private int remainingSkipCount;
+
+  /**
+   * Appends {@code column[start, end)} to {@code section}.
+   *
+   * @param keys the frame's keys, which may be {@code column} itself
+   */
+  void appendColumn(long[] column, long[] keys, int start, int end, SectionBuilder section) {
+    int count = end - start;
+    boolean ascends = RecordBatch.isAscending(column, start, end);
+    long min = ascends ? column[start] : RecordBatch.findMin(column, start, end, Long.MAX_VALUE);
+    long usedBits = ascends && column[end - 1] == min ? 0 : subtractMin(column, start, count, min);
+    int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
+    int bitCount = roundWidth(BitPacking.countBits(usedBits >>> shift));
+    if (bitCount > 1 && (ascends || --remainingSkipCount < 0)) {
+      int format =
+          ascends
+              ? PackedColumn.ASCENDING
+              : column == keys ? PackedColumn.NEAR_PREVIOUS : PackedColumn.NEAR_KEY;
+      long step = ascends ? subtractPrevious(column, start, count) : 0;
+      if (!ascends) {
+        subtractPrediction(column, start, count, keys, column == keys ? start - 1 : start);
+      }
+      if (tryAppendResiduals(format, column[start], step, count, bitCount, section)) {
+        remainingSkipCount = 0;
+        return;
+      }
+      remainingSkipCount = SKIPPED_FRAME_COUNT;
+      subtractMin(column, start, count, min);
+    }
+    section.appendBytes(min, Long.BYTES);
+    section.appendBytes(bitCount << Byte.SIZE | shift, 2);
+    for (int index = 0; shift > 0 && index < count; index++) {
+      residuals[index] >>>= shift;
+    }
+    appendFields(residuals, count, bitCount, section);
+  }
+
+  /** Returns false, and appends nothing, unless that saves an eighth of {@code plainBitCount}. */
+  private boolean tryAppendResiduals(
+      int format,
+      long firstValue,
+      long step,
+      int count,
+      int plainBitCount,
+      SectionBuilder section) {
+    residuals[0] = 0;
+    int maxWidth = countWidths(count);
+    int lowWidth = roundWidth(maxWidth);
+    int totalBits = count * lowWidth;
+    for (int width = maxWidth - 1, widerCount = 0; width >= 0; width--) {
+      widerCount += countsByWidth[width + 1];
+      int bits = count * width + widerCount * (Byte.SIZE + roundWidth(maxWidth - width));
+      if (bits < totalBits && width <= BitPacking.MAX_UNALIGNED_BITS) {
+        totalBits = bits;
+        lowWidth = width;
+      }
+    }
+    if (totalBits + PackedColumn.HEADER_BYTES * Byte.SIZE > count * plainBitCount / 8 * 7) {
+      return false;
+    }
+    int exceptionCount = lowWidth < maxWidth ? extractExceptions(count, lowWidth) : 0;
+    int highWidth = roundWidth(Math.max(0, maxWidth - lowWidth));
+    section.appendBytes(firstValue, Long.BYTES);
+    section.appendBytes(lowWidth << Byte.SIZE | format, 2);
+    section.appendBytes(step, Long.BYTES);
+    section.appendBytes(highWidth << Byte.SIZE | exceptionCount, 2);
+    appendFields(residuals, count, lowWidth, section);
+    appendFields(exceptionPositions, exceptionCount, Byte.SIZE, section);
+    appendFields(exceptionBits, exceptionCount, highWidth, section);
+    return true;
+  }
+
+  /** Returns the union of the differences' bits. */
+  private long subtractMin(long[] column, int start, int count, long min) {
+    long usedBits = 0;
+    for (int index = 0; index < count; index++) {
+      residuals[index] = column[start + index] - min;
+      usedBits |= residuals[index];
+    }
+    return usedBits;
+  }
+
+  /** Returns the smallest difference between neighbors, which it subtracts too. */
+  private long subtractPrevious(long[] column, int start, int count) {
+    for (int index = 1; index < count; index++) {
+      residuals[index] = column[start + index] - column[start + index - 1];
+    }
+    long step = RecordBatch.findMin(residuals, 1, count, Long.MAX_VALUE);
+    if (step != 0) {
+      subtractMin(residuals, 0, count, step);
+    }
+    return step;
+  }
+
+  private void subtractPrediction(
+      long[] column, int start, int count, long[] predictions, int predictionStart) {
+    for (int index = 1; index < count; index++) {
+      long difference = column[start + index] - predictions[predictionStart + index];
+      residuals[index] = (difference << 1) ^ (difference >> 63);
+    }
+  }
+
+  /** Returns the largest width. */
+  private int countWidths(int count) {
+    Arrays.fill(countsByWidth, 0);
+    long usedBits = 0;
+    for (int index = 0; index < count; index++) {
+      countsByWidth[BitPacking.countBits(residuals[index])]++;
+      usedBits |= residuals[index];
+    }
+    return BitPacking.countBits(usedBits);
+  }
+
+  private int extractExceptions(int count, int lowWidth) {
+    int exceptionCount = 0;
+    for (int index = 0; index < count; index++) {
+      long highBits = residuals[index] >>> lowWidth;
+      residuals[index] &= (1L << lowWidth) - 1;
+      exceptionPositions[exceptionCount] = index;
+      exceptionBits[exceptionCount] = highBits;
+      exceptionCount += (int) ((highBits | -highBits) >>> 63);
+    }
+    return exceptionCount;
+  }
+
+  private static int roundWidth(int bitCount) {
+    return bitCount > BitPacking.MAX_UNALIGNED_BITS ? Long.SIZE : bitCount;
+  }
+
+  private static void appendFields(long[] fields, int count, int bitCount, SectionBuilder section) {
+    int byteCount = PackedColumn.countBytes(count, bitCount);
+    if (byteCount > 0) {
+      long address = section.reserveBytes(byteCount);
+      BitPacking.packValues(fields, 0, count, address, 0, bitCount);
+      section.appendReservedBytes(address + byteCount);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package org.lorvik.engine.preparation.sort;
+
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+/**
+ * Holds records that arrive in groups with equal keys, such as a page's links. It sorts only by
+ * key, and moves one entry per group instead of the records.
+ */
+final class GroupedRecords implements SortBuffer {
+  private static final int MIN_MEAN_GROUP_SIZE = 6;
+
+  private final int fieldCount;
+  private final int maxCount;
+
+  /** Records (key, first record << 32 | record count). */
+  private final RecordBuffer groups;
+
+  /** Each record's value, and its weight if the buffer has weights. */
+  private NativeBuffer fields = NativeBuffer.allocate(0);
+
+  private int count;
+  private int scannedGroup;
+  private int scannedCountInGroup;
+
+  GroupedRecords(boolean weighted, long memoryBytes) {
+    fieldCount = weighted ? 2 : 1;
+    maxCount = Math.clamp(memoryBytes / 3 / (fieldCount * Long.BYTES), MIN_CAPACITY, 1 << 29);
+    groups = new RecordBuffer(false, memoryBytes / 3);
+  }
+
+  /** Returns whether records that start with {@code batch} are likely to have large groups. */
+  static boolean isSuitable(RecordBatch batch) {
+    return batch.countKeyGroups() * MIN_MEAN_GROUP_SIZE <= batch.count;
+  }
+
+  @Override
+  public int getCount() {
+    return count;
+  }
+
+  @Override
+  public int getMaxCount() {
+    return maxCount;
+  }
+
+  @Override
+  public boolean tryAddRecords(RecordBatch batch, int start, int end) {
+    if (end - start > groups.getMaxCount() - groups.getCount()
+        || (fieldCount == 1 && batch.isWeighted())) {
+      return false;
+    }
+    for (int first = start; first < end; ) {
+      int next = batch.findKeyEnd(first, end);
+      groups.addRecord(batch.keys[first], (long) (count + first - start) << 32 | (next - first), 0);
+      first = next;
+    }
+    long recordBytes = (long) fieldCount * Long.BYTES;
+    long newCount = (long) count + end - start;
+    if (newCount * recordBytes > fields.getSize()) {
+      fields =
+          SortBuffer.growBuffer(
+              fields, count * recordBytes, Math.min(4 * newCount, maxCount) * recordBytes);
+    }
+    long address = fields.getAddress() + count * recordBytes;
+    if (fieldCount == 1) {
+      WordSort.storeWords(batch.values, start, address, 0, end - start);
+    } else {
+      for (int index = start; index < end; index++, address += recordBytes) {
+        NativeMemory.setLong(address, 0, batch.values[index]);
+        NativeMemory.setLong(address, 1, batch.weights[index]);
+      }
+    }
+    count += end - start;
+    return true;
+  }
+
+  @Override
+  public void getRecords(int first, RecordBatch batch) {
+    if (first == 0) {
+      scannedGroup = 0;
+      scannedCountInGroup = 0;
+    }
+    for (int start = 0; start < batch.count; ) {
+      long group = groups.getValue(scannedGroup);
+      int end = Math.min(batch.count, start + (int) group - scannedCountInGroup);
+      copyGroup(
+          groups.getKey(scannedGroup),
+          (int) (group >>> 32) + scannedCountInGroup,
+          batch,
+          start,
+          end);
+      scannedCountInGroup += end - start;
+      if (scannedCountInGroup == (int) group) {
+        scannedGroup++;
+        scannedCountInGroup = 0;
+      }
+      start = end;
+    }
+  }
+
+  @Override
+  public void sortRecords(boolean sortsValues) {
+    groups.sortRecords(false);
+  }
+
+  @Override
+  public void clearRecords() {
+    count = 0;
+    groups.clearRecords();
+  }
+
+  @Override
+  public void close() {
+    fields.close();
+    groups.close();
+  }
+
+  private void copyGroup(long key, int firstRecord, RecordBatch batch, int start, int end) {
+    long address = fields.getAddress();
+    for (int index = start, field = firstRecord * fieldCount;
+        index < end;
+        index++, field += fieldCount) {
+      batch.keys[index] = key;
+      batch.values[index] = NativeMemory.getLong(address, field);
+      batch.weights[index] =
+          fieldCount == 1
+              ? RecordSink.UNIT_WEIGHT
+              : NativeMemory.getLong(address + Long.BYTES, field);
+    }
+  }
+}
