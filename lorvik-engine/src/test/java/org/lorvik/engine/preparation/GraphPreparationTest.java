@@ -59,7 +59,7 @@ class GraphPreparationTest {
         };
 
     cluster.prepareGraph(
-        cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(40) + id + " 1\n"), REQUIREMENTS);
+        cluster.writeInput("1 2\n2 3\n3 4\n4 1\n".repeat(80) + id + " 1\n"), REQUIREMENTS);
 
     assertThat(runDirectories).hasSize(isLargeId ? 6 : 5);
     assertThat(stageNames.contains("number edges")).isEqualTo(isLargeId);
@@ -251,13 +251,14 @@ class GraphPreparationTest {
         cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS));
     List<String> stageNames = new ArrayList<>();
     cluster.stageListener = stage -> stageNames.add(stage.getName());
-    cluster.threadCount = 60;
-    cluster.taskMemoryBytes = 1600;
+    cluster.threadCount = 130;
+    cluster.taskMemoryBytes = 700;
     cluster.useRemoteStorage();
 
     assertThat(cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS))).isEqualTo(expected);
     assertThat(stageNames)
-        .containsSequence("merge runs", "collect vertices", "index targets", "merge runs")
+        .containsSequence(
+            "merge runs", "collect vertices", "merge runs", "number edges", "merge runs")
         .containsSequence("transpose edges", "merge runs", "write adjacency")
         .endsWith("merge runs", "build rows");
   }
