@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.lorvik.engine.graph.StandbyShards;
 import org.lorvik.engine.job.CheckpointIntervals;
+import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.MoveModel;
 import org.lorvik.engine.placement.MovePlanner;
@@ -91,12 +91,11 @@ final class ShardPlanner {
             ? RecoveryStrategy.EVEN_SCATTER
             : job.getRun().getRecoveryStrategy()) {
           case EVEN_SCATTER -> planner.scatterEvenly();
-          case STANDBY -> planner.followPreferences(model, listStandbyRuns());
           case ONE_REPLACEMENT -> planner.placeOnOneWorker();
           // Every worker redoes its partitions anyway, so only the balance afterwards matters.
           case GLOBAL_ROLLBACK ->
               planner.minimizeLostTime(new RecoveryModel(0, 1, 0, TRANSFER_MILLIS));
-          default -> planner.minimizeLostTime(model);
+          default -> planner.preferAdopters(model, listAdopterRuns());
         };
     if (placed.isEmpty()) {
       return new Plan(List.of(), 0, describeFailure(unplaced, kept));
@@ -165,10 +164,7 @@ final class ShardPlanner {
   /** Returns the capacities with each idle worker's speed reduced by its cold start. */
   private List<WorkerCapacity> slowColdWorkers(
       RecoveryModel model, List<Placement> kept, List<Placement> unplaced) {
-    if (kept.isEmpty()
-        || !Set.of(RecoveryStrategy.PLANNED, RecoveryStrategy.STANDBY)
-            .contains(job.getRun().getRecoveryStrategy())
-        || job.speeds.getSuperstepMillis() == 0) {
+    if (kept.isEmpty() || !prefersAdopters() || job.speeds.getSuperstepMillis() == 0) {
       return capacities;
     }
     Set<Integer> owners = collectOwners(kept);
@@ -183,13 +179,14 @@ final class ShardPlanner {
         .toList();
   }
 
-  private List<Placement> listStandbyRuns() {
-    return workers.stream()
-        .flatMap(
-            worker ->
-                StandbyShards.selectPieces(job.data.getFirstShardsList(), worker.getIncarnation())
-                    .stream())
-        .map(this::convertShard)
+  private boolean prefersAdopters() {
+    RecoveryStrategy strategy = job.getRun().getRecoveryStrategy();
+    return strategy == RecoveryStrategy.PLANNED || strategy == RecoveryStrategy.STANDBY;
+  }
+
+  private List<Placement> listAdopterRuns() {
+    return convertShards(AdopterMap.listRuns(job.data.getAdopters())).stream()
+        .filter(run -> run.worker() != Placement.NO_WORKER)
         .toList();
   }
 
@@ -211,10 +208,7 @@ final class ShardPlanner {
                 1,
                 RECOVERY_HORIZON_SUPERSTEP_COUNT)
             : RECOVERY_HORIZON_SUPERSTEP_COUNT;
-    double loadFactor =
-        job.getRun().getRecoveryStrategy() == RecoveryStrategy.STANDBY
-            ? STANDBY_LOAD_FACTOR
-            : job.speeds.getLoadFactor();
+    double loadFactor = prefersAdopters() ? STANDBY_LOAD_FACTOR : job.speeds.getLoadFactor();
     return new RecoveryModel(redoCount, laterCount, loadFactor, TRANSFER_MILLIS);
   }
 

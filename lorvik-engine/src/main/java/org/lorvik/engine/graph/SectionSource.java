@@ -9,7 +9,4 @@ import org.lorvik.storage.Storage;
 public interface SectionSource {
   /** Like {@link Storage#readImmutableRange}. */
   void readRange(String location, long offset, MemorySegment destination) throws IOException;
-
-  /** Drops any cached copy of a range whose bytes failed verification. */
-  default void invalidateRange(String location, long offset, long size) {}
 }

@@ -5,6 +5,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
@@ -17,6 +20,7 @@ public final class SectionTable {
   private final SectionSource sections;
   private final String dataDirectory;
   private final Map<SectionKind, SectionColumn> columnsByKind = new EnumMap<>(SectionKind.class);
+  private final Set<SectionKind> loadedKinds = new ConcurrentSkipListSet<>();
 
   public SectionTable(Storage storage, String dataDirectory, List<SectionColumn> columns) {
     this(storage, storage::readImmutableRange, dataDirectory, columns);
@@ -63,15 +67,38 @@ public final class SectionTable {
     return new StringDictionary(storage, dataDirectory, files);
   }
 
+  boolean isRemote() {
+    return !dataDirectory.startsWith("file:");
+  }
+
+  int countLoadedColumns() {
+    return loadedKinds.size();
+  }
+
+  Stream<SectionRange> streamSectionsOfLoadedColumns(PartitionRange range) {
+    return loadedKinds.stream()
+        .flatMap(kind -> range.streamPartitions().mapToObj(partition -> getRange(kind, partition)));
+  }
+
   NativeBuffer loadSection(SectionKind kind, int partition) throws IOException {
-    SectionColumn column = getColumn(kind);
+    SectionRange range = getRange(kind, partition);
+    loadedKinds.add(kind);
     return Sections.readSection(
         sections,
+        range.location(),
+        range.offset(),
+        range.size(),
+        kind,
+        partition,
+        range.checksum());
+  }
+
+  private SectionRange getRange(SectionKind kind, int partition) {
+    SectionColumn column = getColumn(kind);
+    return new SectionRange(
         dataDirectory + "/" + column.getFileNames(column.getFileIndexes(partition)),
         column.getOffsets(partition),
         column.getLengths(partition),
-        kind,
-        partition,
         column.getChecksums(partition));
   }
 

@@ -49,7 +49,6 @@ public final class Sections {
       return buffer;
     } catch (IOException | RuntimeException exception) {
       buffer.close();
-      source.invalidateRange(location, offset, length);
       throw exception;
     }
   }

@@ -223,6 +223,23 @@ public final class StoredGraph {
     return getTable(getLayoutName(normalizeKey(key)));
   }
 
+  /** Returns whether some sections are stored outside the local file system. */
+  public boolean isRemote() {
+    return tablesByName.values().stream().anyMatch(SectionTable::isRemote);
+  }
+
+  /** Returns the number of manifest columns of which this object has loaded a section. */
+  public int countLoadedColumns() {
+    return tablesByName.values().stream().mapToInt(SectionTable::countLoadedColumns).sum();
+  }
+
+  /** Returns the sections that {@code range} needs if it is loaded like the partitions so far. */
+  public List<SectionRange> listSectionsOfLoadedColumns(PartitionRange range) {
+    return tablesByName.values().stream()
+        .flatMap(table -> table.streamSectionsOfLoadedColumns(range))
+        .toList();
+  }
+
   private SectionTable getTable(String name) {
     SectionTable table = tablesByName.get(name);
     if (table == null) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Places partitions that have no owner. Each method returns nothing if they do not fit.
@@ -19,6 +18,10 @@ public final class RecoveryPlanner {
   private static final double ADOPTER_COUNT_GROWTH = 1.2;
   private static final int MAX_WORSE_COUNT = 3;
   private static final double[] LEVELING_WEIGHTS = {0, 0.5, 0.8, 1};
+  // A plan that ignores the copies is charged this time and this multiple of its predicted stall,
+  // for its reads from storage and peers (journal/standby-copies.md).
+  private static final double REMOTE_RELOAD_MILLIS = 1000;
+  private static final double REMOTE_STALL_FACTOR = 2;
 
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
@@ -90,8 +93,7 @@ public final class RecoveryPlanner {
    * Gives each partition to the worker of its run in {@code preferred}, if that worker can take it,
    * and places the others as {@link #minimizeLostTime} does.
    */
-  public Optional<List<Placement>> followPreferences(
-      RecoveryModel model, List<Placement> preferred) {
+  Optional<List<Placement>> followPreferences(RecoveryModel model, List<Placement> preferred) {
     int[] preferredWorkers = new int[sizes.getPartitionCount()];
     Arrays.fill(preferredWorkers, Placement.NO_WORKER);
     for (Placement run : preferred) {
@@ -113,11 +115,37 @@ public final class RecoveryPlanner {
         Placement.appendRun(others, new Placement(partition, 1, Placement.NO_WORKER));
       }
     }
-    List<Placement> owned = new ArrayList<>(kept);
-    owned.addAll(placed);
-    return new RecoveryPlanner(sizes, workers, owned, others)
-        .minimizeLostTime(model)
-        .map(rest -> Stream.concat(placed.stream(), rest.stream()).toList());
+    if (!others.isEmpty()) {
+      List<Placement> owned = new ArrayList<>(kept);
+      owned.addAll(placed);
+      Optional<List<Placement>> rest =
+          new RecoveryPlanner(sizes, workers, owned, others).minimizeLostTime(model);
+      if (rest.isEmpty()) {
+        return rest;
+      }
+      placed.addAll(rest.get());
+    }
+    return Optional.of(placed);
+  }
+
+  /**
+   * Follows {@code adopterRuns}, whose workers hold copies of their partitions, unless they do not
+   * fit or a plan of {@link #minimizeLostTime} has a far shorter stall.
+   */
+  public Optional<List<Placement>> preferAdopters(
+      RecoveryModel model, List<Placement> adopterRuns) {
+    Optional<List<Placement>> local = followPreferences(model, adopterRuns);
+    double localMillis =
+        local.isPresent() ? predictStallMillis(model, local.get()) : Double.POSITIVE_INFINITY;
+    if (localMillis <= REMOTE_RELOAD_MILLIS) {
+      return local;
+    }
+    Optional<List<Placement>> remote = minimizeLostTime(model);
+    return remote.isPresent()
+            && REMOTE_STALL_FACTOR * predictStallMillis(model, remote.get()) + REMOTE_RELOAD_MILLIS
+                < localMillis
+        ? remote
+        : local;
   }
 
   public double predictStallMillis(RecoveryModel model, List<Placement> plan) {

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.CheckpointReader;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.PartitionRunner;
-import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.StoredGraph;
@@ -76,19 +75,6 @@ final class JobContext implements AutoCloseable {
 
   @Nullable CheckpointReader openCheckpoint(@Nullable CheckpointManifest checkpoint) {
     return checkpoint == null ? null : new CheckpointReader(storage, checkpoint);
-  }
-
-  /** Loads and frees the topology of each of {@code partitions}. */
-  void scanTopologies(int[] partitions) {
-    runReadLoop(
-        partitions.length,
-        () -> false,
-        (_, index) -> {
-          try (PartitionTopology topology =
-              new PartitionTopology(graph, partitions[index], channels)) {
-            topology.loadSections(channels, ReadRetryPolicy.NONE);
-          }
-        });
   }
 
   /** Runs a parallel loop that stops early once the job has ended. */

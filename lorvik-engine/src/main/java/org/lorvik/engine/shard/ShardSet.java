@@ -16,6 +16,7 @@ import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -146,13 +147,10 @@ public final class ShardSet implements AutoCloseable {
     }
   }
 
-  /** Reads and discards the sections that a load of {@code otherShards} would read. */
-  public void scanTopologies(List<ShardAssignment> otherShards) {
-    Objects.requireNonNull(context)
-        .scanTopologies(
-            otherShards.stream()
-                .flatMapToInt(shard -> PartitionRange.of(shard).streamPartitions())
-                .toArray());
+  /** Returns the graph, or null before the first configuration or preload. Thread-safe. */
+  public @Nullable StoredGraph getGraph() {
+    JobContext current = context;
+    return current == null ? null : current.graph;
   }
 
   public void sendSubscriptions(int shardId, List<ShardAssignment> sources, PayloadSink sink) {

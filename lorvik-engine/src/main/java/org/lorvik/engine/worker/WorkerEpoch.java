@@ -100,7 +100,6 @@ final class WorkerEpoch {
             sendListing.accept(output);
             output.sendBundles(peers.getOwnShards());
           }
-          job.copyStandbyShards(configuration);
           startedSupersteps.putAll(job.shards.getSupersteps().getStartedSupersteps());
           return reports;
         },

@@ -9,11 +9,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.graph.StandbyShards;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunSuperstep;
@@ -30,6 +28,7 @@ final class WorkerJob {
   final WorkerResources resources;
   final LogWriter logWriter;
   private final StandbyCopies standbyCopies;
+  private final StandbyCopier standbyCopier;
   final SubscriptionTable subscriptions = new SubscriptionTable();
   final RetainedParts retainedParts = new RetainedParts();
   final ShardLoader loader = new ShardLoader(this);
@@ -52,7 +51,9 @@ final class WorkerJob {
     this.taskExecutor = new TaskExecutor(channel, resources);
     this.logWriter =
         new LogWriter(channel, resources.logDisk(), config.logBudgetBytes(), this::advanceEpoch);
-    this.standbyCopies = new StandbyCopies(resources.storage(), resources.logDisk());
+    this.standbyCopies =
+        new StandbyCopies(resources.storage(), resources.logDisk(), config.logBudgetBytes() / 2);
+    this.standbyCopier = new StandbyCopier(this, standbyCopies);
     this.shards =
         new ShardSet(
             new ShardResources(
@@ -106,6 +107,7 @@ final class WorkerJob {
       } else {
         keepRecord(message.getRunSuperstep());
         epoch.enqueueCommand(message);
+        standbyCopier.observeCommand(message);
       }
     }
   }
@@ -152,15 +154,6 @@ final class WorkerJob {
   /** Thread-safe. */
   boolean hasWaitingStep() {
     return waitingStepCount.get() > 0;
-  }
-
-  /** Makes the standby copies, if the job has any. Runs on the compute lane. */
-  void copyStandbyShards(Configure configuration) {
-    List<ShardAssignment> pieces =
-        StandbyShards.selectPieces(configuration.getFirstShardsList(), channel.incarnation);
-    if (!pieces.isEmpty()) {
-      standbyCopies.copySections(() -> shards.scanTopologies(pieces));
-    }
   }
 
   /** Ends the epoch and suspends its superstep, so that the shards allocate nothing more. */
@@ -218,6 +211,7 @@ final class WorkerJob {
     WorkerEpoch newEpoch = new WorkerEpoch(this, message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
     overdrafts.startEpoch(newEpoch);
+    standbyCopier.setConfiguration(message.getConfigure());
     List<ShardAssignment> oldShards = announcedShards;
     announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
@@ -270,6 +264,7 @@ final class WorkerJob {
   }
 
   private void closeEpoch() {
+    standbyCopier.pauseCopying();
     if (epoch != null) {
       gate.closeEpoch(epoch.getNumber());
       epoch.closeEpoch();

@@ -46,7 +46,7 @@ class RecoveryPlannerTest {
             planner.minimizeLostTime(MODEL),
             planner.scatterEvenly(),
             planner.placeOnOneWorker(),
-            planner.followPreferences(
+            planner.preferAdopters(
                 MODEL, List.of(new Placement(workerCount * 10, lostCount / 2, 0))))) {
       assertThat(plan.isPresent()).isEqualTo(lostCount <= freeBytes);
       if (plan.isPresent()) {
@@ -143,6 +143,21 @@ class RecoveryPlannerTest {
 
     assertThat(plan)
         .containsExactly(new Placement(30, 4, 2), new Placement(34, 3, 0), new Placement(37, 3, 1));
+  }
+
+  @Test
+  void ignoresTheAdoptersOnlyForAFarShorterStall() {
+    PartitionSizes sizes =
+        new PartitionSizes(Collections.nCopies(110, 1000L), Collections.nCopies(110, 1L));
+    List<Placement> lost = List.of(new Placement(100, 10, NO_WORKER));
+    List<Placement> adopterRuns = List.of(new Placement(100, 5, 0), new Placement(105, 5, 1));
+    RecoveryPlanner fast =
+        new RecoveryPlanner(sizes, createWorkers(10, 50), placeEvenly(10, 10), lost);
+    RecoveryPlanner slow =
+        new RecoveryPlanner(sizes, createWorkers(10, 10), placeEvenly(10, 10), lost);
+
+    assertThat(fast.preferAdopters(MODEL, adopterRuns)).contains(adopterRuns);
+    assertThat(slow.preferAdopters(MODEL, adopterRuns).orElseThrow()).hasSize(10);
   }
 
   @Test

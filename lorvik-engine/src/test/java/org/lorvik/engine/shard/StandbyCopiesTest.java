@@ -4,123 +4,175 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lorvik.engine.graph.PartitionRange;
-import org.lorvik.engine.graph.Sections;
-import org.lorvik.engine.graph.StandbyShards;
+import org.lorvik.engine.graph.SectionRange;
 import org.lorvik.engine.log.FileLogDisk;
-import org.lorvik.engine.proto.SectionKind;
-import org.lorvik.engine.proto.ShardAssignment;
-import org.lorvik.storage.CorruptFileException;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.storage.InMemoryStorage;
 
 class StandbyCopiesTest {
   private static final String LOCATION = "mem:/graph/rows";
+  private static final int FILE_BYTES = 1000;
+
+  private final InMemoryStorage storage = new InMemoryStorage();
+  private final byte[] content = createContent();
+  private final SectionRange first = createSection(0, 100);
+  private final SectionRange second = createSection(100, 200);
+  private Path directory;
+  private FileLogDisk disk;
+  private StandbyCopies copies;
+
+  @BeforeEach
+  void createCopies(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory;
+    disk = new FileLogDisk(directory);
+    copies = new StandbyCopies(storage, disk, Long.MAX_VALUE);
+    storage.writeFile(LOCATION, content);
+  }
 
   @Test
-  void readsTheCopyUnlessItIsDamaged(@TempDir Path directory) throws IOException {
-    InMemoryStorage storage = new InMemoryStorage();
-    storage.writeFile(LOCATION, new byte[] {1, 2, 3, 4});
-    FileLogDisk disk = new FileLogDisk(directory);
-    try (StandbyCopies copies = new StandbyCopies(storage, disk)) {
-      copies.copySections(() -> readTwoBytes(copies, 1));
-      storage.replaceContent(LOCATION, new byte[] {5, 6, 7, 8});
+  void copiesRandomSectionsInChunksOfAnySizeAcrossPlans() throws IOException {
+    Random random = new Random(1);
+    for (int attempt = 0; attempt < 100; attempt++) {
+      storage.writeFile(LOCATION, content);
+      List<List<SectionRange>> runs = List.of(new ArrayList<>(), new ArrayList<>());
+      for (int offset = 0; offset < FILE_BYTES - 50; ) {
+        int size = 1 + random.nextInt(50);
+        runs.get(random.nextInt(4) / 3).addFirst(createSection(offset, size));
+        offset += size + random.nextInt(4) / 3;
+      }
+      int chunkBytes = 1 + random.nextInt(200);
+      copies.planCopies(runs, List.of());
+      for (int count = random.nextInt(20); count > 0; count--) {
+        copies.copyNextChunk(chunkBytes);
+      }
 
-      assertThat(readTwoBytes(copies, 1)).containsExactly(2, 3);
-      assertThat(readTwoBytes(copies, 2)).containsExactly(7, 8);
-      Files.write(directory.resolve("segment-0"), new byte[] {2, 9});
-      assertThat(readTwoBytes(copies, 1)).containsExactly(6, 7);
-      Files.write(directory.resolve("segment-0"), new byte[0]);
-      assertThat(readTwoBytes(copies, 1)).containsExactly(6, 7);
+      copyRuns(runs, chunkBytes);
+      storage.deleteRecursively(LOCATION);
+
+      assertThat(runs.stream().flatMap(List::stream)).allMatch(this::isReadable);
+      copies.close();
     }
     disk.deleteUnusedFiles();
     assertThat(directory).isEmptyDirectory();
   }
 
   @Test
-  void keepsNoCopyThatTheReaderRejected(@TempDir Path directory) throws IOException {
-    InMemoryStorage storage = new InMemoryStorage();
-    storage.writeFile(LOCATION, new byte[] {0, 0});
-    try (StandbyCopies copies = new StandbyCopies(storage, new FileLogDisk(directory))) {
-      copies.copySections(
-          () -> {
-            readTwoBytes(copies, 0);
-            throw new IllegalStateException("checksum mismatch");
-          });
-      storage.replaceContent(LOCATION, new byte[] {1, 2});
-
-      assertThat(readTwoBytes(copies, 0)).containsExactly(1, 2);
-    }
+  void readsAdjacentSectionsWithOneRequest() throws IOException {
+    assertThat(copyRuns(List.of(List.of(second, createSection(301, 9), first)), FILE_BYTES))
+        .isEqualTo(2);
   }
 
-  /** A preload reads through the copies while they are made, and handles its own failure. */
   @Test
-  void keepsNoCopyThatFailedVerification(@TempDir Path directory) throws IOException {
-    InMemoryStorage storage = new InMemoryStorage();
-    storage.writeFile(LOCATION, new byte[16]);
-    try (StandbyCopies copies = new StandbyCopies(storage, new FileLogDisk(directory))) {
-      copies.copySections(
-          () ->
-              assertThatThrownBy(
-                      () ->
-                          Sections.readSection(copies, LOCATION, 0, 16, SectionKind.TARGETS, 0, 0))
-                  .isInstanceOf(CorruptFileException.class));
-      byte[] intactBytes = new byte[16];
-      intactBytes[0] = 1;
-      storage.replaceContent(LOCATION, intactBytes);
+  void readsStorageIfTheCopyIsDamaged() throws IOException {
+    copyRuns(List.of(List.of(first)), FILE_BYTES);
 
-      byte[] bytes = new byte[16];
-      copies.readRange(LOCATION, 0, MemorySegment.ofArray(bytes));
-      assertThat(bytes).isEqualTo(intactBytes);
+    for (int size : new int[] {FILE_BYTES, 0}) {
+      Files.write(directory.resolve("segment-0"), new byte[size]);
+      assertThat(isReadable(first)).isTrue();
     }
   }
 
-  @Property(tries = 200, seed = "1")
-  void copiesEachPartitionToOneOtherWorker(@ForAll long seed) {
-    Random random = new Random(seed);
-    List<ShardAssignment> shards = new ArrayList<>();
-    int partitionCount = 0;
-    for (int worker = 2 + random.nextInt(10); worker > 0; worker--) {
-      shards.add(
-          ShardAssignment.newBuilder()
-              .setIncarnation(worker)
-              .setFirstPartition(partitionCount)
-              .setPartitionCount(1 + random.nextInt(20))
-              .build());
-      partitionCount += shards.getLast().getPartitionCount();
-    }
+  @Test
+  void ignoresTheCopyOfADamagedRead() throws IOException {
+    storage.replaceContent(LOCATION, new byte[FILE_BYTES]);
+    copyRuns(List.of(List.of(first)), FILE_BYTES);
+    storage.replaceContent(LOCATION, content);
 
-    List<Integer> copiedPartitions = new ArrayList<>();
-    for (ShardAssignment shard : shards) {
-      List<Integer> partitions =
-          StandbyShards.selectPieces(shards, shard.getIncarnation()).stream()
-              .flatMap(piece -> PartitionRange.of(piece).streamPartitions().boxed())
-              .toList();
-      assertThat(partitions).noneMatch(PartitionRange.of(shard)::containsPartition);
-      copiedPartitions.addAll(partitions);
-    }
-
-    assertThat(copiedPartitions).hasSize(partitionCount).doesNotHaveDuplicates();
-    assertThat(StandbyShards.selectPieces(shards, -1)).isEmpty();
+    assertThat(isReadable(first)).isTrue();
   }
 
-  private static byte[] readTwoBytes(StandbyCopies copies, long offset) {
-    byte[] bytes = new byte[2];
+  @Test
+  void repeatsAFailedRead() throws IOException {
+    storage.deleteRecursively(LOCATION);
+    copies.planCopies(List.of(List.of(first)), List.of());
+    assertThatThrownBy(() -> copies.copyNextChunk(FILE_BYTES))
+        .isInstanceOf(NoSuchFileException.class);
+    storage.writeFile(LOCATION, content);
+
+    assertThat(copies.copyNextChunk(FILE_BYTES)).isFalse();
+    storage.deleteRecursively(LOCATION);
+    assertThat(isReadable(first)).isTrue();
+  }
+
+  @Test
+  void releasesOnlyTheRunsThatANewPlanDoesNotName() throws IOException {
+    SectionRange third = createSection(300, 10);
+    copyRuns(List.of(List.of(first), List.of(second), List.of(third)), FILE_BYTES);
+    storage.deleteRecursively(LOCATION);
+
+    copies.planCopies(List.of(List.of(first)), List.of(third));
+
+    assertThat(copies.copyNextChunk(FILE_BYTES)).isFalse();
+    assertThat(List.of(first, second, third))
+        .filteredOn(this::isReadable)
+        .containsExactly(first, third);
+    disk.deleteUnusedFiles();
+    assertThat(directory.toFile().list()).hasSize(2);
+  }
+
+  @Test
+  void skipsTheRunsBeyondTheDiskLimit() throws IOException {
+    copies = new StandbyCopies(storage, disk, first.size() + second.size() - 1);
+    copyRuns(List.of(List.of(first)), FILE_BYTES);
+    copyRuns(List.of(List.of(second), List.of(first)), FILE_BYTES);
+    storage.deleteRecursively(LOCATION);
+
+    assertThat(List.of(first, second)).filteredOn(this::isReadable).containsExactly(first);
+  }
+
+  @Test
+  void deletesEveryCopyIfTheDiskRefusesAWrite() throws IOException {
+    Files.createDirectory(directory.resolve("segment-1"));
+
+    copyRuns(List.of(List.of(first), List.of(second)), FILE_BYTES);
+
+    assertThat(directory.resolve("segment-0")).doesNotExist();
+    assertThat(List.of(first, second)).allMatch(this::isReadable);
+  }
+
+  /** Returns the number of chunks. */
+  private int copyRuns(List<List<SectionRange>> runs, int chunkBytes) throws IOException {
+    copies.planCopies(runs, List.of());
+    int chunkCount = 1;
+    while (copies.copyNextChunk(chunkBytes)) {
+      chunkCount++;
+    }
+    return chunkCount;
+  }
+
+  /** Returns false if neither a copy nor storage has {@code section}, and checks its bytes. */
+  private boolean isReadable(SectionRange section) {
+    byte[] bytes = new byte[(int) section.size()];
     try {
-      copies.readRange(LOCATION, offset, MemorySegment.ofArray(bytes));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      copies.readRange(LOCATION, section.offset(), MemorySegment.ofArray(bytes));
+    } catch (IOException _) {
+      return false;
     }
+    assertThat(bytes)
+        .isEqualTo(
+            Arrays.copyOfRange(content, (int) section.offset(), (int) section.getEndOffset()));
+    return true;
+  }
+
+  private SectionRange createSection(int offset, int size) {
+    MemorySegment bytes = MemorySegment.ofArray(content).asSlice(offset, size);
+    return new SectionRange(LOCATION, offset, size, NativeMemory.computeChecksum(bytes));
+  }
+
+  private static byte[] createContent() {
+    byte[] bytes = new byte[FILE_BYTES];
+    new Random(0).nextBytes(bytes);
     return bytes;
   }
 }

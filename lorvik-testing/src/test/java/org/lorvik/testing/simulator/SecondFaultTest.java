@@ -120,7 +120,7 @@ class SecondFaultTest {
     worker.killProcess();
   }
 
-  private static void runWhen(Cluster cluster, Predicate<JobStatus> condition, Runnable action) {
+  static void runWhen(Cluster cluster, Predicate<JobStatus> condition, Runnable action) {
     CoordinatorNode leader = cluster.log.findLeader();
     if (leader != null && leader.coordinator.listJobs().stream().anyMatch(condition)) {
       action.run();

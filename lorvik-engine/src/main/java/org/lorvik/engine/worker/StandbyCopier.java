@@ -1,0 +1,145 @@
+package org.lorvik.engine.worker;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.graph.SectionRange;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.CheckpointIntervals;
+import org.lorvik.engine.placement.AdopterMap;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.StandbyCopies;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the topology of the partitions that this worker would adopt, with one paced request at a
+ * time, and only while normal supersteps run. See journal/standby-copies.md.
+ */
+final class StandbyCopier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StandbyCopier.class);
+  private static final long CHUNK_BYTES = 2 << 20;
+  // The delay after a request, as a multiple of its duration, so that a busy cluster copies slower.
+  private static final long DELAY_FACTOR = 4;
+  private static final long MAX_DELAY_MILLIS = 1000;
+
+  private final WorkerJob job;
+  private final StandbyCopies copies;
+  private Configure configuration = Configure.getDefaultInstance();
+  // The supersteps of all shards that have started since the last pause.
+  private int fullSuperstepCount;
+  // The graph's loaded column count at the last plan, or 0 if this epoch has no plan yet.
+  private int plannedColumnCount;
+  private boolean hasMissingChunk;
+  private boolean isCopying;
+  private boolean hasLoggedFailure;
+
+  StandbyCopier(WorkerJob job, StandbyCopies copies) {
+    this.job = job;
+    this.copies = copies;
+  }
+
+  void setConfiguration(Configure newConfiguration) {
+    configuration = newConfiguration;
+    plannedColumnCount = 0;
+  }
+
+  /** Starts no request until a superstep of all shards has completed. */
+  void pauseCopying() {
+    fullSuperstepCount = 0;
+  }
+
+  /** Takes each command of the current epoch. */
+  void observeCommand(CoordinatorMessage command) {
+    if (command.hasWriteOutput()) {
+      pauseCopying();
+    } else if (command.hasRunSuperstep()) {
+      BitSet targets = BitSet.valueOf(command.getRunSuperstep().getTargetShards().toByteArray());
+      if (targets.cardinality() == configuration.getShardsCount()) {
+        fullSuperstepCount++;
+        startRequest();
+      }
+    }
+  }
+
+  private void startRequest() {
+    StoredGraph graph = job.shards.getGraph();
+    if (isCopying || fullSuperstepCount < 2 || graph == null || !keepsCopies(graph)) {
+      return;
+    }
+    // A program may read further columns, such as edge lists, in any superstep.
+    int columnCount = graph.countLoadedColumns();
+    boolean needsPlan = columnCount != plannedColumnCount;
+    if (!needsPlan && !hasMissingChunk) {
+      return;
+    }
+    plannedColumnCount = columnCount;
+    isCopying = true;
+    Configure current = configuration;
+    long startMillis = job.channel.scheduler.getMonotonicMillis();
+    job.channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> {
+          if (needsPlan) {
+            planCopies(graph, current);
+          }
+          return copies.copyNextChunk(CHUNK_BYTES);
+        },
+        hasMore ->
+            finishRequest(
+                hasMore, DELAY_FACTOR * (job.channel.scheduler.getMonotonicMillis() - startMillis)),
+        this::handleFailure);
+  }
+
+  private boolean keepsCopies(StoredGraph graph) {
+    RecoveryStrategy strategy = configuration.getRun().getRecoveryStrategy();
+    return CheckpointIntervals.keepsLog(configuration.getRun())
+        && (strategy == RecoveryStrategy.STANDBY
+            || (strategy == RecoveryStrategy.PLANNED && graph.isRemote()));
+  }
+
+  private void planCopies(StoredGraph graph, Configure current) {
+    List<List<SectionRange>> runs = listSections(graph, AdopterMap.listRuns(current.getAdopters()));
+    // In partition order, all workers would read the same file at the same time.
+    Collections.shuffle(runs, new Random(job.channel.incarnation));
+    // An adopter keeps its copies, since it may be the adopter again after a move.
+    List<List<SectionRange>> ownRuns = listSections(graph, current.getShardsList());
+    copies.planCopies(runs, ownRuns.stream().flatMap(List::stream).toList());
+  }
+
+  /** Returns the sections of each of this worker's {@code runs}. */
+  private List<List<SectionRange>> listSections(StoredGraph graph, List<ShardAssignment> runs) {
+    List<List<SectionRange>> sections = new ArrayList<>();
+    for (ShardAssignment run : runs) {
+      if (run.getIncarnation() == job.channel.incarnation) {
+        sections.add(graph.listSectionsOfLoadedColumns(PartitionRange.of(run)));
+      }
+    }
+    return sections;
+  }
+
+  private void handleFailure(Throwable failure) {
+    if (!hasLoggedFailure && !job.channel.isClosed()) {
+      hasLoggedFailure = true;
+      LOGGER.warn("{} will retry a standby copy: {}", job.channel.logPrefix, failure.toString());
+    }
+    finishRequest(/* hasMore= */ true, MAX_DELAY_MILLIS);
+  }
+
+  private void finishRequest(boolean hasMore, long delayMillis) {
+    hasMissingChunk = hasMore;
+    job.channel.scheduler.scheduleCallback(
+        Math.min(delayMillis, MAX_DELAY_MILLIS),
+        () -> {
+          isCopying = false;
+          startRequest();
+        });
+  }
+}
