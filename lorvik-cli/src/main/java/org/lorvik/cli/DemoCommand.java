@@ -40,7 +40,7 @@ final class DemoCommand implements Callable<Integer> {
     try (TemporaryCluster cluster =
         TemporaryCluster.startCluster(WORKER_COUNT, WorkerResources.DEFAULTS)) {
       Path directory = cluster.getDirectory();
-      LorvikClient client = LorvikClient.forCluster(directory);
+      LorvikClient client = cluster.createClient();
 
       System.out.printf(
           "2. Generating a web graph with %,d vertices and %,d edges%n", VERTEX_COUNT, EDGE_COUNT);

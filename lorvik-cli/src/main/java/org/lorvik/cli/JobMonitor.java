@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.client.ClusterUnavailableException;
 import org.lorvik.client.EventPage;
 import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobState;
@@ -24,6 +25,11 @@ final class JobMonitor {
   private static final String DISABLE_WRAP = "\033[?7l";
   private static final String ENABLE_WRAP = "\033[?7h";
 
+  /** Runs after each poll of a job that has not ended, and may throw to stop following it. */
+  interface StateCheck {
+    void checkState(JobState state) throws InterruptedException;
+  }
+
   private String printedLine = "";
   private JobState printedState = JobState.QUEUED;
   private long printNanos = System.nanoTime();
@@ -38,6 +44,12 @@ final class JobMonitor {
 
   /** Returns the job's final status, without partitions. */
   static JobStatus followJob(LorvikClient client, String jobId, Consumer<JobEvent> listener)
+      throws InterruptedException {
+    return followJob(client, jobId, listener, state -> {});
+  }
+
+  static JobStatus followJob(
+      LorvikClient client, String jobId, Consumer<JobEvent> listener, StateCheck check)
       throws InterruptedException {
     String iterations = client.getJobOverview(jobId).parameters().getOrDefault("iterations", "");
     JobProgress progress =
@@ -57,6 +69,7 @@ final class JobMonitor {
         }
         if (!page.ended()) {
           monitor.showProgress(progress);
+          check.checkState(progress.getState());
         }
       }
     } finally {
@@ -90,7 +103,7 @@ final class JobMonitor {
       throws InterruptedException {
     try {
       return client.getJobOverview(jobId).stage();
-    } catch (LorvikException exception) {
+    } catch (ClusterUnavailableException exception) {
       return null;
     }
   }

@@ -4,6 +4,7 @@ import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.cli.cluster.LocalCluster;
 import org.lorvik.cli.cluster.TemporaryCluster;
@@ -41,7 +42,7 @@ final class JobSubmitter {
       checkUsage(
           workerCount == 0 && resources.getResources().equals(WorkerResources.DEFAULTS),
           "--workers, --threads, --worker-memory and --log-budget do not apply with --cluster");
-      submitToCluster(LorvikClient.forCluster(clusterPath), request, jar);
+      submitToCluster(LorvikClient.forCluster(clusterPath), request, jar, jobId -> state -> {});
       return;
     }
     checkUsage(
@@ -57,11 +58,20 @@ final class JobSubmitter {
         TemporaryCluster.startCluster(count, resources.getResources())) {
       System.err.println(
           "Started a temporary cluster in " + cluster.getDirectory() + " (workers: " + count + ")");
-      submitToCluster(LorvikClient.forCluster(cluster.getDirectory()), request, jar);
+      LorvikClient client = cluster.createClient();
+      submitToCluster(
+          client,
+          request,
+          jar,
+          jobId -> state -> cluster.checkJob(client, jobId, state, minWorkerCount));
     }
   }
 
-  private void submitToCluster(LorvikClient client, JobRequest request, @Nullable Path jar)
+  private void submitToCluster(
+      LorvikClient client,
+      JobRequest request,
+      @Nullable Path jar,
+      Function<String, JobMonitor.StateCheck> checkFactory)
       throws IOException, InterruptedException {
     if (jar != null) {
       request.setJarLocation(client.uploadJar(jar));
@@ -73,7 +83,8 @@ final class JobSubmitter {
     }
     System.err.println("Submitted job " + jobId);
     try {
-      JobMonitor.awaitCompletion(client, jobId, event -> {});
+      JobMonitor.reportOutcome(
+          JobMonitor.followJob(client, jobId, event -> {}, checkFactory.apply(jobId)));
     } catch (InterruptedException exception) {
       System.err.println("Cancelling job " + jobId);
       client.cancelJob(jobId);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job as the leader sees it.
  *
+ * @param lacksMemory whether the job is paused until the workers have more free memory
  * @param superstep the last completed superstep, or -1 before the first
  * @param checkpointSuperstep the last committed checkpoint, or null before the first
  * @param action {@code run}, {@code import} or {@code generate}
@@ -20,6 +21,7 @@ public record JobStatus(
     String id,
     JobState state,
     @Nullable String reason,
+    boolean lacksMemory,
     int superstep,
     @Nullable Integer checkpointSuperstep,
     String action,

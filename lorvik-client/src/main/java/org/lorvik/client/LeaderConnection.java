@@ -72,10 +72,12 @@ final class LeaderConnection {
   private final ClusterFile cluster;
   private final @Nullable SSLSocketFactory socketFactory;
   private final String authorization;
+  private final Runnable outageCheck;
   private volatile @Nullable Coordinator leader;
   private volatile boolean hasConnected;
 
-  LeaderConnection(ClusterFile cluster) {
+  LeaderConnection(ClusterFile cluster, Runnable outageCheck) {
+    this.outageCheck = outageCheck;
     this.cluster = cluster;
     this.socketFactory =
         cluster.tls() ? cluster.deriveHttpTls().context().getSocketFactory() : null;
@@ -112,6 +114,7 @@ final class LeaderConnection {
         failures = List.of(response);
       }
       if (isProbed) {
+        outageCheck.run();
         checkRetryable(failures, elapsed, timeout);
         Thread.sleep(RETRY_DELAY);
       }
@@ -135,11 +138,12 @@ final class LeaderConnection {
       } else {
         summary = "no coordinator answers; check that the cluster is running";
       }
-      throw new LorvikException(
+      String message =
           failures.stream()
               .map(Response::describeFailure)
               .sorted()
-              .collect(Collectors.joining("; ", summary + " (", ")")));
+              .collect(Collectors.joining("; ", summary + " (", ")"));
+      throw isRejected ? new LorvikException(message) : new ClusterUnavailableException(message);
     }
   }
 

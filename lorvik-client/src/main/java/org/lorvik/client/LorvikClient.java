@@ -31,13 +31,25 @@ public final class LorvikClient {
 
   /** Creates a client whose calls fail after {@code timeout} without a leader. */
   public LorvikClient(ClusterFile cluster, Duration timeout) {
-    this.connection = new LeaderConnection(cluster);
+    this(cluster, timeout, () -> {});
+  }
+
+  private LorvikClient(ClusterFile cluster, Duration timeout, Runnable outageCheck) {
+    this.connection = new LeaderConnection(cluster, outageCheck);
     this.timeout = timeout;
   }
 
   /** Creates a client from a cluster directory or a cluster file. */
   public static LorvikClient forCluster(Path path) {
-    return new LorvikClient(ClusterFile.readFile(path), DEFAULT_TIMEOUT);
+    return forCluster(path, () -> {});
+  }
+
+  /**
+   * Creates a client that runs {@code outageCheck} whenever it finds no leader. An exception from
+   * the check ends the retries.
+   */
+  public static LorvikClient forCluster(Path path, Runnable outageCheck) {
+    return new LorvikClient(ClusterFile.readFile(path), DEFAULT_TIMEOUT, outageCheck);
   }
 
   /** Returns the job's id once the job is replicated. */

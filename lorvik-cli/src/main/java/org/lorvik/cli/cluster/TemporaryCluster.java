@@ -7,8 +7,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
@@ -30,9 +33,12 @@ public final class TemporaryCluster implements AutoCloseable {
 
   private final Path directory;
   private final Process watchdog;
+  private final Map<String, Process> processesById = new TreeMap<>();
+  private final ProcessWatch processWatch;
 
   private TemporaryCluster(Path directory) throws IOException {
     this.directory = directory;
+    this.processWatch = new ProcessWatch(new ClusterDirectory(directory), processesById);
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "read -r line; exec \"$@\"", "lorvik-watchdog"));
     command.addAll(
@@ -50,8 +56,9 @@ public final class TemporaryCluster implements AutoCloseable {
     var cluster =
         new TemporaryCluster(Files.createTempDirectory(DIRECTORY_PREFIX).toAbsolutePath());
     try {
-      new LocalCluster(new ClusterDirectory(cluster.directory))
-          .startCluster(ClusterSettings.forWorkers(workerCount, resources));
+      cluster.processesById.putAll(
+          new LocalCluster(new ClusterDirectory(cluster.directory))
+              .startCluster(ClusterSettings.forWorkers(workerCount, resources)));
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException exception) {
       cluster.close();
@@ -61,6 +68,21 @@ public final class TemporaryCluster implements AutoCloseable {
 
   public Path getDirectory() {
     return directory;
+  }
+
+  /** Returns a client whose calls fail at once, with the cause, if the coordinator has exited. */
+  public LorvikClient createClient() {
+    return LorvikClient.forCluster(directory, processWatch::checkCoordinator);
+  }
+
+  /** Throws, with the causes of the workers' exits, if the job is paused and can never resume. */
+  public void checkJob(LorvikClient client, String jobId, JobState state, int minWorkerCount)
+      throws InterruptedException {
+    if (state == JobState.PAUSED) {
+      processWatch.checkPausedJob(client, jobId, minWorkerCount);
+    } else {
+      processWatch.resetMemoryTimeout();
+    }
   }
 
   @Override

@@ -38,7 +38,7 @@ final class LocalServer implements AutoCloseable {
   static final int MAX_BATCH_BYTES = 65 << 20;
 
   /** Names the directory of the log, and so carries the format version of its entries. */
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0x4c6f7276696bL, 1));
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0x4c6f7276696bL, 1));
 
   private static final int MAX_ENTRY_BYTES = MAX_BATCH_BYTES + (1 << 20);
   private static final long MIN_ELECTION_TIMEOUT_MILLIS = 500;

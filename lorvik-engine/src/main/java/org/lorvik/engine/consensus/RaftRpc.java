@@ -41,7 +41,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   /** The method code of {@link MemberMonitor}, which shares the port. */
   static final int GET_STATUS = 0;
 
-  private static final int REQUEST_VOTE = 1;
+  static final int REQUEST_VOTE = 1;
   private static final int APPEND_ENTRIES = 2;
   private static final int INSTALL_SNAPSHOT = 3;
 
@@ -220,7 +220,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
         .callMethod(method, encodeRequest(request), CALL_TIMEOUT_MILLIS);
   }
 
-  private static byte[] encodeRequest(Message request) {
+  static byte[] encodeRequest(Message request) {
     return VERSION_PREFIX.concat(request.toByteString()).toByteArray();
   }
 

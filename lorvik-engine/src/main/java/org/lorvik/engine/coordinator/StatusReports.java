@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.PartitionStatus;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -33,6 +34,10 @@ final class StatusReports {
         .addAllTopValues(data.getTopValuesList())
         .setEventTotals(data.getEventTotals())
         .setIsActive(job.equals(leader.context.state.getActiveJob()))
+        .setLacksMemory(
+            data.getState().getState() == JobState.PAUSED
+                && driver != null
+                && driver.getJob().lacksMemory())
         .setStageName(stage.getName())
         .setStageTaskCount(stage.getTaskCount())
         .setStageCompletedTaskCount(

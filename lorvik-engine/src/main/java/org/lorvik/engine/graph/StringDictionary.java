@@ -40,6 +40,11 @@ public final class StringDictionary {
     return firstIds;
   }
 
+  /** Returns the length of the longest string, or 0 if the graph does not record it. */
+  public int getMaxStringBytes() {
+    return files.stream().mapToInt(StringFile::getMaxStringBytes).max().orElse(0);
+  }
+
   /** Returns the vertex id of {@code text}, if the graph has that vertex. */
   public OptionalLong findId(String text) throws IOException {
     ByteString target = ByteString.copyFromUtf8(text);

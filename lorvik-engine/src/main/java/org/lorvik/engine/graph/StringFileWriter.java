@@ -21,12 +21,17 @@ import org.lorvik.storage.StorageOutput;
  * message.
  */
 public final class StringFileWriter implements AutoCloseable {
+  /** The index holds each block's first string on the heap, so long strings need larger blocks. */
+  private static final int MIN_BLOCK_TO_INDEX_RATIO = 16;
+
   private final StorageOutput output;
   private final int blockBytes;
   private final SectionBuilder block;
   private final StringIndex.Builder index = StringIndex.newBuilder();
   private byte[] previous = new byte[0];
   private int previousLength;
+  private int firstStringBytes;
+  private int maxStringBytes;
   private long stringCount;
   private long offset;
 
@@ -48,12 +53,15 @@ public final class StringFileWriter implements AutoCloseable {
 
   /** Adds the first {@code length} bytes as a string. */
   public void addString(byte[] bytes, int length, long number) throws IOException {
-    if (block.getSize() >= Sections.HEADER_BYTES + blockBytes) {
+    if (block.getSize()
+        >= Sections.HEADER_BYTES
+            + Math.max(blockBytes, MIN_BLOCK_TO_INDEX_RATIO * firstStringBytes)) {
       writeBlock();
     }
     int prefixLength = 0;
     if (block.getSize() == Sections.HEADER_BYTES) {
       index.addFirstStrings(ByteString.copyFrom(bytes, 0, length)).addFirstPositions(stringCount);
+      firstStringBytes = length;
     } else {
       prefixLength = Arrays.mismatch(previous, 0, previousLength, bytes, 0, length);
       prefixLength = prefixLength < 0 ? length : prefixLength;
@@ -68,6 +76,7 @@ public final class StringFileWriter implements AutoCloseable {
     }
     System.arraycopy(bytes, prefixLength, previous, prefixLength, suffixLength);
     previousLength = length;
+    maxStringBytes = Math.max(maxStringBytes, length);
     stringCount++;
   }
 
@@ -82,6 +91,7 @@ public final class StringFileWriter implements AutoCloseable {
         StringFile.newBuilder()
             .setName(name)
             .setStringCount(stringCount)
+            .setMaxStringBytes(maxStringBytes)
             .setBlockCount(index.getChecksumsCount())
             .setIndexOffset(offset)
             .setIndexLength(block.getSize())

@@ -61,6 +61,7 @@ final class StatusDocuments {
         job.getId(),
         convertState(job.getState()),
         convertText(job.getReason()),
+        job.getLacksMemory(),
         job.getSuperstep(),
         convertCheckpoint(job.getCheckpointSuperstep()),
         spec.hasRun() ? "run" : spec.hasGenerate() ? "generate" : "import",

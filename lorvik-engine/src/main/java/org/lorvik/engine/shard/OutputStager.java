@@ -188,7 +188,7 @@ final class OutputStager {
     StringDictionary dictionary = context.graph.getDictionary();
     return dictionary == null
         ? new ResultColumn.Longs(ids)
-        : new ResultColumn.Strings(ids, dictionary::readStrings);
+        : new ResultColumn.Strings(ids, dictionary::readStrings, dictionary.getMaxStringBytes());
   }
 
   private ResultColumn createValueColumn(List<MemorySegment> values) {

@@ -81,7 +81,7 @@ final class TestCluster implements AutoCloseable {
 
   private final Path root;
   private final Storage storage = createFailingStorage();
-  private final Map<String, InetSocketAddress> addressesById = new TreeMap<>();
+  final Map<String, InetSocketAddress> addressesById = new TreeMap<>();
   private final Map<String, Member> membersById = new TreeMap<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 

@@ -10,6 +10,9 @@ import java.nio.charset.CharacterCodingException;
  * array, so both are valid only during one call of a {@link StringEdgeSink}.
  */
 public final class StringId {
+  /** Bounds the heap that indexes, merges and output batches use for ids. */
+  public static final int MAX_BYTES = 256 << 10;
+
   private byte[] bytes = new byte[0];
   private int offset;
   private int length;
@@ -33,6 +36,9 @@ public final class StringId {
     bytes = newBytes;
     offset = start;
     length = end - start;
+    if (length > MAX_BYTES) {
+      return "an id has " + length + " bytes, but the limit is " + MAX_BYTES;
+    }
     return length > 0 && ByteWords.isPrintableAscii(newBytes, start, end) ? "" : findDefect();
   }
 

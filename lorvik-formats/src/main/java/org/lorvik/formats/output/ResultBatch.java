@@ -13,7 +13,8 @@ final class ResultBatch {
     void writeBatch(ResultBatch ids, ResultBatch values) throws IOException;
   }
 
-  private static final long MAX_BYTES = Long.BYTES << 14;
+  private static final int MAX_ROW_COUNT = 1 << 14;
+  private static final int MAX_TEXT_BYTES = 8 << 20;
   private static final ValueLayout.OfLong VALUE =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -22,10 +23,11 @@ final class ResultBatch {
   final boolean isUnsigned;
   final byte @Nullable [][] strings;
 
-  private ResultBatch(ResultColumn column, int segmentIndex, long offset) throws IOException {
+  private ResultBatch(ResultColumn column, int segmentIndex, long offset, long maxBytes)
+      throws IOException {
     MemorySegment segment = column.segments().get(segmentIndex);
     values =
-        segment.asSlice(offset, Math.min(MAX_BYTES, segment.byteSize() - offset)).toArray(VALUE);
+        segment.asSlice(offset, Math.min(maxBytes, segment.byteSize() - offset)).toArray(VALUE);
     isDouble = column instanceof ResultColumn.Doubles;
     isUnsigned = column instanceof ResultColumn.UnsignedLongs;
     for (int row = 0; isUnsigned && row < values.length; row++) {
@@ -35,12 +37,20 @@ final class ResultBatch {
         column instanceof ResultColumn.Strings text ? text.decoder().readStrings(values) : null;
   }
 
+  private static int getMaxRowCount(ResultColumn column) {
+    return column instanceof ResultColumn.Strings text && text.maxStringBytes() > 0
+        ? Math.clamp(MAX_TEXT_BYTES / text.maxStringBytes(), 1, MAX_ROW_COUNT)
+        : MAX_ROW_COUNT;
+  }
+
   static void forEachBatch(ResultColumn ids, ResultColumn values, Consumer consumer)
       throws IOException {
+    long maxBytes = (long) Long.BYTES * Math.min(getMaxRowCount(ids), getMaxRowCount(values));
     for (int index = 0; index < ids.segments().size(); index++) {
-      for (long offset = 0; offset < ids.segments().get(index).byteSize(); offset += MAX_BYTES) {
+      for (long offset = 0; offset < ids.segments().get(index).byteSize(); offset += maxBytes) {
         consumer.writeBatch(
-            new ResultBatch(ids, index, offset), new ResultBatch(values, index, offset));
+            new ResultBatch(ids, index, offset, maxBytes),
+            new ResultBatch(values, index, offset, maxBytes));
       }
     }
   }

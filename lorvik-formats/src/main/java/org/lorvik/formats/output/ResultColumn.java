@@ -19,8 +19,13 @@ public sealed interface ResultColumn {
   /** IEEE 754 doubles. */
   record Doubles(List<MemorySegment> segments) implements ResultColumn {}
 
-  /** Integers that stand for strings. */
-  record Strings(List<MemorySegment> segments, StringDecoder decoder) implements ResultColumn {}
+  /** Integers that stand for strings. {@code maxStringBytes} is 0 if it is unknown. */
+  record Strings(List<MemorySegment> segments, StringDecoder decoder, int maxStringBytes)
+      implements ResultColumn {
+    public Strings(List<MemorySegment> segments, StringDecoder decoder) {
+      this(segments, decoder, 0);
+    }
+  }
 
   /** Converts a batch of integers to UTF-8 strings without tabs or line breaks. */
   interface StringDecoder {

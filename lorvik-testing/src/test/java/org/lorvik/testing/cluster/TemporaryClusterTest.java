@@ -11,7 +11,9 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lorvik.cli.cluster.ClusterDirectory;
 import org.lorvik.cli.cluster.ProcessIdentity;
 
 /** A command without {@code --cluster} leaves no process or file behind, however it ends. */
@@ -75,6 +77,31 @@ final class TemporaryClusterTest {
       assertThat(processes).noneMatch(ProcessIdentity::isAlive);
       assertThat(clusterDirectory).doesNotExist();
       assertThat(output).isEmptyDirectory();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"w1, the job needs at least 2", "c0, coordinator has exited"})
+  void failsWithExitCauseWhenJobCannotResume(String processId, String expectedReason)
+      throws Exception {
+    try (RunningCommand command =
+        RunningCommand.startCommand(
+            "run",
+            TestGraphs.getEndlessArguments(),
+            "--input",
+            TestGraphs.writeTriangle(directory),
+            "--output",
+            directory.resolve("output"),
+            "--workers=2",
+            "--min-workers=2")) {
+      Path clusterDirectory = getClusterDirectory(command.awaitStderr("RUNNING"));
+      new ClusterDirectory(clusterDirectory).findLiveProcesses().get(processId).sendKill();
+
+      CommandResult result = command.awaitExit();
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.stderr()).contains(expectedReason, processId + " exited with code 137");
+      assertThat(clusterDirectory).doesNotExist();
     }
   }
 

@@ -1,0 +1,101 @@
+package org.lorvik.engine.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lorvik.engine.process.RuntimeFixtures.SECRET;
+import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.transport.ClusterSecret;
+import org.lorvik.engine.transport.RpcClient;
+import org.lorvik.engine.transport.Transport;
+
+/** Requests votes as the candidate c2, so that no election timer decides the term. */
+class VoteRequestTest {
+  private static final long CALL_TIMEOUT_MILLIS = 30_000;
+
+  @TempDir Path root;
+
+  @Test
+  void replacedDiskGrantsNoSecondVoteInSameTerm() throws Exception {
+    try (var cluster = new TestCluster(root);
+        var transport = new Transport(new ClusterSecret(SECRET), 1)) {
+      // No commit is marked, so only the record of the candidacy has the term.
+      cluster.isUnwritable = location -> location.matches("file:/m/c\\d/mark");
+      cluster.assignAddresses(3);
+      var first = cluster.startMember("c0");
+      cluster.startMember("c1");
+      waitUntil(
+          "Ratis has a leader",
+          () -> first.log().listMembers().stream().anyMatch(MemberStatus::isLeader));
+      String voterId = first.log().listMembers().getFirst().isLeader() ? "c1" : "c0";
+      cluster.stopMembers();
+      Properties vote = new Properties();
+      vote.load(
+          new StringReader(Files.readString(cluster.listFiles(voterId, "raft-meta").getFirst())));
+      long term = Long.parseLong(vote.getProperty("term"));
+      cluster.deleteDirectory(voterId);
+      cluster.startMember(voterId);
+      var client = new RpcClient(transport, cluster.addressesById.get(voterId));
+      var preVote = createRequest(voterId, term).toBuilder().setPreVote(true).build();
+      waitUntil("the voter grants a pre-vote", () -> isGranted(client, preVote));
+
+      assertThat(isGranted(client, createRequest(voterId, term))).isFalse();
+      assertThat(isGranted(client, createRequest(voterId, term + 100))).isTrue();
+    }
+  }
+
+  @Test
+  void refusesRequestWithoutVersion() throws Exception {
+    try (var cluster = new TestCluster(root);
+        var transport = new Transport(new ClusterSecret(SECRET), 1)) {
+      cluster.assignAddresses(3);
+      cluster.startMember("c0");
+      var client = new RpcClient(transport, cluster.addressesById.get("c0"));
+      waitUntil("c0 grants a vote", () -> isGranted(client, createRequest("c0", 1)));
+
+      byte[] request = createRequest("c0", 2).toByteArray();
+      assertThatThrownBy(
+              () -> client.callMethod(RaftRpc.REQUEST_VOTE, request, CALL_TIMEOUT_MILLIS))
+          .hasMessageContaining("only coordinators of its version");
+    }
+  }
+
+  private static boolean isGranted(RpcClient client, RequestVoteRequestProto request) {
+    try {
+      return RequestVoteReplyProto.parseFrom(
+              client.callMethod(
+                  RaftRpc.REQUEST_VOTE, RaftRpc.encodeRequest(request), CALL_TIMEOUT_MILLIS))
+          .getServerReply()
+          .getSuccess();
+    } catch (IOException _) {
+      // The guard refuses a vote with an error.
+      return false;
+    }
+  }
+
+  private static RequestVoteRequestProto createRequest(String voterId, long term) {
+    return RequestVoteRequestProto.newBuilder()
+        .setCandidateTerm(term)
+        .setCandidateLastEntry(TermIndex.valueOf(term, 100).toProto())
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RaftPeerId.valueOf("c2").toByteString())
+                .setReplyId(RaftPeerId.valueOf(voterId).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(LocalServer.GROUP_ID)))
+        .build();
+  }
+}

@@ -1,0 +1,31 @@
+package org.lorvik.engine.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lorvik.formats.input.StringId;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.InMemoryStorage;
+
+class LongStringsTest {
+  @Test
+  void indexHoldsSmallFractionOfLongStrings() throws IOException {
+    var storage = new InMemoryStorage();
+    byte[] text = new byte[StringId.MAX_BYTES];
+    try (var writer = new StringFileWriter(storage, "file:/g/ids", Durability.TEMPORARY, 4096)) {
+      for (int index = 0; index < 100; index++) {
+        Arrays.fill(text, (byte) index);
+        writer.addString(text, text.length, index);
+      }
+      var file = writer.commitFile("ids");
+      var dictionary = new StringDictionary(storage, "file:/g", List.of(file));
+
+      assertThat((long) file.getIndexLength()).isLessThan(8L * text.length);
+      assertThat(dictionary.getMaxStringBytes()).isEqualTo(text.length);
+      assertThat(dictionary.readStrings(new long[] {99})[0]).isEqualTo(text);
+    }
+  }
+}
