@@ -1,5 +1,7 @@
 package org.lorvik.engine.coordinator;
 
+import org.lorvik.engine.proto.RunSpec;
+
 /** How long a move stalls one job, from its checkpoints and earlier moves. */
 final class MoveCosts {
   // Reading the state and exchanging the new subscriptions (journal/moves.md).
@@ -10,6 +12,16 @@ final class MoveCosts {
   private double lastMoveMillis;
   private boolean isMoveUnmeasured;
   private int optionalMoveCount;
+
+  /**
+   * Estimates the supersteps after {@code superstep} from the parameter {@code iterations}. A job
+   * without it is expected to run as long again as it has run.
+   */
+  static int estimateRemainingSupersteps(RunSpec run, int superstep) {
+    String iterations = run.getProgram().getParametersOrDefault("iterations", "");
+    return Math.max(
+        0, iterations.matches("\\d{1,9}") ? Integer.parseInt(iterations) - superstep : superstep);
+  }
 
   /** Records how long the last checkpoint took to commit. */
   void setCheckpointMillis(double millis) {

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -92,7 +93,9 @@ final class MoveScheduler {
     checkpointsUntilWait--;
     waitEndMillis =
         job.context.getNowMillis()
-            + (areShardsSmall() ? SMALL_PRELOAD_TIMEOUT_MILLIS : PRELOAD_TIMEOUT_MILLIS);
+            + (areShardsSmall(plannedShards)
+                ? SMALL_PRELOAD_TIMEOUT_MILLIS
+                : PRELOAD_TIMEOUT_MILLIS);
     overdueShards.addAll(readyShards);
     readyShards = findReadyShards();
     planPartialMove();
@@ -129,14 +132,23 @@ final class MoveScheduler {
     plannedVersion = job.membership.getVersion();
     plannedMillis = job.context.getNowMillis();
     retainValidReservations();
+    int superstep = job.replicated.getCommittedSuperstep();
+    int remainingCount = MoveCosts.estimateRemainingSupersteps(job.getRun(), superstep);
     // A placement is expected to last as long as the job has run since its last crash.
     int paybackSuperstepCount =
         Math.min(
-            MAX_PAYBACK_SUPERSTEP_COUNT,
-            job.replicated.getCommittedSuperstep() - recoverySuperstep);
+            Math.min(MAX_PAYBACK_SUPERSTEP_COUNT, remainingCount), superstep - recoverySuperstep);
+    // An explicit interval bounds the time until a new worker has its share.
+    boolean mustJoinRepay =
+        CheckpointIntervals.isAutomatic(job.getRun())
+            && reservedShards.isEmpty()
+            && !areShardsSmall(job.data.getShardsList());
     plannedShards =
         new ShardPlanner(job)
-            .planMoves(getAssignments(reservedShards), paybackSuperstepCount)
+            .planMoves(
+                getAssignments(reservedShards),
+                paybackSuperstepCount,
+                mustJoinRepay ? remainingCount : Double.POSITIVE_INFINITY)
             .orElse(List.of());
     Set<ShardAssignment> currentShards = Set.copyOf(job.data.getShardsList());
     isDraining =
@@ -160,8 +172,8 @@ final class MoveScheduler {
                         > countPartitions(plannedShards, shard.getAssignment().getIncarnation()))
             .toList();
     retainValidReservations();
-    if (preloads.requestPreloads(futureShards) || areShardsSmall()) {
-      checkpointsUntilWait = areShardsSmall() ? 1 : AWAITING_CHECKPOINT_COUNT;
+    if (preloads.requestPreloads(futureShards) || areShardsSmall(plannedShards)) {
+      checkpointsUntilWait = areShardsSmall(plannedShards) ? 1 : AWAITING_CHECKPOINT_COUNT;
     }
     planPartialMove();
   }
@@ -179,8 +191,8 @@ final class MoveScheduler {
     return reservedShards.stream().filter(preloads::isConfirmed).toList();
   }
 
-  private boolean areShardsSmall() {
-    return plannedShards.stream()
+  private boolean areShardsSmall(List<ShardAssignment> shards) {
+    return shards.stream()
         .allMatch(shard -> job.getMemoryBytes(List.of(shard)) < SMALL_SHARD_BYTES);
   }
 

@@ -114,8 +114,8 @@ final class ShardPlanner {
    * Returns better balanced shards that keep {@code reserved}, if any. Every owner must be alive.
    */
   Optional<List<ShardAssignment>> planMoves(
-      List<ShardAssignment> reserved, int paybackSuperstepCount) {
-    return createMovePlanner(paybackSuperstepCount)
+      List<ShardAssignment> reserved, int paybackSuperstepCount, double joinPaybackSuperstepCount) {
+    return createMovePlanner(paybackSuperstepCount, joinPaybackSuperstepCount)
         .planMoves(convertShards(reserved))
         .map(runs -> assignShards(runs, true));
   }
@@ -127,7 +127,8 @@ final class ShardPlanner {
         true);
   }
 
-  private MovePlanner createMovePlanner(int paybackSuperstepCount) {
+  private MovePlanner createMovePlanner(
+      int paybackSuperstepCount, double joinPaybackSuperstepCount) {
     // A move shortens, and its preloads lengthen, only the busy part of a superstep.
     double busyFraction = job.speeds.getBusyFraction(workers);
     MoveModel model =
@@ -135,7 +136,8 @@ final class ShardPlanner {
             job.moveCosts.estimateStallMillis(job.speeds.getSuperstepMillis()) / busyFraction,
             Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
             paybackSuperstepCount,
-            job.speeds.getNoiseFactor(workers));
+            job.speeds.getNoiseFactor(workers),
+            joinPaybackSuperstepCount);
     return new MovePlanner(sizes, capacities, convertShards(job.data.getShardsList()), model);
   }
 

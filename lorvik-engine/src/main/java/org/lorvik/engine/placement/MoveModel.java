@@ -7,6 +7,12 @@ package org.lorvik.engine.placement;
  * @param loadFactor the time to load a partition, in supersteps of that partition
  * @param paybackSuperstepCount the supersteps in which an optional move must repay its cost
  * @param noiseFactor how much longer than their median the slowest of equally busy workers takes
+ * @param joinPaybackSuperstepCount the supersteps in which a move to an underused worker must repay
+ *     its stall, or infinity to make it at any cost
  */
 public record MoveModel(
-    double stallMillis, double loadFactor, double paybackSuperstepCount, double noiseFactor) {}
+    double stallMillis,
+    double loadFactor,
+    double paybackSuperstepCount,
+    double noiseFactor,
+    double joinPaybackSuperstepCount) {}

@@ -46,7 +46,7 @@ class MovePlannerTest {
             sizes,
             createWorkers(WORKER_COUNT, 10),
             crashWorkers(sizes, List.of(20, 3)),
-            new MoveModel(PROHIBITIVE_STALL_MILLIS, 10, 50, 1));
+            new MoveModel(PROHIBITIVE_STALL_MILLIS, 10, 50, 1, Double.POSITIVE_INFINITY));
 
     assertThat(planner.planMoves(List.of(reserved)).orElseThrow())
         .contains(reserved, new Placement(3 * RUN_LENGTH, RUN_LENGTH, 20));
@@ -60,10 +60,27 @@ class MovePlannerTest {
     workers.set(6, new WorkerCapacity(13, 1000, true));
     MovePlanner planner =
         new MovePlanner(
-            sizes, workers, crashWorkers(sizes, List.of(9)), new MoveModel(0, 10, 2, 1));
+            sizes,
+            workers,
+            crashWorkers(sizes, List.of(9)),
+            new MoveModel(0, 10, 2, 1, Double.POSITIVE_INFINITY));
 
     assertThat(planner.planMoves(List.of()).orElseThrow())
         .containsExactlyInAnyOrderElementsOf(placeEvenly(WORKER_COUNT, RUN_LENGTH));
+  }
+
+  @Test
+  void movesToReplacementOnlyIfTheRemainingSuperstepsRepayIt() {
+    PartitionSizes sizes = createSizes(new Random(11), WORKER_COUNT * RUN_LENGTH);
+    List<WorkerCapacity> workers = createWorkers(WORKER_COUNT, 10);
+    List<Placement> current = crashWorkers(sizes, List.of(9));
+    double superstepMillis = sizes.getCost(current) / (10.0 * WORKER_COUNT);
+
+    for (int remainingCount : new int[] {20, 2000}) {
+      MoveModel model = new MoveModel(3 * superstepMillis, 10, 2, 1, remainingCount);
+      assertThat(new MovePlanner(sizes, workers, current, model).planMoves(List.of()).isPresent())
+          .isEqualTo(remainingCount == 2000);
+    }
   }
 
   @Test
@@ -74,11 +91,16 @@ class MovePlannerTest {
     List<Placement> current = placeEvenly(WORKER_COUNT, RUN_LENGTH);
 
     assertThat(
-            new MovePlanner(sizes, workers, current, new MoveModel(0, 10, 50, 1))
+            new MovePlanner(
+                    sizes, workers, current, new MoveModel(0, 10, 50, 1, Double.POSITIVE_INFINITY))
                 .planMoves(List.of()))
         .isPresent();
     assertThat(
-            new MovePlanner(sizes, workers, current, new MoveModel(0, 10, 50, 1.2))
+            new MovePlanner(
+                    sizes,
+                    workers,
+                    current,
+                    new MoveModel(0, 10, 50, 1.2, Double.POSITIVE_INFINITY))
                 .planMoves(List.of()))
         .isEmpty();
   }
@@ -138,7 +160,11 @@ class MovePlannerTest {
       List<WorkerCapacity> workers,
       List<Placement> current,
       double stallMillis) {
-    return new MovePlanner(sizes, workers, current, new MoveModel(stallMillis, 10, 50, 1))
+    return new MovePlanner(
+            sizes,
+            workers,
+            current,
+            new MoveModel(stallMillis, 10, 50, 1, Double.POSITIVE_INFINITY))
         .planMoves(List.of());
   }
 
