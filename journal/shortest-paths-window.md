@@ -37,3 +37,19 @@ On a grid, Bellman-Ford's own ratio is 1, so a target of 1.0 never binds. Calls 
 
 Running a partition to its local fixed point would cut the grid's supersteps. But a value would then cross several edges in one superstep, so the superstep count
 would depend on the partition count, and `--iterations` and fault drills would lose their meaning. It gains nothing on R-MAT, where 97% of edges leave their partition.
+
+## Bounding only the repeated edges
+
+On graphs with a large diameter, the window stops growing at 2^15 edges per superstep. We guessed that this makes a road network take far more supersteps than it must, and tried
+a bound on the *repeated* edges instead: those sent, less the out-edges of newly reached vertices. The counts are deterministic, and every output was equal.
+
+| Supersteps, calls of `computeVertex` | `road`, 9.8M edges | `grid`, 64M edges | Weighted `crawl`, 80M edges |
+|---|---|---|---|
+| **2^15 edges** | 4,358, 104M | 4,245, 70M | 2,092, 19M |
+| 2^13 repeated edges | 5,043, 66M | 4,252, 63M | The same |
+| 2^15 | 4,323, 106M | 4,231, 77M | The same |
+| 2^17 | 3,647, 252M | 4,222, 163M | The same |
+| 2^19 | 3,617, 655M | 4,222, 481M | The same |
+
+**Not adopted.** On these graphs the hop count of the shortest paths sets the supersteps: saving 16% of them costs 2.4 times the work. The `road` model has no highways, so it cannot
+show the case of few hops and many edges, in which the guess may still hold.
