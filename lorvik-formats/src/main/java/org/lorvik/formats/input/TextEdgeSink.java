@@ -9,10 +9,14 @@ final class TextEdgeSink {
   private final LineBuffer lines;
   private final SplitOutput output;
 
+  /** An id with more bytes cannot equal a column name. */
+  private final int maxNameLength;
+
   TextEdgeSink(TextLayout layout, LineBuffer lines, SplitOutput output) {
     this.layout = layout;
     this.lines = lines;
     this.output = output;
+    this.maxNameLength = layout.header.stream().mapToInt(String::length).max().orElse(0);
   }
 
   double recordWeight(double weight) throws IOException {
@@ -43,7 +47,9 @@ final class TextEdgeSink {
   }
 
   void addEdge(StringId source, StringId target, double weight) throws IOException {
-    checkNotHeader(source, target);
+    if (Math.min(source.getLength(), target.getLength()) <= maxNameLength) {
+      checkNotHeader(source, target);
+    }
     output.getStringSink().addEdge(source, target, weight);
   }
 
@@ -96,9 +102,6 @@ final class TextEdgeSink {
   }
 
   private void checkNotHeader(StringId sourceId, StringId targetId) throws IOException {
-    if (layout.header.isEmpty()) {
-      return;
-    }
     String sourceName = layout.header.get(layout.columns.source());
     String targetName = layout.header.get(layout.columns.target());
     // Concatenated files repeat their header, which would otherwise be a valid edge.
