@@ -52,6 +52,11 @@ public final class FileStorage implements Storage {
 
   @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
+    return listByPrefix(location, "");
+  }
+
+  @Override
+  public List<FileStatus> listByPrefix(String location, String namePrefix) throws IOException {
     List<String> names;
     try {
       names = listNames(toPath(location));
@@ -60,7 +65,7 @@ public final class FileStorage implements Storage {
     }
     List<FileStatus> children = new ArrayList<>();
     for (String name : names) {
-      if (!TemporaryNames.isTemporary(name)) {
+      if (name.startsWith(namePrefix) && !TemporaryNames.isTemporary(name)) {
         Optional<FileStatus> child = getStatus(location + "/" + name);
         // Omitting a dangling link would silently drop part of an input.
         if (child.isEmpty() && Files.isSymbolicLink(toPath(location).resolve(name))) {

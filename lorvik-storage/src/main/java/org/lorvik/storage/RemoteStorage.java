@@ -18,8 +18,9 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   protected abstract Optional<FileStatus> fetchStatus(String location) throws IOException;
 
-  /** Returns the direct children in any order. */
-  protected abstract List<FileStatus> fetchChildren(String location) throws IOException;
+  /** Returns the direct children whose name starts with {@code namePrefix}, in any order. */
+  protected abstract List<FileStatus> fetchChildren(String location, String namePrefix)
+      throws IOException;
 
   protected abstract InputStream openInput(String location, long offset) throws IOException;
 
@@ -49,7 +50,13 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final List<FileStatus> listDirectory(String location) throws IOException {
-    return callBackend("list", location, () -> fetchChildren(location)).stream()
+    return listByPrefix(location, "");
+  }
+
+  @Override
+  public final List<FileStatus> listByPrefix(String location, String namePrefix)
+      throws IOException {
+    return callBackend("list", location, () -> fetchChildren(location, namePrefix)).stream()
         .filter(child -> !TemporaryNames.isTemporary(child.getName()))
         .sorted(Comparator.comparing(FileStatus::location))
         .toList();

@@ -36,6 +36,11 @@ public final class RoutingStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public List<FileStatus> listByPrefix(String location, String namePrefix) throws IOException {
+    return getBackend(location).listByPrefix(location, namePrefix);
+  }
+
+  @Override
   public InputStream openStream(String location, long offset) throws IOException {
     return getBackend(location).openStream(location, offset);
   }

@@ -23,6 +23,13 @@ public interface Storage {
   /** Returns the direct children sorted by name, or an empty list if the directory is missing. */
   List<FileStatus> listDirectory(String location) throws IOException;
 
+  /** Lists only the children whose name starts with {@code namePrefix}, which can cost less. */
+  default List<FileStatus> listByPrefix(String location, String namePrefix) throws IOException {
+    return listDirectory(location).stream()
+        .filter(child -> child.getName().startsWith(namePrefix))
+        .toList();
+  }
+
   /** Opens a file for sequential reading from {@code offset}. */
   InputStream openStream(String location, long offset) throws IOException;
 

@@ -234,6 +234,9 @@ public abstract class StorageContract {
             createExpectedStatus(directory + "/a.txt", 2),
             createExpectedStatus(directory + "/b", 2));
     assertThat(storage.getStatus(directory)).contains(new FileStatus(directory, 0, true));
+    assertThat(storage.listByPrefix(directory, "a"))
+        .isEqualTo(storage.listDirectory(directory).subList(0, 3));
+    assertThat(storage.listByPrefix(directory, "x")).isEmpty();
   }
 
   @ParameterizedTest

@@ -69,7 +69,7 @@ final class OutputClaimer {
     context.scheduler.submitWork(
         Scheduler.Lane.CONCURRENT,
         () -> {
-          NestedLocations.checkOutput(context.storage, spec, context.config.storageLocation());
+          NestedLocations.checkOutput(spec, context.config.storageLocation());
           return new Attempt(
               access.retryOperation(() -> context.storage.getStatus(output).isEmpty()),
               access.retryOperation(() -> claim.acquireClaim(context.term, publishedNames)));

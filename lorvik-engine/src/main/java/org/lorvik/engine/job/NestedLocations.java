@@ -5,12 +5,14 @@ import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /** Refuses an output that would be read or deleted as a part of another location. */
@@ -21,7 +23,7 @@ public final class NestedLocations {
   private NestedLocations() {}
 
   /** Throws JobFailedException, which names both locations. */
-  public static void checkOutput(Storage storage, JobSpec spec, String storageLocation) {
+  public static void checkOutput(JobSpec spec, String storageLocation) {
     String output = resolveLinks(spec.getOutputLocation());
     InputSpec input = spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
     for (String location : List.of(input.getLocation(), input.getVertexFileLocation())) {
@@ -39,19 +41,48 @@ public final class NestedLocations {
         || isWithin(root, Pattern.quote(output))) {
       throw createException(spec, "overlaps the cluster's files in " + storageLocation);
     }
+  }
+
+  /** Returns why no job may write below one of the ancestors of {@code location}. */
+  static Optional<String> findAncestorConflict(Storage storage, String location) {
+    String output = resolveLinks(location);
     for (int end = output.lastIndexOf('/');
         end > output.indexOf('/') + 1;
         end = output.lastIndexOf('/', end - 1)) {
-      String ancestor = output.substring(0, end);
-      if (hasFile(storage, ancestor, JobLocations.GRAPH_MANIFEST_NAME)) {
-        throw createException(spec, "is inside the stored graph " + ancestor);
-      } else if (hasFile(storage, ancestor, JobLocations.SUCCESS_NAME)) {
-        throw createException(spec, "is inside the output " + ancestor + ", which has _SUCCESS");
-      } else if (FencedDirectories.isFencedName(
-          ancestor.substring(ancestor.lastIndexOf('/') + 1))) {
-        throw createException(spec, "is inside the staging directory " + ancestor);
+      Optional<String> owner = describeOwner(storage, output.substring(0, end));
+      if (owner.isPresent()) {
+        return Optional.of(formatConflict(location, "is inside " + owner.get()));
       }
     }
+    return Optional.empty();
+  }
+
+  private static Optional<String> describeOwner(Storage storage, String directory) {
+    // A job publishes before it releases its claim, so this order cannot miss both.
+    Optional<String> claim = findClaim(storage, directory);
+    if (hasFile(storage, directory, JobLocations.GRAPH_MANIFEST_NAME)) {
+      return Optional.of("the stored graph " + directory);
+    } else if (hasFile(storage, directory, JobLocations.SUCCESS_NAME)) {
+      return Optional.of("the output " + directory + ", which has _SUCCESS");
+    } else if (FencedDirectories.isFencedName(
+        directory.substring(directory.lastIndexOf('/') + 1))) {
+      return Optional.of("the staging directory " + directory);
+    }
+    return claim.map(location -> "another job's output, which has the claim " + location);
+  }
+
+  private static Optional<String> findClaim(Storage storage, String directory) {
+    try {
+      for (FileStatus child : storage.listByPrefix(directory, FencedDirectories.NAME_PREFIX)) {
+        if (FencedDirectories.isFencedName(child.getName())
+            && FencedDirectories.hasMarker(storage, child.location())) {
+          return Optional.of(child.location());
+        }
+      }
+    } catch (IOException _) {
+      // Writing an output does not require the permission to list its ancestors.
+    }
+    return Optional.empty();
   }
 
   private static boolean isWithin(String location, String directoryRegex) {
@@ -95,7 +126,10 @@ public final class NestedLocations {
   }
 
   private static JobFailedException createException(JobSpec spec, String conflict) {
-    return new JobFailedException(
-        "output %s %s; choose an output outside it".formatted(spec.getOutputLocation(), conflict));
+    return new JobFailedException(formatConflict(spec.getOutputLocation(), conflict));
+  }
+
+  private static String formatConflict(String output, String conflict) {
+    return "output %s %s; choose an output outside it".formatted(output, conflict);
   }
 }

@@ -34,9 +34,16 @@ public record OutputClaim(
   public Optional<String> acquireClaim(long term, Set<String> publishedNames) throws IOException {
     String name = getDirectoryName(term);
     OutputChecks.checkDirectory(storage, output);
+    Optional<String> conflict = NestedLocations.findAncestorConflict(storage, output);
+    if (conflict.isPresent()) {
+      return conflict;
+    }
     FencedDirectories.createDirectory(storage, output + "/" + name);
     Predicate<String> isOwnName = child -> isOwnDirectory(child) || publishedNames.contains(child);
-    Optional<String> conflict = OutputChecks.findConflict(storage, output, isOwnName);
+    // A job that claimed an ancestor meanwhile may have listed it before this claim existed.
+    conflict =
+        OutputChecks.findConflict(storage, output, isOwnName)
+            .or(() -> NestedLocations.findAncestorConflict(storage, output));
     if (conflict.isEmpty()) {
       // A listing is not atomic: it can miss both the files and the claim of a job that ends during
       // it.

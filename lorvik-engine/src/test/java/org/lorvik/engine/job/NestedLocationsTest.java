@@ -1,17 +1,24 @@
 package org.lorvik.engine.job;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.RoutingStorage;
+import org.lorvik.storage.Storage;
 
 class NestedLocationsTest {
   @ParameterizedTest
@@ -45,9 +52,45 @@ class NestedLocationsTest {
         .hasMessageContaining("overlaps the input");
   }
 
+  @Test
+  void refusesClaimBelowClaimWithoutCreatingDirectory(@TempDir Path directory) throws IOException {
+    Storage storage = new RoutingStorage();
+    assertThat(acquireClaim(storage, "file:" + directory)).isEmpty();
+    // A dangling link fails a full listing.
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("missing"));
+    assertThat(acquireClaim(storage, "file:" + directory + "/a/b").orElseThrow())
+        .contains("is inside another job's output");
+    assertThat(directory.resolve("a")).doesNotExist();
+  }
+
+  @Test
+  void withdrawsClaimIfAncestorIsClaimedConcurrently() throws IOException {
+    InMemoryStorage files = new InMemoryStorage();
+    InvocationHandler claimAncestorBeforeWrite =
+        (_, method, arguments) -> {
+          if (method.getName().equals("writeFile")) {
+            assertThat(acquireClaim(files, "mem:/outer")).isEmpty();
+          }
+          return method.invoke(files, arguments);
+        };
+    Storage storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                claimAncestorBeforeWrite);
+    assertThat(acquireClaim(storage, "mem:/outer/inner").orElseThrow())
+        .contains("is inside another job's output");
+    assertThat(files.listDirectory("mem:/outer/inner")).isEmpty();
+  }
+
+  private static Optional<String> acquireClaim(Storage storage, String output) throws IOException {
+    return new OutputClaim(storage, "", output, "cluster", "job").acquireClaim(1, Set.of());
+  }
+
   private static void checkOutput(String input, String output) {
     JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(output);
     spec.getImportGraphBuilder().setLocation(input);
-    NestedLocations.checkOutput(new InMemoryStorage(), spec.build(), "s3://b/data/storage");
+    NestedLocations.checkOutput(spec.build(), "s3://b/data/storage");
   }
 }

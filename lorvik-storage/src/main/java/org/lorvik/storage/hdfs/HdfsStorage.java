@@ -82,7 +82,7 @@ public final class HdfsStorage extends RemoteStorage {
   }
 
   @Override
-  protected List<FileStatus> fetchChildren(String location) throws IOException {
+  protected List<FileStatus> fetchChildren(String location, String namePrefix) throws IOException {
     List<FileStatus> children = new ArrayList<>();
     Path directory = toPath(location);
     try {
@@ -90,8 +90,10 @@ public final class HdfsStorage extends RemoteStorage {
         if (child.getPath().depth() == directory.depth()) {
           throw new NotDirectoryException(location);
         }
-        String childLocation = location + "/" + child.getPath().getName();
-        children.add(convertStatus(childLocation, child));
+        String name = child.getPath().getName();
+        if (name.startsWith(namePrefix)) {
+          children.add(convertStatus(location + "/" + name, child));
+        }
       }
     } catch (FileNotFoundException exception) {
       return List.of();
@@ -191,7 +193,7 @@ public final class HdfsStorage extends RemoteStorage {
 
   @Override
   protected void discardOutputs(String directory) throws IOException {
-    for (FileStatus child : fetchChildren(directory)) {
+    for (FileStatus child : fetchChildren(directory, "")) {
       if (TemporaryNames.isTemporary(child.getName())) {
         try {
           deleteTree(child.location());

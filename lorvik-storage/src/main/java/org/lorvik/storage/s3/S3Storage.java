@@ -108,11 +108,12 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
-  protected List<FileStatus> fetchChildren(String location) {
+  protected List<FileStatus> fetchChildren(String location, String namePrefix) {
     ObjectName name = ObjectName.parseLocation(location);
     String root = "s3://" + name.bucket() + "/";
     List<FileStatus> children = new ArrayList<>();
-    for (var page : client.listObjectsV2Paginator(createListing(name).delimiter("/").build())) {
+    var listing = createListing(name).prefix(name.getPrefix() + namePrefix).delimiter("/");
+    for (var page : client.listObjectsV2Paginator(listing.build())) {
       for (var object : page.contents()) {
         // Other tools mark a directory with an empty object whose key is the prefix.
         if (!object.key().endsWith("/")) {

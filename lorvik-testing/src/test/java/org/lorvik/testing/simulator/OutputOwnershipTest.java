@@ -37,6 +37,7 @@ class OutputOwnershipTest {
     "output/notes, is not empty: it contains notes",
     "output/_staging-job-1-0/part, is not empty",
     "output/_staging-other.claim/_owner, delete mem:/parent/output/_staging-other.claim",
+    "_staging-other.claim/_owner, has the claim mem:/parent/_staging-other.claim",
     "graph.manifest, is inside the stored graph mem:/parent",
     "_SUCCESS, is inside the output mem:/parent"
   })
