@@ -137,7 +137,13 @@ final class Cluster {
   /** Checks that the active job shows why it cannot proceed. */
   void checkPause(String expectedReason) {
     CoordinatorNode leader = Objects.requireNonNull(log.findLeader());
-    for (JobStatus status : leader.coordinator.listJobs()) {
+    List<JobStatus> statuses = leader.coordinator.listJobs();
+    checkThat(
+        statuses.stream().anyMatch(JobStatus::getIsActive)
+            || statuses.stream().allMatch(status -> ObservedJob.isTerminal(status.getState())),
+        Invariant.COMPLETE_OUTPUT,
+        () -> "a job has not ended, but no job is active");
+    for (JobStatus status : statuses) {
       if (status.getIsActive()) {
         countEvent("checked pause");
         checkThat(
