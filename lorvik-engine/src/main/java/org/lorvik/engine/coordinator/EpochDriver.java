@@ -170,18 +170,17 @@ final class EpochDriver {
       }
       return;
     }
-    boolean isRecovery =
-        !shards.isEmpty()
-            && (hasLostShard
-                || restoresAll
-                || job.data.getRecoveringShardsList().stream()
-                    .anyMatch(job.revocations::isRevoked));
+    boolean revokesAdoption =
+        job.data.getRecoveringShardsList().stream().anyMatch(job.revocations::isRevoked);
+    boolean isRecovery = !shards.isEmpty() && (hasLostShard || restoresAll || revokesAdoption);
     if (!damagedCheckpoint.isEmpty()) {
       recoveryReason =
           "recomputing every partition from "
               + CheckpointRetention.describeFallback(job.data)
               + ": "
               + damagedCheckpoint;
+    } else if (revokesAdoption) {
+      recoveryReason = "not enough memory: a worker gave up the partitions that it was recovering";
     }
     if (isRecovery) {
       job.proposeState(JobState.RECOVERING, recoveryReason);

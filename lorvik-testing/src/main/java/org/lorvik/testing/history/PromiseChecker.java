@@ -86,10 +86,16 @@ public final class PromiseChecker {
       return;
     }
     Set<Integer> lostPartitions = new HashSet<>();
+    Set<Integer> recoveringPartitions = new HashSet<>();
+    boolean hasMemoryShortage = false;
     long checkpoint = -1;
     for (JobEvent event : history.getEvents()) {
       switch (event.getType()) {
         case "checkpoint_committed" -> checkpoint = event.getLong("superstep");
+        case "state_changed" ->
+            hasMemoryShortage =
+                event.hasField("reason") && event.getString("reason").startsWith("not enough memory");
+        case "recovery_completed" -> recoveringPartitions.clear();
         case "worker_lost" -> lostPartitions.addAll(event.getPartitions("partitions"));
         case "recovery_started" -> {
           checkEqual(
@@ -98,7 +104,10 @@ public final class PromiseChecker {
               checkpoint,
               event.hasField("checkpoint_superstep") ? event.getLong("checkpoint_superstep") : -1);
           for (int id : listAssignedPartitions(event)) {
-            if (!lostPartitions.remove(id)) {
+            // An adopter that lacks memory gives up the partitions that it is still recovering.
+            boolean isRevoked = hasMemoryShortage && recoveringPartitions.contains(id);
+            recoveringPartitions.add(id);
+            if (!lostPartitions.remove(id) && !isRevoked) {
               addViolation(claim, "healthy partition " + id + " was reset by " + event.json());
             }
           }

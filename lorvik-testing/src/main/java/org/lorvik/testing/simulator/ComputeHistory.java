@@ -53,6 +53,7 @@ final class ComputeHistory {
   private @Nullable Violation violation;
   private int committedSuperstep = -1;
   private long callCount;
+  private String stateReason = "";
   private boolean isRecovering;
   private boolean hasOutcome;
   private boolean hasChangedPlacement;
@@ -127,6 +128,8 @@ final class ComputeHistory {
     } else if (command.hasCompleteRecovery()) {
       isRecovering = false;
       adoptedShards.clear();
+    } else if (command.hasSetState()) {
+      stateReason = command.getSetState().getReason();
     } else if (command.hasSetGraph()) {
       readFirstVertexIds(command.getSetGraph());
     } else if (command.hasStartEpoch()) {
@@ -209,6 +212,10 @@ final class ComputeHistory {
             cluster.getEventCount(Fault.FAIL_ALLOCATION.name()) > 0,
             Invariant.CONFINED_RECOVERY,
             () -> "shard " + shard.getId() + " was revoked from a worker with enough memory");
+        checkThat(
+            stateReason.startsWith("not enough memory"),
+            Invariant.CONFINED_RECOVERY,
+            () -> "shard " + shard.getId() + " was revoked with the reason '" + stateReason + "'");
         cluster.countEvent("revoked shard");
         revocationEpochs.put(shard, cluster.log.getLastEpoch());
         markRecovering(shard);

@@ -105,6 +105,31 @@ final class PromiseCheckerTest {
         .containsExactly("healthy partition 1 went from superstep 1 to 0");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "not enough memory, false, 1, true",
+    "not enough memory, false, 0, false",
+    "not enough memory, true, 1, false",
+    "another reason, false, 1, false"
+  })
+  void acceptsRevocationOnlyOfRecoveringPartitionAfterMemoryShortage(
+      String reason, boolean isRecovered, int partition, boolean isAccepted) throws IOException {
+    List<String> lines = createLines();
+    if (isRecovered) {
+      lines.add(formatEntry(99, "EVENT", "{\"type\":\"recovery_completed\"}"));
+    }
+    """
+    {"type":"state_changed","state":"RECOVERING","reason":"%s"}
+    {"type":"recovery_started","checkpoint_superstep":0,"assignments":{"w2":[%d]}}
+    """
+        .formatted(reason, partition)
+        .lines()
+        .forEach(event -> lines.add(formatEntry(99, "EVENT", event)));
+    assertThat(findViolations(lines))
+        .filteredOn(violation -> violation.claim() == Violation.Claim.CONFINED_RECOVERY)
+        .hasSize(isAccepted ? 0 : 1);
+  }
+
   @Test
   void namesMalformedLine() {
     assertThatThrownBy(() -> findViolations(List.of(createLines().getFirst(), "{\"kind\":")))
