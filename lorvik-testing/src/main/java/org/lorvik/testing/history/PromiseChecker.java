@@ -94,7 +94,8 @@ public final class PromiseChecker {
         case "checkpoint_committed" -> checkpoint = event.getLong("superstep");
         case "state_changed" ->
             hasMemoryShortage =
-                event.hasField("reason") && event.getString("reason").startsWith("not enough memory");
+                event.hasField("reason")
+                    && event.getString("reason").startsWith("not enough memory");
         case "recovery_completed" -> recoveringPartitions.clear();
         case "worker_lost" -> lostPartitions.addAll(event.getPartitions("partitions"));
         case "recovery_started" -> {
