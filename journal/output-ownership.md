@@ -43,3 +43,4 @@ can tell a released claim from one that a user deleted.
 - One listing seemed enough for a claim. A listing reads names and then their status, so it can miss both the claim and the files of a job that ends in between. A claimant lists twice.
 - An idempotent move accepts an existing target. After a user deletes a live claim, that target may be another job's, so the leader reads its marker after the moves.
 - Deleting uncommitted files beside an output looked like cleanup. It broke other writers' open files, on every backend.
+- Looking for `_SUCCESS` in an output's ancestors missed a job that was still running. A claimant also looks for claims there: before it creates its own, so that it leaves no directory, and afterwards, so that one of two concurrent claimants sees the other. It lists by prefix, since an ancestor may hold millions of objects.
