@@ -112,10 +112,12 @@ record Stall(
   /** Returns the number of supersteps between the reloaded checkpoint and the loss. */
   long getRedoCount() {
     JobEvent recovery = causes.listEvents("recovery_started").getFirst();
+    String field =
+        recovery.hasField("peer_checkpoint_superstep")
+            ? "peer_checkpoint_superstep"
+            : "checkpoint_superstep";
     return recovery.getLong("target_superstep")
-        - (recovery.hasField("checkpoint_superstep")
-            ? recovery.getLong("checkpoint_superstep")
-            : 0);
+        - (recovery.hasField(field) ? recovery.getLong(field) : 0);
   }
 
   Metrics computeCrashMetrics() {

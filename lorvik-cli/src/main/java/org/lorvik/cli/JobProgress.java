@@ -64,9 +64,11 @@ final class JobProgress {
         recoveryText =
             "from %s to superstep %d on %d workers"
                 .formatted(
-                    event.hasField("checkpoint_superstep")
-                        ? "checkpoint " + event.getLong("checkpoint_superstep")
-                        : "the input",
+                    event.hasField("peer_checkpoint_superstep")
+                        ? "peer checkpoint " + event.getLong("peer_checkpoint_superstep")
+                        : event.hasField("checkpoint_superstep")
+                            ? "checkpoint " + event.getLong("checkpoint_superstep")
+                            : "the input",
                     event.getLong("target_superstep"),
                     event.json().getAsJsonObject("assignments").size());
         return Optional.of("Recovering " + recoveryText);

@@ -64,6 +64,15 @@ final class RunCommand implements Callable<Integer> {
   private @Nullable Integer checkpointInterval;
 
   @Option(
+      names = "--peer-checkpoint-interval",
+      paramLabel = "N",
+      converter = Converters.NonNegativeInteger.class,
+      description =
+          "Supersteps between checkpoints on other workers; 0 keeps checkpoints only in storage."
+              + " Default: automatic, or 0 with --checkpoint-interval.")
+  private @Nullable Integer peerCheckpointInterval;
+
+  @Option(
       names = "--recovery-strategy",
       paramLabel = "NAME",
       description = "planned (default), standby, even-scatter, one-replacement or global-rollback.")
@@ -113,6 +122,9 @@ final class RunCommand implements Callable<Integer> {
         "--top must be at most " + TopValues.MAX_COUNT + ", but is " + topCount);
     JobRequest request = program.createRequest(input.location, outputLocation);
     input.addFields(request, "run.input");
+    if (peerCheckpointInterval != null) {
+      request.setField("run.peer_checkpoint_interval", peerCheckpointInterval);
+    }
     if (checkpointInterval != null) {
       request.setField("run.checkpoint_interval", checkpointInterval);
     }

@@ -35,6 +35,7 @@ final class ActiveJob {
   final ShardRevocations revocations = new ShardRevocations(this);
   final MoveCosts moveCosts = new MoveCosts();
   final RedoPredictor redo;
+  final CheckpointTrigger peerTrigger = new CheckpointTrigger();
   final CheckpointTrigger storageTrigger = new CheckpointTrigger();
   private @Nullable PartitionCosts partitionCosts;
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();

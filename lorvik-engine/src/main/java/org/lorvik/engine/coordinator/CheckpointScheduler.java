@@ -29,12 +29,14 @@ final class CheckpointScheduler {
   private static final double LOCAL_VERTICES_PER_MILLI = 20_000;
   private static final double REMOTE_VERTICES_PER_MILLI = 7000;
 
+  final PeerCheckpointScheduler peers;
   private final ActiveJob job;
   private final EpochOwners owners;
   private final MoveScheduler moves;
   private CheckpointManifest.@Nullable Builder pending;
   private long pendingStartMillis;
   private boolean isFailing;
+  private boolean hasPartialLog;
   private int lastStartedSuperstep;
   private double logPressure;
   private TimeCategory delayCause = TimeCategory.TIME_NONE;
@@ -44,9 +46,11 @@ final class CheckpointScheduler {
     this.job = job;
     this.owners = owners;
     this.moves = moves;
+    this.hasPartialLog = !PeerCheckpoints.listShardsWithPartialLog(job.replicated).isEmpty();
     this.lastStartedSuperstep = job.replicated.getCheckpointSuperstep();
     job.storageTrigger.initializeCost(estimateCostMillis());
     job.storageTrigger.cancelMeasurement();
+    this.peers = new PeerCheckpointScheduler(job, owners);
   }
 
   void addLogPressure(double pressure) {
@@ -76,6 +80,7 @@ final class CheckpointScheduler {
   /** Called with the last record before {@link #passBarrier}. Ignores a repeated call. */
   void observeSuperstep(SuperstepRecord record) {
     if (job.redo.addSuperstep(record, owners.getIncarnations().size())) {
+      job.peerTrigger.addSuperstepTime(record.getMetrics().getDurationMs());
       job.storageTrigger.addSuperstepTime(record.getMetrics().getDurationMs());
     }
   }
@@ -95,6 +100,7 @@ final class CheckpointScheduler {
         && superstep > lastStartedSuperstep
         && (isDue
             || (isAutomatic && (isAutomaticCheckpointDue() || !moves.getPreparedMove().isEmpty()))
+            || hasPartialLog
             || moves.needsCheckpoint()
             || job.revocations.needsCheckpoint()
             || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
@@ -127,6 +133,14 @@ final class CheckpointScheduler {
     return logPressure <= WAITING_PRESSURE && (isOverdue() || !(isDue || canMove));
   }
 
+  /** Called once {@link #passBarrier} has returned true. */
+  void leaveBarrier(int superstep) {
+    peers.startIfDue(superstep, /* isUploading= */ pending != null);
+    if (peers.isPending()) {
+      delayCause = TimeCategory.TIME_CHECKPOINTS;
+    }
+  }
+
   void addBlocks(List<CheckpointBlock> blocks) {
     if (pending == null
         || pending.addAllBlocks(blocks).getBlocksCount() < job.data.getShardsCount()) {
@@ -157,7 +171,7 @@ final class CheckpointScheduler {
   private boolean isAutomaticCheckpointDue() {
     RedoPredictor.Work work = job.redo.getWorkSince(lastStartedSuperstep);
     return work.runMillis() >= MAX_INTERVAL_MILLIS
-        || job.storageTrigger.isDue(work, job.data.getEventTotals());
+        || (!peers.boundsRedo() && job.storageTrigger.isDue(work, job.data.getEventTotals()));
   }
 
   private double estimateCostMillis() {
@@ -174,6 +188,7 @@ final class CheckpointScheduler {
     pending = CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
     pendingStartMillis = job.context.getNowMillis();
     isFailing = false;
+    hasPartialLog = false;
     lastStartedSuperstep = superstep;
     job.redo.markCheckpoint();
     job.storageTrigger.startMeasurement();

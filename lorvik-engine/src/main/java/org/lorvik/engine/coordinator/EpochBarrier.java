@@ -61,7 +61,7 @@ final class EpochBarrier {
     this.records = records;
     this.owners = owners;
     this.progress =
-        new ShardProgress(job.data.getShardsList(), job.replicated.getCheckpointSuperstep());
+        new ShardProgress(job.data.getShardsList(), job.replicated.getRestoreSuperstep());
     this.checkpoints = new CheckpointScheduler(job, owners, moves);
     this.startNanos = startNanos;
     this.awaitedOwners = new HashSet<>(owners.getIncarnations());
@@ -83,7 +83,7 @@ final class EpochBarrier {
 
   /** Returns the shards of a move that can start now, or an empty list. */
   List<ShardAssignment> getReadyMove() {
-    return checkpoints.getReadyMove();
+    return isRecovering ? List.of() : checkpoints.getReadyMove();
   }
 
   /** Returns why no superstep can run, or "". */
@@ -124,6 +124,8 @@ final class EpochBarrier {
       loadingOwners.remove(incarnation);
       storageErrors.remove(incarnation);
       loadedNanos = job.context.scheduler.getMonotonicNanos();
+    } else if (message.hasPeerCopyWritten()) {
+      checkpoints.peers.addCopy(message.getPeerCopyWritten());
     } else if (message.hasCheckpointWritten()) {
       storageErrors.remove(incarnation);
       checkpoints.addBlocks(message.getCheckpointWritten().getBlocksList());
@@ -254,6 +256,7 @@ final class EpochBarrier {
       if (isHeld) {
         return;
       }
+      checkpoints.leaveBarrier(minSuperstep);
     }
     while (nextSuperstep <= Math.min(lastSuperstep, minSuperstep + MAX_PENDING_SUPERSTEP_COUNT)) {
       SuperstepRecord previous = nextSuperstep == 0 ? null : records.findRecord(nextSuperstep - 1);

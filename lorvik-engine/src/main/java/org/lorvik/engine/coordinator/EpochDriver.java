@@ -30,6 +30,7 @@ final class EpochDriver {
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
   private String damagedCheckpoint = "";
+  private String peerCheckpointError = "";
   private String recoveryReason = "";
 
   EpochDriver(ActiveJob job, JobMaster master) {
@@ -79,6 +80,9 @@ final class EpochDriver {
       current.handleMessage(worker, message);
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
+    } else if (failure.getKind() == Failure.Kind.LOST_PEER_CHECKPOINT) {
+      peerCheckpointError = failure.getMessage();
+      barrier = null;
     } else if (failure.getKind() == Failure.Kind.DAMAGED_CHECKPOINT) {
       damagedCheckpoint = failure.getMessage();
       barrier = null;
@@ -182,16 +186,31 @@ final class EpochDriver {
     } else if (revokesAdoption) {
       recoveryReason = "not enough memory: a worker gave up the partitions that it was recovering";
     }
-    if (isRecovery) {
-      job.proposeState(JobState.RECOVERING, recoveryReason);
-    }
-    proposeEpoch(
+    StartEpoch.Builder start =
         StartEpoch.newBuilder()
             .addAllShards(plan.shards())
             .setIsRecovery(isRecovery)
             .setPredictedMs(plan.predictedMillis())
-            .setDiscardsCheckpoint(!damagedCheckpoint.isEmpty()));
+            .setDiscardsCheckpoint(!damagedCheckpoint.isEmpty());
+    if (damagedCheckpoint.isEmpty()) {
+      discardUnusablePeerCheckpoint(start);
+    }
+    if (start.getIsRecovery()) {
+      job.proposeState(JobState.RECOVERING, recoveryReason);
+    }
+    proposeEpoch(start);
     damagedCheckpoint = "";
+    peerCheckpointError = "";
+  }
+
+  private void discardUnusablePeerCheckpoint(StartEpoch.Builder start) {
+    if (!PeerCheckpoints.canRestoreShards(job.data, start.getShardsList())) {
+      peerCheckpointError = "more peer copies were lost than their parity can rebuild";
+    }
+    if (!peerCheckpointError.isEmpty()) {
+      recoveryReason = "restoring from storage: " + peerCheckpointError;
+      PeerCheckpoints.discardCheckpoint(job.replicated, start);
+    }
   }
 
   /** Returns false while workers are expected to connect, or to be evicted. */

@@ -96,6 +96,9 @@ final class EpochOwners {
             .addAllShards(job.data.getShardsList())
             .setAdopters(job.data.getAdopters())
             .addAllFutureShards(futureShards);
+    if (job.data.hasPeerCheckpoint()) {
+      configuration.setPeerCheckpoint(PeerCheckpoints.describeForWorkers(job.replicated));
+    }
     for (long incarnation : connectionIds.keySet()) {
       WorkerInfo owner = Objects.requireNonNull(job.context.state.getWorkers().get(incarnation));
       configuration

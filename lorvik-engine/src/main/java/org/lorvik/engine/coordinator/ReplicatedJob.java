@@ -14,6 +14,7 @@ import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.PartitionsMoved;
+import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.RecoveryCompleted;
 import org.lorvik.engine.proto.RecoveryStarted;
 import org.lorvik.engine.proto.RecoveryStrategy;
@@ -130,6 +131,8 @@ final class ReplicatedJob {
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
       case ARCHIVE_RECORDS -> history.dropRecordsBefore(command.getArchiveRecords());
       case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint(), timeMs);
+      case COMMIT_PEER_CHECKPOINT ->
+          commitPeerCheckpoint(command.getCommitPeerCheckpoint(), timeMs);
       case COMPLETE_RECOVERY -> completeRecovery(command.getCompleteRecovery(), timeMs);
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
       case FINISH_JOB -> finishJob(command.getFinishJob(), timeMs);
@@ -221,14 +224,16 @@ final class ReplicatedJob {
         && data.getSpec().getRun().getRecoveryStrategy() == RecoveryStrategy.STANDBY) {
       data.addAllFirstShards(newShards);
     }
+    if (start.getDiscardsCheckpoint() || start.getDiscardsPeerCheckpoint()) {
+      data.clearPeerCheckpoint();
+    }
     if (start.getDiscardsCheckpoint()) {
       CheckpointRetention.discardCheckpoint(data);
     }
     Map<Integer, Integer> restoredSupersteps = new TreeMap<>();
     for (ShardAssignment shard : start.getShardsList()) {
       restoredSupersteps.put(
-          shard.getId(),
-          data.getRestoredSuperstepsOrDefault(shard.getId(), getCheckpointSuperstep()));
+          shard.getId(), data.getRestoredSuperstepsOrDefault(shard.getId(), getRestoreSuperstep()));
     }
     data.setEpoch(epoch)
         .setAdopters(start.getAdopters())
@@ -243,16 +248,17 @@ final class ReplicatedJob {
     }
     if (start.getIsRecovery()) {
       data.addAllRecoveringShards(newShards);
-      addEvent(
-          timeMs,
-          JobEvent.newBuilder()
-              .setRecoveryStarted(
-                  RecoveryStarted.newBuilder()
-                      .setEpoch(epoch)
-                      .setCheckpointSuperstep(getCheckpointSuperstep())
-                      .setTargetSuperstep(getCommittedSuperstep())
-                      .addAllAssignments(newShards)
-                      .setPredictedMs(start.getPredictedMs())));
+      RecoveryStarted.Builder recovery =
+          RecoveryStarted.newBuilder()
+              .setEpoch(epoch)
+              .setCheckpointSuperstep(getCheckpointSuperstep())
+              .setTargetSuperstep(getCommittedSuperstep())
+              .addAllAssignments(newShards)
+              .setPredictedMs(start.getPredictedMs());
+      if (data.hasPeerCheckpoint()) {
+        recovery.setPeerCheckpointSuperstep(getRestoreSuperstep());
+      }
+      addEvent(timeMs, JobEvent.newBuilder().setRecoveryStarted(recovery));
     } else if (!isFirstPlacement && !newShards.isEmpty()) {
       addEvent(
           timeMs,
@@ -278,6 +284,10 @@ final class ReplicatedJob {
     }
     CheckpointManifest manifest = commit.getManifest();
     CheckpointRetention.addCheckpoint(data, commit);
+    // The logs that an older peer checkpoint needs are released now.
+    if (getRestoreSuperstep() < manifest.getSuperstep()) {
+      data.clearPeerCheckpoint();
+    }
     long bytes = manifest.getBlocksList().stream().mapToLong(CheckpointBlock::getSize).sum();
     addEvent(
         timeMs,
@@ -286,6 +296,18 @@ final class ReplicatedJob {
                 CheckpointCommitted.newBuilder()
                     .setSuperstep(manifest.getSuperstep())
                     .setBytes(bytes)));
+  }
+
+  private void commitPeerCheckpoint(PeerCheckpoint checkpoint, long timeMs) {
+    // Holders drop uncommitted copies when an epoch starts.
+    if (checkpoint.getEpoch() == data.getEpoch()
+        && checkpoint.getSuperstep() >= getCheckpointSuperstep()) {
+      data.setPeerCheckpoint(checkpoint);
+      addEvent(
+          timeMs,
+          JobEvent.newBuilder()
+              .setPeerCheckpointCommitted(PeerCheckpoints.createEvent(checkpoint)));
+    }
   }
 
   private void completeRecovery(RecoveryCompleted completion, long timeMs) {

@@ -49,6 +49,7 @@ final class JobSpecParser {
     checkCondition(run.getRouting() != Routing.UNRECOGNIZED, "routing is unknown");
     checkCondition(run.getDelivery() != DeliveryTiming.UNRECOGNIZED, "delivery is unknown");
     checkNonNegative("checkpoint_interval", run.getCheckpointInterval());
+    checkNonNegative("peer_checkpoint_interval", run.getPeerCheckpointInterval());
     checkNonNegative("min_workers", run.getMinWorkers());
     checkNonNegative("min_superstep_ms", run.getMinSuperstepMs());
     checkNonNegative("superstep_limit", run.getSuperstepLimit());
@@ -60,10 +61,19 @@ final class JobSpecParser {
     run.setMinWorkers(Math.max(1, run.getMinWorkers()));
     // Protobuf reads an absent field as 0, which would turn fault tolerance off by default.
     JsonObject fields = JsonParser.parseString(json).getAsJsonObject().getAsJsonObject("run");
-    if (Stream.of("checkpoint_interval", "checkpointInterval")
-        .noneMatch(name -> fields.has(name) && !fields.get(name).isJsonNull())) {
+    if (isAbsent(fields, "checkpoint_interval", "checkpointInterval")) {
       run.setCheckpointInterval(CheckpointIntervals.AUTOMATIC);
+      if (isAbsent(fields, "peer_checkpoint_interval", "peerCheckpointInterval")) {
+        run.setPeerCheckpointInterval(CheckpointIntervals.AUTOMATIC);
+      }
     }
+    checkCondition(
+        run.getCheckpointInterval() != 0 || run.getPeerCheckpointInterval() == 0,
+        "peer_checkpoint_interval needs the message log, which checkpoint_interval 0 turns off");
+  }
+
+  private static boolean isAbsent(JsonObject fields, String... names) {
+    return Stream.of(names).noneMatch(name -> fields.has(name) && !fields.get(name).isJsonNull());
   }
 
   private static void normalizeInput(InputSpec.Builder input) {

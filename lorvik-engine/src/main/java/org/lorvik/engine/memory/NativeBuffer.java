@@ -1,5 +1,6 @@
 package org.lorvik.engine.memory;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ public final class NativeBuffer implements AutoCloseable {
   interface Recycler {
     void recycleBlock(long address, long capacity);
   }
+
+  private static final long EMPTY_ADDRESS =
+      Arena.global().allocate(NativeAllocator.PADDING_BYTES).address();
 
   private final long address;
   private final long capacity;
@@ -40,6 +44,11 @@ public final class NativeBuffer implements AutoCloseable {
       }
       return overdraft.allocateLongLived(size);
     }
+  }
+
+  /** Returns a buffer without memory, so that no limit can refuse it. */
+  public static NativeBuffer createEmpty() {
+    return new NativeBuffer(EMPTY_ADDRESS, 0, 0, (_, _) -> {});
   }
 
   /** Allocates {@code count} longs that equal {@code value}. */

@@ -40,7 +40,16 @@ public record Frame(
     /** Small parts for the receiver's shards, and an announcement of each {@link #PART} frame. */
     BUNDLE,
     /** The same for the workers that the receiver is the relay of. */
-    RELAY_BUNDLE
+    RELAY_BUNDLE,
+    /** A block of a peer checkpoint, which is one of {@code shardCount} for this holder. */
+    STORE_BLOCK,
+    /** The holder has written all of them. */
+    BLOCKS_STORED,
+    BLOCKS_REFUSED,
+    /** Asks a holder for a block. */
+    READ_BLOCK,
+    BLOCK_CONTENT,
+    BLOCK_MISSING
   }
 
   /** Returns a frame with the same header. */

@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.compute.FrontierReports;
@@ -160,6 +161,15 @@ final class Shard implements AutoCloseable {
 
   ShardSnapshot takeSnapshot() {
     return new ShardSnapshot(partitions, context.pool, context.executor);
+  }
+
+  void addStates(PeerSnapshot snapshot) {
+    context.runLoop(
+        partitions.length,
+        (_, index) ->
+            snapshot.addState(
+                assignment.getFirstPartition() + index,
+                context.pool.shrinkBuffer(partitions[index].encodeState(context.pool))));
   }
 
   /** Drops what a recovery from a committed checkpoint does not need. */

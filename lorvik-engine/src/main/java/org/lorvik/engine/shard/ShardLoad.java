@@ -63,6 +63,11 @@ public final class ShardLoad implements AutoCloseable {
     partitions.readPartitions(reader, isCancelled);
   }
 
+  /** Reads the rest of the topology. */
+  public void readTopologies() {
+    partitions.readTopologies(List.of(), isCancelled);
+  }
+
   /** Loads all but the states. The partitions in {@code ownRanges} will come from other shards. */
   public void preloadShard(List<PartitionRange> ownRanges) {
     buildExchange();

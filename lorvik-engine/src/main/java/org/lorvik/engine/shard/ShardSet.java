@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -35,6 +36,7 @@ public final class ShardSet implements AutoCloseable {
   private final Map<ShardAssignment, ShardLoad> preloads = new HashMap<>();
   private Map<Integer, ShardLoad> backgroundLoads = Map.of();
   private volatile @Nullable JobContext context;
+  private volatile Set<Integer> loadedShardIds = Set.of();
   private @Nullable StateSource peerStates;
 
   public ShardSet(ShardResources resources) {
@@ -58,6 +60,11 @@ public final class ShardSet implements AutoCloseable {
     peerStates = states;
   }
 
+  /** Returns whether a shard has its states. Thread-safe. */
+  public boolean isLoaded(int shardId) {
+    return loadedShardIds.contains(shardId);
+  }
+
   /** Returns a new load, or null before the first configuration or preload. Thread-safe. */
   public @Nullable ShardLoad createLoad(ShardAssignment assignment, BooleanSupplier isObsolete) {
     JobContext current = context;
@@ -77,6 +84,7 @@ public final class ShardSet implements AutoCloseable {
     try (RetiredPartitions retired = new RetiredPartitions(ownShards)) {
       replaceShards(configuration, ownShards, retired);
     }
+    loadedShardIds = Set.copyOf(shards.keySet());
     return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
   }
 
@@ -103,6 +111,7 @@ public final class ShardSet implements AutoCloseable {
   public void finishLoad(int shardId, Configure configuration) {
     shards.computeIfAbsent(
         shardId, id -> getBackgroundLoad(id).finishShard(openCheckpoint(configuration)));
+    loadedShardIds = Set.copyOf(shards.keySet());
   }
 
   private void replaceShards(

@@ -9,9 +9,11 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.ShardReport;
@@ -89,11 +91,7 @@ public final class ShardSupersteps {
 
   /** Copies each shard's state. The caller closes the snapshots. */
   public List<ShardSnapshot> takeSnapshots(int superstep) {
-    runIrreversible(
-        () -> {
-          shards.values().forEach(shard -> shard.prepareCheckpoint(superstep));
-          return true;
-        });
+    prepareCheckpoint(superstep);
     List<ShardSnapshot> snapshots = new ArrayList<>();
     try {
       shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot()));
@@ -104,11 +102,32 @@ public final class ShardSupersteps {
     return snapshots;
   }
 
+  /** Copies every partition's whole state for a peer checkpoint. The caller closes the result. */
+  public PeerSnapshot takePeerSnapshot(int superstep, BufferPool pool) {
+    prepareCheckpoint(superstep);
+    PeerSnapshot snapshot = new PeerSnapshot(pool);
+    try {
+      shards.values().forEach(shard -> shard.addStates(snapshot));
+    } catch (RuntimeException exception) {
+      snapshot.close();
+      throw exception;
+    }
+    return snapshot;
+  }
+
   /** Throws the failure of an earlier delivery or superstep, if there was one. */
   void checkUsable() {
     if (permanentFailure != null) {
       throw permanentFailure;
     }
+  }
+
+  private void prepareCheckpoint(int superstep) {
+    runIrreversible(
+        () -> {
+          shards.values().forEach(shard -> shard.prepareCheckpoint(superstep));
+          return true;
+        });
   }
 
   private Shard getShard(int id) {

@@ -51,7 +51,7 @@ final class EpochPeers {
       shardIndexesById[shards.get(index).getId()] = index;
     }
     int[] lowestShardIds = numberOwners(configuration.getOwnersList());
-    this.ownIndex = Objects.requireNonNull(ownerIndexes.get(channel.incarnation));
+    this.ownIndex = getIndexOfOwner(channel.incarnation);
     DeliveryTiming timing = configuration.getRun().getDelivery();
     this.allowsEarlyDelivery =
         timing == DeliveryTiming.DELIVERY_EARLY
@@ -123,6 +123,10 @@ final class EpochPeers {
         .equals(owners.get(ownIndex).getHost());
   }
 
+  int getIndexOfOwner(long incarnation) {
+    return Objects.requireNonNull(ownerIndexes.get(incarnation));
+  }
+
   boolean isOwner(long incarnation) {
     return ownerIndexes.containsKey(incarnation);
   }
@@ -183,7 +187,7 @@ final class EpochPeers {
   void sendFrame(
       int ownerIndex,
       Frame.Kind kind,
-      Round round,
+      int round,
       int sourceShard,
       int targetShard,
       int partIndex,
@@ -198,7 +202,7 @@ final class EpochPeers {
             epoch,
             channel.incarnation,
             peer.getIncarnation(),
-            round.number(),
+            round,
             sourceShard,
             targetShard,
             partIndex,

@@ -37,7 +37,14 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
         new BundleEntry(sourceShard, target.getId(), partIndex, isBundled ? payload : null));
     if (!isBundled) {
       peers.sendFrame(
-          owner, Frame.Kind.PART, round, sourceShard, target.getId(), partIndex, 0, payload);
+          owner,
+          Frame.Kind.PART,
+          round.number(),
+          sourceShard,
+          target.getId(),
+          partIndex,
+          0,
+          payload);
     }
   }
 
@@ -93,7 +100,8 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
         NativeBuffer payload = pool.acquireBuffer(size);
         BundleEntry.writeEntries(entries.subList(start, end), payload);
         int coveredCount = end == entries.size() ? shardCount : 0;
-        peers.sendFrame(hop, kind, round, sourceShard, -1, frameIndex, coveredCount, payload);
+        peers.sendFrame(
+            hop, kind, round.number(), sourceShard, -1, frameIndex, coveredCount, payload);
         start = end;
       }
       BundleEntry.closeEntries(entries);

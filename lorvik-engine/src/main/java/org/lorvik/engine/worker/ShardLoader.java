@@ -67,8 +67,10 @@ final class ShardLoader {
     if (load == null) {
       return;
     }
+    // States from peers are in memory, and the load's last step decodes them.
+    boolean usesPeers = configuration.getPeerCheckpoint().getCopiesCount() > 0;
     CheckpointReader reader =
-        configuration.hasCheckpoint()
+        configuration.hasCheckpoint() && !usesPeers
             ? new CheckpointReader(job.resources.storage(), configuration.getCheckpoint())
             : null;
     Adoption adoption = new Adoption(load, reader, isObsolete);
@@ -80,7 +82,10 @@ final class ShardLoader {
           adoption.isBuildingExchange = hasImports;
           if (hasImports) {
             runStep(adoption, load::buildExchange, _ -> adoption.isBuildingExchange = false);
-            runStep(adoption, () -> load.readPartitions(reader), _ -> {});
+            runStep(
+                adoption,
+                usesPeers ? load::readTopologies : () -> load.readPartitions(reader),
+                _ -> {});
           }
         });
     if (reader != null) {

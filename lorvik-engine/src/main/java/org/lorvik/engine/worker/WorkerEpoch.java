@@ -10,10 +10,12 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.EndPeerCheckpoint;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -44,6 +46,9 @@ final class WorkerEpoch {
   private final SuspendedSupersteps suspended;
   private final SuperstepQueue supersteps;
   private final Round subscriptionRound;
+  private final PeerCopySender copySender;
+  private final PeerCopyHolder copyHolder;
+  private final PeerRestore restore;
   // The result of the load, until it is reported.
   private @Nullable List<ShardReport> loadedReports;
   private boolean isConfigured;
@@ -60,6 +65,12 @@ final class WorkerEpoch {
     this.supersteps =
         new SuperstepQueue(
             job, peers, receiver, steps, suspended, configuration.getRun().getMinSuperstepMs());
+    this.copySender = new PeerCopySender(job, configuration, peers, steps);
+    this.copyHolder = new PeerCopyHolder(job, new PeerFrames(peers));
+    this.restore = new PeerRestore(job, peers, steps, configuration.getPeerCheckpoint());
+    copyHolder.releaseCheckpoints(
+        Integer.MAX_VALUE,
+        configuration.hasPeerCheckpoint() ? configuration.getPeerCheckpoint().getSuperstep() : -1);
     this.subscriptionRound =
         peers.planRound(Frame.SUBSCRIPTION_ROUND, peers.getShards(), peers.getShards());
   }
@@ -88,9 +99,11 @@ final class WorkerEpoch {
                   exporter -> !job.subscriptions.isAcknowledged(exporter.getId(), shard.getId()))
               .toList());
     }
+    StateSource peerStates = restore.getStates();
     Map<Integer, Integer> startedSupersteps = new HashMap<>();
     steps.runStep(
         () -> {
+          job.shards.setPeerStates(peerStates);
           List<ShardReport> reports =
               job.shards.configureShards(configuration, peers.getOwnShards(), loads);
           try (RoundOutput output =
@@ -110,13 +123,26 @@ final class WorkerEpoch {
   }
 
   void enqueueCommand(CoordinatorMessage command) {
-    commands.add(command);
-    advanceCommands();
+    if (command.hasEndPeerCheckpoint()) {
+      EndPeerCheckpoint end = command.getEndPeerCheckpoint();
+      copyHolder.releaseCheckpoints(end.getSuperstep(), end.getCommittedSuperstep());
+    } else {
+      commands.add(command);
+      advanceCommands();
+    }
   }
 
   void receiveFrame(Frame frame) {
-    if (receiver.addFrame(frame)) {
-      advanceCommands();
+    switch (frame.kind()) {
+      case STORE_BLOCK -> copyHolder.storeBlock(frame);
+      case READ_BLOCK -> copyHolder.serveBlock(frame);
+      case BLOCKS_STORED, BLOCKS_REFUSED -> copySender.receiveAnswer(frame);
+      case BLOCK_CONTENT, BLOCK_MISSING -> restore.receiveAnswer(frame);
+      case PART, BUNDLE, RELAY_BUNDLE -> {
+        if (receiver.addFrame(frame)) {
+          advanceCommands();
+        }
+      }
     }
   }
 
@@ -143,6 +169,7 @@ final class WorkerEpoch {
     steps.markClosed();
     receiver.drainInputs(job.retainedParts::addParts);
     receiver.close();
+    restore.freeBuffers();
   }
 
   /** Starts the next step if it is ready. */
@@ -156,7 +183,7 @@ final class WorkerEpoch {
       return;
     }
     if (!isConfigured) {
-      if (job.loader.canSubscribe()) {
+      if (restore.fetchStates() && job.loader.canSubscribe()) {
         configureShards();
       }
       return;
@@ -193,6 +220,8 @@ final class WorkerEpoch {
       CoordinatorMessage command = commands.remove();
       if (command.hasTakeCheckpoint()) {
         takeCheckpoint(command.getTakeCheckpoint());
+      } else if (command.hasTakePeerCheckpoint()) {
+        copySender.takeCheckpoint(command.getTakePeerCheckpoint());
       } else {
         writeOutput(command.getWriteOutput());
       }

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerBlockStore;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -27,6 +28,7 @@ final class WorkerJob {
   final JobChannel channel;
   final WorkerResources resources;
   final LogWriter logWriter;
+  final PeerBlockStore peerBlocks;
   private final StandbyCopies standbyCopies;
   private final StandbyCopier standbyCopier;
   final SubscriptionTable subscriptions = new SubscriptionTable();
@@ -49,6 +51,7 @@ final class WorkerJob {
     this.resources = resources;
     this.gate = gate;
     this.taskExecutor = new TaskExecutor(channel, resources);
+    this.peerBlocks = new PeerBlockStore(resources.logDisk());
     this.logWriter =
         new LogWriter(channel, resources.logDisk(), config.logBudgetBytes(), this::advanceEpoch);
     this.standbyCopies =
@@ -177,6 +180,7 @@ final class WorkerJob {
                 Scheduler.Lane.LOG,
                 () -> {
                   standbyCopies.close();
+                  peerBlocks.close();
                   resources.logDisk().deleteUnusedFiles();
                   resources.pool().freeUnusedBuffers();
                   return true;

@@ -37,6 +37,9 @@ final class Cluster {
   /** Whether the jobs are submitted in their order, instead of at random times. */
   boolean submitsInOrder;
 
+  /** The {@code peer_checkpoint_interval} of the jobs that have a log. */
+  int peerCheckpointInterval;
+
   private long connectionCount;
 
   Cluster(EventQueue queue, Scenario scenario) {

@@ -49,6 +49,7 @@ final class ComputeHistory {
   private long[] firstVertexIds = {};
   private final TreeSet<Long> rollbackEpochs = new TreeSet<>(List.of(0L));
   private final BitSet recoveringPartitions = new BitSet();
+  private final PeerCheckpointHistory peerCheckpoints;
   private List<ShardAssignment> shards = List.of();
   private @Nullable Violation violation;
   private int committedSuperstep = -1;
@@ -63,6 +64,7 @@ final class ComputeHistory {
   ComputeHistory(Cluster cluster, Scenario.JobPlan plan, @Nullable JobResult expected) {
     this.cluster = cluster;
     this.plan = plan;
+    this.peerCheckpoints = new PeerCheckpointHistory(cluster);
     this.expected = expected;
     this.failingCall = plan.defect() == Scenario.Defect.THROWS ? findLastCall(expected) : null;
   }
@@ -114,6 +116,7 @@ final class ComputeHistory {
       return;
     }
     hasOutcome = command.hasDecideOutcome();
+    peerCheckpoints.observeCommit(command, shards);
     if (command.hasAppendRecord()) {
       committedSuperstep = Math.max(committedSuperstep, command.getAppendRecord().getSuperstep());
       checkThat(
@@ -203,8 +206,14 @@ final class ComputeHistory {
                   ? "recovery"
                   : shards.equals(start.getShardsList()) ? "redelivery" : "move");
     }
+    Set<ShardAssignment> resettableShards =
+        peerCheckpoints.observeEpoch(start, shards, mayRollBack);
     for (ShardAssignment shard : shards) {
-      if (adoptedShards.contains(shard)
+      if (resettableShards.contains(shard)) {
+        cluster.countEvent("rollback of a partial log");
+        revocationEpochs.put(shard, cluster.log.getLastEpoch());
+        markRecovering(shard);
+      } else if (adoptedShards.contains(shard)
           && !mayRollBack
           && !isLost(shard)
           && !start.getShardsList().contains(shard)) {

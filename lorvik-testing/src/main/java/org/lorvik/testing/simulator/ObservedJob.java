@@ -64,6 +64,8 @@ final class ObservedJob {
                             .writeInput(cluster.storage.files, "mem:/input/" + index + ".txt"))
                     .setProgram(program)
                     .setCheckpointInterval(plan.checkpointInterval())
+                    .setPeerCheckpointInterval(
+                        plan.checkpointInterval() == 0 ? 0 : cluster.peerCheckpointInterval)
                     .setMinWorkers(plan.minWorkers())
                     .setMinSuperstepMs(plan.minSuperstepMillis())
                     .setRecoveryStrategy(plan.strategy())

@@ -3,9 +3,11 @@ package org.lorvik.testing.simulator;
 import static org.lorvik.testing.simulator.Violation.checkThat;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.memory.NativeAllocator;
 
 /** Runs one scenario until its jobs have ended, and checks the invariants after every event. */
@@ -36,7 +38,8 @@ final class Simulation {
     if (seed % 5 == 4) {
       scenario = scenario.queueBehindPausingJob();
     }
-    return runScenario(queue, scenario, _ -> {});
+    int peerInterval = queue.drawElement(List.of(0, 1, 1, 2, 3, CheckpointIntervals.AUTOMATIC));
+    return runScenario(queue, scenario, cluster -> cluster.peerCheckpointInterval = peerInterval);
   }
 
   /**

@@ -91,6 +91,7 @@ final class WorkerNode implements WorkerNetwork {
       boolean isRare =
           message.hasConfigure()
               || message.hasTakeCheckpoint()
+              || message.hasTakePeerCheckpoint()
               || message.hasReleaseLog()
               || message.hasWriteOutput();
       cluster.faults.drawFault(isRare ? 4 : 1);
@@ -198,6 +199,9 @@ final class WorkerNode implements WorkerNetwork {
     worker.onFrame(frame.withPayload(payload));
     if (frame.kind() == Frame.Kind.RELAY_BUNDLE) {
       cluster.countEvent("relayed frame");
+    } else if (frame.kind() == Frame.Kind.BLOCK_MISSING
+        || frame.kind() == Frame.Kind.BLOCKS_REFUSED) {
+      cluster.countEvent(frame.kind().name());
     } else if (frame.kind() == Frame.Kind.PART && frame.senderIncarnation() != incarnation) {
       cluster.countEvent("unbundled part");
     }

@@ -38,6 +38,10 @@ class SimulatorTest {
             "stale frame",
             "relayed frame",
             "discarded checkpoint",
+            "recovery from peers",
+            "discarded peer checkpoint",
+            "BLOCKS_REFUSED",
+            "BLOCK_MISSING",
             "snapshot restore",
             "checked pause");
   }

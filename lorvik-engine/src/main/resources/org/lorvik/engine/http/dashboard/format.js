@@ -40,6 +40,11 @@ export function describeEvent(event) {
         "checkpoint",
         `Checkpoint of superstep ${event.superstep}, ${formatBytes(event.bytes)}`,
       ];
+    case "peer_checkpoint_committed":
+      return [
+        "checkpoint",
+        `Peer checkpoint of superstep ${event.superstep}, ${formatBytes(event.bytes)}`,
+      ];
     case "worker_lost":
       return [
         "lost",
@@ -48,7 +53,7 @@ export function describeEvent(event) {
     case "recovery_started":
       return [
         "recomputing",
-        `Epoch ${event.epoch}: recomputing ${describeAssignments(event)}, supersteps ${(event.checkpoint_superstep ?? -1) + 1} to ${event.target_superstep}`,
+        `Epoch ${event.epoch}: recomputing ${describeAssignments(event)}, supersteps ${(event.peer_checkpoint_superstep ?? event.checkpoint_superstep ?? -1) + 1} to ${event.target_superstep}`,
       ];
     case "recovery_completed":
       return [

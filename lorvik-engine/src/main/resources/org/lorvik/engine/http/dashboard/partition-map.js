@@ -126,7 +126,7 @@ function drawBox(chart, box, x, y, layout, recovery) {
 }
 
 function computeRedoFraction(recovery, superstep) {
-  const checkpoint = recovery.checkpoint_superstep ?? -1;
+  const checkpoint = recovery.peer_checkpoint_superstep ?? recovery.checkpoint_superstep ?? -1;
   return Math.max(
     0,
     Math.min(1, (superstep - checkpoint) / Math.max(1, recovery.target_superstep - checkpoint)),

@@ -12,7 +12,11 @@ const HEIGHT = 150;
 const LEFT = 58;
 const TOP = 14;
 const BOTTOM = HEIGHT - 20;
-const MARKER_COLORS = { checkpoint_committed: "checkpoint", worker_lost: "lost" };
+const MARKER_COLORS = {
+  checkpoint_committed: "checkpoint",
+  peer_checkpoint_committed: "checkpoint",
+  worker_lost: "lost",
+};
 
 export function drawTimeline(chart, history, nowMs) {
   const { supersteps, startMs } = history;

@@ -1,0 +1,179 @@
+package org.lorvik.engine.checkpoint;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.PeerCopy;
+import org.lorvik.engine.proto.PeerSlice;
+
+/**
+ * Collects the blocks of some slices of one {@link PeerCopy}. For a block that is unavailable, it
+ * requests the rest of that stripe.
+ */
+public final class PeerCopyReader implements AutoCloseable {
+  private final PeerCopy copy;
+  private final StripeLayout layout;
+  private final BitSet neededSlices = new BitSet();
+  private final BitSet requestedBlocks = new BitSet();
+  private final Queue<StripeLayout.Block> unsentRequests = new ArrayDeque<>();
+  // By the index of a block that is requested and not answered.
+  private final Map<Integer, StripeLayout.Stripe> awaitedStripes = new HashMap<>();
+  private final Map<Integer, NativeBuffer> contents = new HashMap<>();
+
+  /** Creates a reader of the slices that have one of {@code partitions}. */
+  public PeerCopyReader(PeerCopy copy, BitSet partitions) {
+    this.copy = copy;
+    this.layout = new StripeLayout(copy);
+    for (int index = 0; index < copy.getSlicesCount(); index++) {
+      neededSlices.set(index, hasPartition(copy.getSlices(index), partitions));
+    }
+    for (StripeLayout.Stripe stripe : layout.getStripes()) {
+      for (StripeLayout.Block block : stripe.data()) {
+        if (neededSlices.get(block.sliceIndex())) {
+          requestBlocks(List.of(block), stripe);
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@code slice} has one of {@code partitions}. */
+  public static boolean hasPartition(PeerSlice slice, BitSet partitions) {
+    for (int index = 0; index < slice.getPartitionsCount(); index++) {
+      if (partitions.get(slice.getPartitions(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Removes the next block to request. Each needs a call of {@link #addAnswer}. */
+  public StripeLayout.@Nullable Block pollRequest() {
+    return unsentRequests.poll();
+  }
+
+  public PeerCopy getCopy() {
+    return copy;
+  }
+
+  /** Takes a block's {@code content}, which is null if it is unavailable. Ignores a repetition. */
+  public void addAnswer(int blockIndex, @Nullable NativeBuffer content) {
+    StripeLayout.Stripe stripe = awaitedStripes.remove(blockIndex);
+    if (content == null) {
+      if (stripe != null) {
+        requestBlocks(stripe.data(), stripe);
+        requestBlocks(stripe.parity(), stripe);
+      }
+    } else if (stripe == null) {
+      content.close();
+    } else {
+      contents.put(blockIndex, content);
+    }
+  }
+
+  public boolean hasAllAnswers() {
+    return awaitedStripes.isEmpty();
+  }
+
+  /** Verifies the slices, and passes each of their partitions' states to {@code consumer}. */
+  public void readStates(BufferPool pool, BiConsumer<Integer, NativeBuffer> consumer)
+      throws IOException {
+    for (int index : neededSlices.stream().toArray()) {
+      PeerSlice slice = copy.getSlices(index);
+      try (NativeBuffer bytes = pool.acquireBuffer(slice.getSize())) {
+        assembleSlice(index, bytes.getSegment(), pool);
+        if (NativeMemory.computeChecksum(bytes.getSegment()) != slice.getChecksum()) {
+          throw createException(index, "has a wrong checksum");
+        }
+        long offset = 0;
+        for (int partition : slice.getPartitionsList()) {
+          long size = NativeMemory.getLongAtOffset(bytes.getAddress(), offset);
+          consumer.accept(partition, bytes.createSlice(offset + Long.BYTES, size));
+          offset += Long.BYTES + size;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    contents.values().forEach(NativeBuffer::close);
+  }
+
+  private void requestBlocks(List<StripeLayout.Block> blocks, StripeLayout.Stripe stripe) {
+    for (StripeLayout.Block block : blocks) {
+      if (!requestedBlocks.get(block.index())) {
+        requestedBlocks.set(block.index());
+        awaitedStripes.put(block.index(), stripe);
+        unsentRequests.add(block);
+      }
+    }
+  }
+
+  private void assembleSlice(int sliceIndex, MemorySegment slice, BufferPool pool)
+      throws IOException {
+    for (StripeLayout.Stripe stripe : layout.getStripes()) {
+      for (int position = 0; position < stripe.data().size(); position++) {
+        StripeLayout.Block block = stripe.data().get(position);
+        if (block.sliceIndex() == sliceIndex) {
+          readBlock(stripe, position, slice.asSlice(block.offset(), block.size()), pool);
+        }
+      }
+    }
+  }
+
+  private void readBlock(
+      StripeLayout.Stripe stripe, int position, MemorySegment target, BufferPool pool)
+      throws IOException {
+    @Nullable NativeBuffer[] data = findContents(stripe.data());
+    NativeBuffer content = data[position];
+    if (content != null) {
+      target.copyFrom(content.getSegment());
+      return;
+    }
+    @Nullable NativeBuffer[] parity = findContents(stripe.parity());
+    int lostCount = countMissing(data) + countMissing(parity);
+    if (lostCount > parity.length) {
+      throw createException(
+          stripe.data().get(position).sliceIndex(),
+          "lacks %d blocks of a stripe with %d parity blocks".formatted(lostCount, parity.length));
+    }
+    ParityCodec.rebuildBlock(data, parity, position, target, pool);
+  }
+
+  private @Nullable NativeBuffer[] findContents(List<StripeLayout.Block> blocks) {
+    @Nullable NativeBuffer[] found = new NativeBuffer[blocks.size()];
+    for (int index = 0; index < found.length; index++) {
+      NativeBuffer content = contents.get(blocks.get(index).index());
+      if (content != null && content.getSize() == blocks.get(index).size()) {
+        found[index] = content;
+      }
+    }
+    return found;
+  }
+
+  private static int countMissing(@Nullable NativeBuffer[] blocks) {
+    int count = 0;
+    for (NativeBuffer block : blocks) {
+      count += block == null ? 1 : 0;
+    }
+    return count;
+  }
+
+  private IOException createException(int sliceIndex, String problem) {
+    return new IOException(
+        "the peer copy of partition "
+            + copy.getSlices(sliceIndex).getPartitions(0)
+            + " "
+            + problem);
+  }
+}

@@ -1,0 +1,152 @@
+package org.lorvik.engine.checkpoint;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.PeerCopy;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * The packed states of one worker's partitions, which go to their adopters while later supersteps
+ * run. A slice has, for each of its partitions, the state's size (int64) and then the state.
+ */
+public final class PeerSnapshot implements AutoCloseable {
+  // The size of the exchange's frames, so that holders receive blocks into recycled buffers.
+  private static final int MAX_BLOCK_BYTES = 256 << 10;
+  // More stripes bring the parity closer to its minimum, but need more frames.
+  private static final int MIN_BLOCKS_PER_SLICE = 2;
+
+  /** Sends blocks to their holders. */
+  public interface BlockSink {
+    /** Takes {@code content}, which is one of the {@code blockCount} blocks for {@code holder}. */
+    void sendBlock(long holder, int blockIndex, int blockCount, NativeBuffer content);
+  }
+
+  private final BufferPool pool;
+  private final NavigableMap<Integer, NativeBuffer> states = new ConcurrentSkipListMap<>();
+  private final List<NativeBuffer> slices = new ArrayList<>();
+
+  public PeerSnapshot(BufferPool pool) {
+    this.pool = pool;
+  }
+
+  /** Takes {@code state}. Thread-safe. */
+  public void addState(int partition, NativeBuffer state) {
+    states.put(partition, state);
+  }
+
+  /**
+   * Sends each state to its adopter, with parity, and returns the description of that copy.
+   *
+   * @param adopterRuns the partitions of each adopter
+   * @param candidates the workers that may hold parity, the preferred ones first
+   */
+  public PeerCopy sendBlocks(
+      List<ShardAssignment> adopterRuns, List<Long> candidates, BlockSink sink) {
+    PeerCopy copy = buildSlices(groupPartitions(adopterRuns, candidates));
+    StripeLayout layout = new StripeLayout(copy);
+    BiConsumer<StripeLayout.Block, NativeBuffer> sendBlock =
+        (block, content) ->
+            sink.sendBlock(
+                copy.getSlices(block.sliceIndex()).getHolder(),
+                block.index(),
+                layout.getBlockCount(block.sliceIndex()),
+                content.createSlice(0, content.getSize()));
+    layout.getStripes().forEach(stripe -> sendStripe(stripe, sendBlock));
+    return copy;
+  }
+
+  @Override
+  public void close() {
+    states.values().forEach(NativeBuffer::close);
+    slices.forEach(NativeBuffer::close);
+  }
+
+  private Map<Long, List<Integer>> groupPartitions(
+      List<ShardAssignment> adopterRuns, List<Long> candidates) {
+    Map<Long, List<Integer>> partitionsByHolder = new LinkedHashMap<>();
+    for (ShardAssignment run : adopterRuns) {
+      PartitionRange range = PartitionRange.of(run);
+      for (int partition : states.subMap(range.first(), range.end()).keySet()) {
+        partitionsByHolder
+            .computeIfAbsent(run.getIncarnation(), _ -> new ArrayList<>())
+            .add(partition);
+      }
+    }
+    int maxHolderCount = partitionsByHolder.size() + ParityCodec.MAX_PARITY_COUNT;
+    for (long candidate : candidates) {
+      if (partitionsByHolder.size() < maxHolderCount) {
+        partitionsByHolder.putIfAbsent(candidate, List.of());
+      }
+    }
+    return partitionsByHolder;
+  }
+
+  private PeerCopy buildSlices(Map<Long, List<Integer>> partitionsByHolder) {
+    PeerCopy.Builder copy = PeerCopy.newBuilder().setId(states.firstKey());
+    partitionsByHolder.forEach(
+        (holder, partitions) -> {
+          NativeBuffer slice = concatenateStates(partitions);
+          slices.add(slice);
+          copy.addSlicesBuilder()
+              .setHolder(holder)
+              .addAllPartitions(partitions)
+              .setSize(slice.getSize())
+              .setChecksum(NativeMemory.computeChecksum(slice.getSegment()));
+        });
+    long maxSliceBytes = slices.stream().mapToLong(NativeBuffer::getSize).max().orElseThrow();
+    long blockBytes = Math.min(MAX_BLOCK_BYTES, Math.ceilDiv(maxSliceBytes, MIN_BLOCKS_PER_SLICE));
+    return copy.setBlockBytes((int) blockBytes).build();
+  }
+
+  private NativeBuffer concatenateStates(List<Integer> partitions) {
+    NativeBuffer slice =
+        pool.acquireBuffer(
+            partitions.stream()
+                .mapToLong(
+                    partition ->
+                        Long.BYTES + Objects.requireNonNull(states.get(partition)).getSize())
+                .sum());
+    long address = slice.getAddress();
+    for (int partition : partitions) {
+      try (NativeBuffer state = Objects.requireNonNull(states.remove(partition))) {
+        NativeMemory.setLong(address, 0, state.getSize());
+        NativeMemory.copyBytes(state.getAddress(), address + Long.BYTES, state.getSize());
+        address += Long.BYTES + state.getSize();
+      }
+    }
+    return slice;
+  }
+
+  private void sendStripe(
+      StripeLayout.Stripe stripe, BiConsumer<StripeLayout.Block, NativeBuffer> sendBlock) {
+    NativeBuffer[] data =
+        stripe.data().stream()
+            .map(block -> slices.get(block.sliceIndex()).createSlice(block.offset(), block.size()))
+            .toArray(NativeBuffer[]::new);
+    try {
+      for (int row = 0; row < stripe.parity().size(); row++) {
+        StripeLayout.Block block = stripe.parity().get(row);
+        try (NativeBuffer parity = pool.acquireBuffer(block.size())) {
+          ParityCodec.encodeParity(data, row, parity);
+          sendBlock.accept(block, parity);
+        }
+      }
+      for (int index = 0; index < data.length; index++) {
+        sendBlock.accept(stripe.data().get(index), data[index]);
+      }
+    } finally {
+      Stream.of(data).forEach(NativeBuffer::close);
+    }
+  }
+}

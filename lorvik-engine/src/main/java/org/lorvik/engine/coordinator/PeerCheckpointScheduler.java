@@ -1,0 +1,108 @@
+package org.lorvik.engine.coordinator;
+
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.EndPeerCheckpoint;
+import org.lorvik.engine.proto.PeerCheckpoint;
+import org.lorvik.engine.proto.PeerCopy;
+
+/**
+ * Starts and commits the peer checkpoints of one epoch. No barrier waits for one. See
+ * journal/peer-checkpoints.md.
+ */
+final class PeerCheckpointScheduler {
+  // The cost before the first measurement, relative to that of a storage checkpoint.
+  private static final double INITIAL_COST_FACTOR = 0.25;
+
+  private final ActiveJob job;
+  private final EpochOwners owners;
+  private final int interval;
+  private PeerCheckpoint.@Nullable Builder pending;
+  private long pendingStartMillis;
+  private int lastStartedSuperstep;
+  private boolean needsRenewal;
+  private boolean hasFailed;
+
+  PeerCheckpointScheduler(ActiveJob job, EpochOwners owners) {
+    this.job = job;
+    this.owners = owners;
+    this.interval =
+        owners.getIncarnations().size() > 1 ? job.getRun().getPeerCheckpointInterval() : 0;
+    this.lastStartedSuperstep = job.replicated.getRestoreSuperstep();
+    this.needsRenewal = job.data.hasPeerCheckpoint() && job.data.getRecoveringShardsCount() > 0;
+    job.peerTrigger.initializeCost(INITIAL_COST_FACTOR * job.storageTrigger.getCostMillis());
+    job.peerTrigger.cancelMeasurement();
+  }
+
+  /** Returns whether peer checkpoints bound the redo, so that storage checkpoints need not. */
+  boolean boundsRedo() {
+    return !hasFailed && (interval > 0 || (interval < 0 && isCheaperThanStorage()));
+  }
+
+  boolean isPending() {
+    return pending != null;
+  }
+
+  /**
+   * Called while every shard waits after {@code superstep}.
+   *
+   * @param isUploading whether a storage checkpoint is being written
+   */
+  void startIfDue(int superstep, boolean isUploading) {
+    if (pending == null && superstep > lastStartedSuperstep && isDue(superstep)) {
+      pending = PeerCheckpoint.newBuilder().setSuperstep(superstep).setEpoch(owners.getEpoch());
+      pendingStartMillis = job.context.getNowMillis();
+      lastStartedSuperstep = superstep;
+      needsRenewal = false;
+      job.redo.markCheckpoint();
+      job.peerTrigger.startMeasurement();
+      owners.broadcastMessage(job.createMessage().setTakePeerCheckpoint(superstep));
+    }
+    if (isUploading) {
+      job.peerTrigger.cancelMeasurement();
+    }
+  }
+
+  void addCopy(PeerCopy copy) {
+    if (pending == null
+        || pending.addCopies(copy).getCopiesCount() < owners.getIncarnations().size()) {
+      return;
+    }
+    PeerCheckpoint checkpoint = pending.build();
+    job.peerTrigger.setUploadMillis((double) (job.context.getNowMillis() - pendingStartMillis));
+    hasFailed = checkpoint.getCopiesList().contains(PeerCopy.getDefaultInstance());
+    if (hasFailed) {
+      endCheckpoint();
+    } else {
+      job.proposeCommand(
+          Command.newBuilder().setCommitPeerCheckpoint(checkpoint), this::endCheckpoint);
+    }
+  }
+
+  private boolean isDue(int superstep) {
+    if (interval == 0 || needsRenewal) {
+      return interval != 0;
+    }
+    if (interval > 0) {
+      return superstep / interval > Math.max(0, lastStartedSuperstep) / interval;
+    }
+    int lastSuperstep = Math.max(lastStartedSuperstep, job.replicated.getCheckpointSuperstep());
+    return isCheaperThanStorage()
+        && job.peerTrigger.isDue(job.redo.getWorkSince(lastSuperstep), job.data.getEventTotals());
+  }
+
+  private boolean isCheaperThanStorage() {
+    return job.peerTrigger.getCostMillis() < job.storageTrigger.getCostMillis();
+  }
+
+  private void endCheckpoint() {
+    pending = null;
+    owners.broadcastMessage(
+        job.createMessage()
+            .setEndPeerCheckpoint(
+                EndPeerCheckpoint.newBuilder()
+                    .setSuperstep(lastStartedSuperstep)
+                    .setCommittedSuperstep(
+                        job.data.hasPeerCheckpoint() ? job.replicated.getRestoreSuperstep() : -1)));
+  }
+}

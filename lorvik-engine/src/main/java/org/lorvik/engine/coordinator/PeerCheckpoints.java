@@ -1,0 +1,121 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lorvik.engine.checkpoint.PeerCopyReader;
+import org.lorvik.engine.checkpoint.StripeLayout;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.proto.CheckpointCommitted;
+import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.proto.PeerCheckpoint;
+import org.lorvik.engine.proto.PeerCopy;
+import org.lorvik.engine.proto.PeerSlice;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.StartEpoch;
+
+/** What a job's committed peer checkpoint means for its shards. */
+final class PeerCheckpoints {
+  private PeerCheckpoints() {}
+
+  /**
+   * Returns the shards whose log starts after the storage checkpoint, because they were restored
+   * from peers. They cannot serve a redo from storage.
+   */
+  static List<ShardAssignment> listShardsWithPartialLog(ReplicatedJob job) {
+    return listShardsRestoredAfter(job.getData(), job.getCheckpointSuperstep());
+  }
+
+  /** Returns whether the owners of {@code shards} hold enough blocks to restore the new ones. */
+  static boolean canRestoreShards(JobDataOrBuilder job, List<ShardAssignment> shards) {
+    Set<Long> owners = new HashSet<>();
+    List<ShardAssignment> newShards = new ArrayList<>();
+    for (ShardAssignment shard : shards) {
+      owners.add(shard.getIncarnation());
+      if (shard.getId() >= job.getNextShardId()) {
+        newShards.add(shard);
+      }
+    }
+    BitSet partitions = collectPartitions(newShards);
+    for (PeerCopy copy : selectCopies(job.getPeerCheckpoint(), partitions)) {
+      List<PeerSlice> lostSlices = new ArrayList<>(copy.getSlicesList());
+      lostSlices.removeIf(slice -> owners.contains(slice.getHolder()));
+      if (lostSlices.size() > StripeLayout.getParityCount(copy)
+          && hasPartition(lostSlices, partitions)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Makes {@code start} restore from storage, which rolls the shards with a partial log back. */
+  static void discardCheckpoint(ReplicatedJob job, StartEpoch.Builder start) {
+    List<ShardAssignment> obsoleteShards = listShardsWithPartialLog(job);
+    int nextId = job.getData().getNextShardId();
+    for (ShardAssignment shard : start.getShardsList()) {
+      nextId = Math.max(nextId, shard.getId() + 1);
+    }
+    start.setDiscardsPeerCheckpoint(true);
+    for (int index = 0; index < start.getShardsCount(); index++) {
+      if (obsoleteShards.contains(start.getShards(index))) {
+        start.setIsRecovery(true).getShardsBuilder(index).setId(nextId++);
+      }
+    }
+  }
+
+  /** Returns the peer checkpoint with only the copies that a shard may have yet to restore. */
+  static PeerCheckpoint describeForWorkers(ReplicatedJob job) {
+    PeerCheckpoint checkpoint = job.getData().getPeerCheckpoint();
+    // A move keeps most states in memory, and reads only the others from storage.
+    boolean usesStorage =
+        checkpoint.getSuperstep() == job.getCheckpointSuperstep()
+            && job.getData().getRecoveringShardsCount() == 0;
+    List<ShardAssignment> shards =
+        usesStorage
+            ? List.of()
+            : listShardsRestoredAfter(job.getData(), checkpoint.getSuperstep() - 1);
+    return checkpoint.toBuilder()
+        .clearCopies()
+        .addAllCopies(selectCopies(checkpoint, collectPartitions(shards)))
+        .build();
+  }
+
+  /** Returns the event of {@code checkpoint}, whose size excludes the parity. */
+  static CheckpointCommitted createEvent(PeerCheckpoint checkpoint) {
+    return CheckpointCommitted.newBuilder()
+        .setSuperstep(checkpoint.getSuperstep())
+        .setBytes(
+            checkpoint.getCopiesList().stream()
+                .flatMap(copy -> copy.getSlicesList().stream())
+                .mapToLong(PeerSlice::getSize)
+                .sum())
+        .build();
+  }
+
+  private static List<ShardAssignment> listShardsRestoredAfter(
+      JobDataOrBuilder job, int superstep) {
+    return job.getShardsList().stream()
+        .filter(shard -> job.getRestoredSuperstepsOrDefault(shard.getId(), -1) > superstep)
+        .toList();
+  }
+
+  private static List<PeerCopy> selectCopies(PeerCheckpoint checkpoint, BitSet partitions) {
+    return checkpoint.getCopiesList().stream()
+        .filter(copy -> hasPartition(copy.getSlicesList(), partitions))
+        .toList();
+  }
+
+  private static boolean hasPartition(List<PeerSlice> slices, BitSet partitions) {
+    return slices.stream().anyMatch(slice -> PeerCopyReader.hasPartition(slice, partitions));
+  }
+
+  private static BitSet collectPartitions(List<ShardAssignment> shards) {
+    BitSet partitions = new BitSet();
+    for (ShardAssignment shard : shards) {
+      partitions.set(shard.getFirstPartition(), PartitionRange.of(shard).end());
+    }
+    return partitions;
+  }
+}

@@ -1,0 +1,108 @@
+package org.lorvik.engine.worker;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stores and serves the blocks of other workers' states in one epoch. */
+final class PeerCopyHolder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopyHolder.class);
+
+  /** The blocks that one owner has sent for its latest checkpoint. */
+  private static final class Transfer {
+    final int superstep;
+    final BitSet receivedBlocks = new BitSet();
+    int endedWriteCount;
+    @Nullable Throwable failure;
+
+    Transfer(int superstep) {
+      this.superstep = superstep;
+    }
+  }
+
+  private final WorkerJob job;
+  private final PeerFrames frames;
+  private final Map<Long, Transfer> transfersByOwner = new HashMap<>();
+
+  PeerCopyHolder(WorkerJob job, PeerFrames frames) {
+    this.job = job;
+    this.frames = frames;
+  }
+
+  /** Drops the checkpoints up to {@code lastSuperstep}, except the committed one. */
+  void releaseCheckpoints(int lastSuperstep, int committedSuperstep) {
+    job.channel.submitWork(
+        Scheduler.Lane.LOG,
+        () -> {
+          job.peerBlocks.removeCheckpoints(
+              superstep -> superstep <= lastSuperstep && superstep != committedSuperstep);
+          return true;
+        },
+        _ -> {},
+        WorkerJob::rethrowFailure);
+  }
+
+  void storeBlock(Frame frame) {
+    BlockKey key = PeerFrames.getKey(frame);
+    Transfer transfer =
+        transfersByOwner.compute(
+            frame.senderIncarnation(),
+            (_, last) ->
+                last == null || last.superstep < key.superstep()
+                    ? new Transfer(key.superstep())
+                    : last);
+    if (transfer.superstep != key.superstep() || transfer.receivedBlocks.get(key.blockIndex())) {
+      frame.payload().close();
+      return;
+    }
+    transfer.receivedBlocks.set(key.blockIndex());
+    job.channel.submitWork(
+        Scheduler.Lane.LOG,
+        () -> {
+          try (NativeBuffer content = frame.payload()) {
+            job.peerBlocks.writeBlock(key, content.getSegment());
+          }
+          return true;
+        },
+        _ -> endWrite(transfer, frame),
+        throwable -> {
+          transfer.failure = throwable;
+          endWrite(transfer, frame);
+        });
+  }
+
+  void serveBlock(Frame request) {
+    request.payload().close();
+    BlockKey key = PeerFrames.getKey(request);
+    long reader = request.senderIncarnation();
+    job.channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> job.peerBlocks.readBlock(key, job.resources.pool()),
+        content -> frames.sendFrame(reader, Frame.Kind.BLOCK_CONTENT, key, 0, content),
+        throwable -> {
+          LOGGER.warn(
+              "{} cannot read a peer copy: {}", job.channel.logPrefix, throwable.getMessage());
+          frames.sendHeader(reader, Frame.Kind.BLOCK_MISSING, key);
+        });
+  }
+
+  private void endWrite(Transfer transfer, Frame frame) {
+    if (++transfer.endedWriteCount == frame.shardCount()) {
+      Throwable failure = transfer.failure;
+      if (failure != null) {
+        LOGGER.warn("{} cannot store a peer copy: {}", job.channel.logPrefix, failure.getMessage());
+      }
+      frames.sendHeader(
+          frame.senderIncarnation(),
+          failure == null ? Frame.Kind.BLOCKS_STORED : Frame.Kind.BLOCKS_REFUSED,
+          PeerFrames.getKey(frame));
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.lorvik.engine.worker;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
+import org.lorvik.engine.checkpoint.PeerSnapshot;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.placement.AdopterMap;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.PeerCopy;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends this worker's state to its holders in one epoch, and reports once all have answered. */
+final class PeerCopySender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopySender.class);
+
+  private final WorkerJob job;
+  private final Configure configuration;
+  private final EpochPeers peers;
+  private final EpochSteps steps;
+  private final Map<Long, Frame.Kind> answersByHolder = new HashMap<>();
+  private int superstep = -1;
+  private @Nullable PeerCopy unreportedCopy;
+
+  PeerCopySender(WorkerJob job, Configure configuration, EpochPeers peers, EpochSteps steps) {
+    this.job = job;
+    this.configuration = configuration;
+    this.peers = peers;
+    this.steps = steps;
+  }
+
+  /** Starts a step. Every shard must have completed {@code newSuperstep}. */
+  void takeCheckpoint(int newSuperstep) {
+    superstep = newSuperstep;
+    answersByHolder.clear();
+    steps.runStep(
+        () -> job.shards.getSupersteps().takePeerSnapshot(newSuperstep, job.resources.pool()),
+        snapshot ->
+            job.channel.submitWork(
+                Scheduler.Lane.CONCURRENT,
+                () -> sendSnapshot(snapshot, newSuperstep),
+                this::awaitAnswers,
+                throwable -> {
+                  LOGGER.warn(
+                      "{} skips a peer checkpoint: {}",
+                      job.channel.logPrefix,
+                      Failures.classifyFailure(throwable).getMessage());
+                  awaitAnswers(PeerCopy.getDefaultInstance());
+                }));
+  }
+
+  void receiveAnswer(Frame frame) {
+    frame.payload().close();
+    if (frame.round() == superstep) {
+      answersByHolder.put(frame.senderIncarnation(), frame.kind());
+      reportIfAnswered();
+    }
+  }
+
+  private PeerCopy sendSnapshot(PeerSnapshot snapshot, int snapshotSuperstep) {
+    PeerFrames frames = new PeerFrames(peers);
+    int copyId = peers.getOwnShards().getFirst().getFirstPartition();
+    List<WorkerInfo> owners = configuration.getOwnersList();
+    List<Long> incarnations = owners.stream().map(WorkerInfo::getIncarnation).toList();
+    try (snapshot) {
+      return snapshot.sendBlocks(
+          AdopterMap.listRuns(configuration.getAdopters()),
+          AdopterMap.selectCandidates(owners, incarnations.indexOf(job.channel.incarnation))
+              .stream()
+              .map(incarnations::get)
+              .toList(),
+          (holder, blockIndex, blockCount, content) ->
+              frames.sendFrame(
+                  holder,
+                  Frame.Kind.STORE_BLOCK,
+                  new BlockKey(snapshotSuperstep, copyId, blockIndex),
+                  blockCount,
+                  content));
+    }
+  }
+
+  private void awaitAnswers(PeerCopy copy) {
+    unreportedCopy = copy;
+    reportIfAnswered();
+  }
+
+  private void reportIfAnswered() {
+    PeerCopy copy = unreportedCopy;
+    if (copy != null && answersByHolder.size() >= copy.getSlicesCount()) {
+      unreportedCopy = null;
+      boolean isRefused = answersByHolder.containsValue(Frame.Kind.BLOCKS_REFUSED);
+      steps.sendMessage(
+          WorkerMessage.newBuilder()
+              .setPeerCopyWritten(isRefused ? PeerCopy.getDefaultInstance() : copy));
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package org.lorvik.engine.worker;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
+import org.lorvik.engine.checkpoint.PeerCopyReader;
+import org.lorvik.engine.checkpoint.PeerStates;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.PeerCheckpoint;
+import org.lorvik.engine.proto.PeerCopy;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.Scheduler;
+
+/**
+ * Fetches the states of one epoch's new shards from the peer checkpoint. Their holder is usually
+ * this worker itself.
+ */
+final class PeerRestore {
+  private final WorkerJob job;
+  private final EpochPeers peers;
+  private final EpochSteps steps;
+  private final PeerCheckpoint checkpoint;
+  private final Map<Integer, PeerCopyReader> readersByCopyId = new HashMap<>();
+  private @Nullable PeerStates states;
+  private boolean isStarted;
+  private boolean isReady;
+
+  PeerRestore(WorkerJob job, EpochPeers peers, EpochSteps steps, PeerCheckpoint checkpoint) {
+    this.job = job;
+    this.peers = peers;
+    this.steps = steps;
+    this.checkpoint = checkpoint;
+  }
+
+  /** Starts the fetch in the first call. Returns whether {@link #getStates} has its result. */
+  boolean fetchStates() {
+    if (isStarted) {
+      return isReady;
+    }
+    isStarted = true;
+    BitSet partitions = new BitSet();
+    for (ShardAssignment shard : peers.getOwnShards()) {
+      if (!job.shards.isLoaded(shard.getId())) {
+        partitions.set(shard.getFirstPartition(), PartitionRange.of(shard).end());
+      }
+    }
+    isReady = partitions.isEmpty() || checkpoint.getCopiesCount() == 0;
+    if (!isReady) {
+      for (PeerCopy copy : checkpoint.getCopiesList()) {
+        readersByCopyId.put(copy.getId(), new PeerCopyReader(copy, partitions));
+      }
+      readersByCopyId.values().forEach(this::sendRequests);
+      decodeIfAnswered();
+    }
+    return isReady;
+  }
+
+  /** Returns null if this worker restores nothing from peers. */
+  @Nullable PeerStates getStates() {
+    return states;
+  }
+
+  void receiveAnswer(Frame frame) {
+    BlockKey key = PeerFrames.getKey(frame);
+    PeerCopyReader reader = readersByCopyId.get(key.copyId());
+    boolean isMissing = frame.kind() == Frame.Kind.BLOCK_MISSING;
+    if (reader == null || isMissing) {
+      frame.payload().close();
+    }
+    if (reader != null) {
+      reader.addAnswer(key.blockIndex(), isMissing ? null : frame.payload());
+      sendRequests(reader);
+      decodeIfAnswered();
+    }
+  }
+
+  /** Called when the epoch has ended. One of its steps may still use the states. */
+  void freeBuffers() {
+    readersByCopyId.values().forEach(PeerCopyReader::close);
+    readersByCopyId.clear();
+    if (states != null) {
+      job.runCleanup(states::close);
+      states = null;
+    }
+  }
+
+  private void sendRequests(PeerCopyReader reader) {
+    PeerCopy copy = reader.getCopy();
+    for (var block = reader.pollRequest(); block != null; block = reader.pollRequest()) {
+      long holder = copy.getSlices(block.sliceIndex()).getHolder();
+      if (peers.isOwner(holder)) {
+        BlockKey key = new BlockKey(checkpoint.getSuperstep(), copy.getId(), block.index());
+        new PeerFrames(peers).sendHeader(holder, Frame.Kind.READ_BLOCK, key);
+      } else {
+        reader.addAnswer(block.index(), null);
+      }
+    }
+  }
+
+  private void decodeIfAnswered() {
+    List<PeerCopyReader> readers = List.copyOf(readersByCopyId.values());
+    if (readers.stream().allMatch(PeerCopyReader::hasAllAnswers)) {
+      readersByCopyId.clear();
+      job.channel.submitWork(
+          Scheduler.Lane.CONCURRENT,
+          () -> new PeerStates(checkpoint.getSuperstep(), readers, job.resources.pool()),
+          this::acceptStates,
+          this::reportFailure);
+    }
+  }
+
+  private void acceptStates(PeerStates decoded) {
+    states = decoded;
+    isReady = true;
+    if (steps.isClosed()) {
+      freeBuffers();
+    }
+    job.advanceEpoch();
+  }
+
+  private void reportFailure(Throwable throwable) {
+    Failure.Builder failure =
+        Failures.classifyFailure(throwable).toBuilder().setKind(Failure.Kind.LOST_PEER_CHECKPOINT);
+    steps.sendMessage(WorkerMessage.newBuilder().setFailure(failure));
+  }
+}

@@ -1,0 +1,94 @@
+package org.lorvik.engine.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.proto.Adopters;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerInfo;
+
+class AdopterMapTest {
+  private static final int OWNER_COUNT = 9;
+  private static final int SHARD_LENGTH = 80;
+
+  private final List<ShardAssignment> firstShards =
+      IntStream.range(0, OWNER_COUNT).mapToObj(index -> createShard(index, index)).toList();
+  private final Adopters firstMap =
+      AdopterMap.updateMap(Adopters.getDefaultInstance(), firstShards, Map.of());
+
+  @Test
+  void spreadsEachShardEvenlyOverTheOtherOwners() {
+    checkEvenRuns(firstMap, firstShards);
+    assertThat(AdopterMap.updateMap(firstMap, firstShards, Map.of())).isEqualTo(firstMap);
+  }
+
+  @Test
+  void lossChangesOnlyTheLostWorkersRunsAndItsReplacementRestoresTheBalance() {
+    List<ShardAssignment> shards =
+        new ArrayList<>(AdopterMap.listRuns(firstMap).subList(0, OWNER_COUNT - 1));
+    shards.addAll(firstShards.subList(1, OWNER_COUNT));
+    Adopters mapAfterLoss = AdopterMap.updateMap(firstMap, shards, Map.of());
+
+    long[] before = expandRuns(AdopterMap.listRuns(firstMap));
+    long[] after = expandRuns(AdopterMap.listRuns(mapAfterLoss));
+    long[] owners = expandRuns(shards);
+    for (int partition = 0; partition < after.length; partition++) {
+      assertThat(after[partition]).isNotIn(0L, owners[partition]);
+      if (partition >= SHARD_LENGTH && before[partition] != 0) {
+        assertThat(after[partition]).isEqualTo(before[partition]);
+      }
+    }
+    List<ShardAssignment> replaced = new ArrayList<>(firstShards);
+    replaced.set(0, createShard(0, OWNER_COUNT));
+    checkEvenRuns(AdopterMap.updateMap(mapAfterLoss, replaced, Map.of()), replaced);
+  }
+
+  @Test
+  void avoidsTheOwnersHost() {
+    Map<Long, WorkerInfo> workers = new HashMap<>();
+    for (long worker = 0; worker < OWNER_COUNT; worker++) {
+      workers.put(worker, WorkerInfo.newBuilder().setHost("host-" + worker / 3).build());
+    }
+
+    long[] adopters =
+        expandRuns(AdopterMap.listRuns(AdopterMap.updateMap(firstMap, firstShards, workers)));
+
+    for (int partition = 0; partition < adopters.length; partition++) {
+      assertThat(adopters[partition] / 3).isNotEqualTo(partition / SHARD_LENGTH / 3);
+    }
+  }
+
+  private static void checkEvenRuns(Adopters map, List<ShardAssignment> shards) {
+    long[] adopters = expandRuns(AdopterMap.listRuns(map));
+    for (ShardAssignment shard : shards) {
+      Map<Long, Integer> counts = new HashMap<>();
+      PartitionRange.of(shard)
+          .streamPartitions()
+          .forEach(partition -> counts.merge(adopters[partition], 1, Integer::sum));
+      assertThat(counts).doesNotContainKey(shard.getIncarnation());
+      assertThat(counts.values()).containsOnly(SHARD_LENGTH / (OWNER_COUNT - 1));
+    }
+  }
+
+  private static long[] expandRuns(List<ShardAssignment> runs) {
+    return runs.stream()
+        .flatMapToLong(
+            run -> LongStream.generate(run::getIncarnation).limit(run.getPartitionCount()))
+        .toArray();
+  }
+
+  private static ShardAssignment createShard(int index, long incarnation) {
+    return ShardAssignment.newBuilder()
+        .setFirstPartition(index * SHARD_LENGTH)
+        .setPartitionCount(SHARD_LENGTH)
+        .setIncarnation(incarnation)
+        .build();
+  }
+}

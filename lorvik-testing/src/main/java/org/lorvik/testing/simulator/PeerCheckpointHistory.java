@@ -1,0 +1,86 @@
+package org.lorvik.testing.simulator;
+
+import static org.lorvik.testing.simulator.Violation.checkThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.StartEpoch;
+
+/** Checks that one job discards a peer checkpoint only after losses beyond its parity. */
+final class PeerCheckpointHistory {
+  // An owner, and two holders of its state.
+  private static final int TOLERATED_LOSS_COUNT = 3;
+
+  private final Cluster cluster;
+  // The shards that were restored from peers since the last storage checkpoint.
+  private final Set<ShardAssignment> restoredShards = new HashSet<>();
+  private Set<Long> holders = Set.of();
+  private int superstep = -1;
+  private long epoch;
+
+  PeerCheckpointHistory(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void observeCommit(Command command, List<ShardAssignment> shards) {
+    if (command.hasCommitPeerCheckpoint()
+        && command.getCommitPeerCheckpoint().getEpoch() == epoch) {
+      cluster.countEvent("peer checkpoint");
+      superstep = command.getCommitPeerCheckpoint().getSuperstep();
+      holders = collectOwners(shards);
+    } else if (command.hasCommitCheckpoint() && command.getCommitCheckpoint().getEpoch() == epoch) {
+      restoredShards.clear();
+      if (superstep < command.getCommitCheckpoint().getManifest().getSuperstep()) {
+        superstep = -1;
+      }
+    }
+  }
+
+  /** Returns which of the previous {@code shards} the epoch may roll back. */
+  Set<ShardAssignment> observeEpoch(
+      StartEpoch start, List<ShardAssignment> shards, boolean mayRollBackAll) {
+    epoch = cluster.log.getLastEpoch();
+    Set<ShardAssignment> resettableShards = Set.of();
+    if (start.getDiscardsPeerCheckpoint() && !mayRollBackAll) {
+      checkLosses(collectOwners(start.getShardsList()));
+      resettableShards = Set.copyOf(restoredShards);
+    }
+    if (start.getDiscardsPeerCheckpoint() || start.getDiscardsCheckpoint()) {
+      superstep = -1;
+      restoredShards.clear();
+    } else if (superstep >= 0 && start.getIsRecovery()) {
+      cluster.countEvent("recovery from peers");
+      start.getShardsList().stream()
+          .filter(shard -> !shards.contains(shard))
+          .forEach(restoredShards::add);
+    }
+    return resettableShards;
+  }
+
+  private void checkLosses(Set<Long> owners) {
+    cluster.countEvent("discarded peer checkpoint");
+    long lossCount = holders.stream().filter(holder -> !owners.contains(holder)).count();
+    checkThat(
+        lossCount > Math.min(TOLERATED_LOSS_COUNT, holders.size() - 1)
+            // That strategy also restores the live owners, whose own states the parity omits.
+            || cluster.scenario.jobs().stream()
+                .anyMatch(job -> job.strategy() == RecoveryStrategy.GLOBAL_ROLLBACK)
+            || cluster.getEventCount(Fault.DAMAGE_LOG.name()) > 0,
+        Invariant.CONFINED_RECOVERY,
+        () ->
+            "a peer checkpoint was discarded after "
+                + lossCount
+                + " of "
+                + holders.size()
+                + " losses");
+  }
+
+  private static Set<Long> collectOwners(List<ShardAssignment> shards) {
+    return shards.stream().map(ShardAssignment::getIncarnation).collect(Collectors.toSet());
+  }
+}

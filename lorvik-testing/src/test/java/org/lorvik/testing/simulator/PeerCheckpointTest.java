@@ -1,0 +1,127 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Scripts the losses that a peer checkpoint must survive, and those that it cannot. */
+class PeerCheckpointTest {
+  private static final int WORKER_COUNT = 7;
+  private static final String CHECKPOINT = "peer checkpoint";
+  private static final String RECOVERY = "recovery from peers";
+  private static final String FALLBACK = "discarded peer checkpoint";
+  private static final String ROLLBACK = "rollback of a partial log";
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void threeLossesAtOnceNeedNoStorageCheckpoint(long seed) {
+    assertThat(runJob(seed, cluster -> killWorkers(cluster, 3)))
+        .containsKey(RECOVERY)
+        .doesNotContainKey(FALLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void twoMoreLossesDuringRecoveryRollNothingBack(long seed) {
+    assertThat(runJob(seed, cluster -> interruptRecovery(cluster, 2))).doesNotContainKey(FALLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void lossesBeyondTheParityStayConfined(long seed) {
+    assertThat(runJob(seed, cluster -> killWorkers(cluster, WORKER_COUNT - 1)))
+        .containsKey(FALLBACK)
+        .doesNotContainKey(ROLLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void lossesBeyondTheParityDuringRecoveryFallBackToStorage(long seed) {
+    assertThat(runJob(seed, cluster -> interruptRecovery(cluster, WORKER_COUNT - 2)))
+        .containsKey(FALLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void storageCheckpointFollowsRecoveryFromPeers(long seed) {
+    assertThat(runJob(seed, cluster -> killWorkers(cluster, 1)))
+        .containsKeys(RECOVERY, "full checkpoint");
+    assertThat(runJob(seed, _ -> {})).doesNotContainKey("full checkpoint");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void renewedCopiesSurviveThreeMoreLosses(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          killWorkers(cluster, 3);
+          runAfterEvent(
+              cluster,
+              RECOVERY,
+              () -> runAfterEvent(cluster, CHECKPOINT, () -> killWorkers(cluster, 3)));
+        };
+
+    assertThat(runJob(seed, faults)).doesNotContainKey(FALLBACK);
+  }
+
+  /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
+  private static Map<String, Integer> runJob(long seed, Consumer<Cluster> faults) {
+    Workload workload =
+        IntStream.rangeClosed(0, Workload.MEDIUM_GRAPH)
+            .mapToObj(index -> new Workload(Workload.Program.PAGERANK, index))
+            .max(
+                Comparator.comparingInt(
+                    each -> Simulation.getReferenceResult(each).partitionMemoryBytes().size()))
+            .orElseThrow();
+    Scenario.JobPlan job = Scenario.JobPlan.createDefault(workload, /* checkpointInterval= */ 100);
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(seed, false),
+            Scenario.createWithoutFaults(
+                WORKER_COUNT, 20 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
+            cluster -> {
+              cluster.peerCheckpointInterval = 2;
+              cluster.submitsInOrder = true;
+              runAfterEvent(cluster, CHECKPOINT, () -> faults.accept(cluster));
+            });
+    assertThat(result.eventCounts).containsKeys(CHECKPOINT, "COMPLETED");
+    return result.eventCounts;
+  }
+
+  private static void interruptRecovery(Cluster cluster, int lossCount) {
+    killWorkers(cluster, 1);
+    runAfterEvent(cluster, RECOVERY, () -> killWorkers(cluster, lossCount));
+  }
+
+  private static void killWorkers(Cluster cluster, int count) {
+    for (int index = 0; index < count; index++) {
+      cluster
+          .queue
+          .drawElement(cluster.workers.stream().filter(worker -> worker.process.isAlive()).toList())
+          .killProcess();
+    }
+  }
+
+  private static void runAfterEvent(Cluster cluster, String name, Runnable action) {
+    awaitCount(cluster, name, cluster.getEventCount(name) + 1, action);
+  }
+
+  private static void awaitCount(Cluster cluster, String name, int count, Runnable action) {
+    if (cluster.getEventCount(name) >= count) {
+      action.run();
+    } else {
+      cluster.queue.scheduleEvent(MILLISECOND, () -> awaitCount(cluster, name, count, action));
+    }
+  }
+}
