@@ -62,7 +62,11 @@ record GraphDirectory(Storage storage, String location) {
         storage.deleteRecursively(child.location());
       }
     }
-    storage.deleteRecursively(location);
+    // S3 does not list a directory that has only prepared uploads.
+    storage.deleteRecursively(location + "/" + LAYOUTS_NAME);
+    storage.deleteRecursively(getManifestLocation());
+    // A recursive deletion would discard another writer's uncommitted file.
+    storage.deleteEmptyDirectory(location);
   }
 
   private static void checkOwnFile(FileStatus file, boolean isOwn) {

@@ -17,6 +17,7 @@ import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.LorvikClient;
+import org.lorvik.storage.TemporaryNames;
 
 /** An operator's commands, on a cluster with TLS. */
 final class OperationsTest {
@@ -72,6 +73,14 @@ final class OperationsTest {
         .requireSuccess();
     runInProcess("graph", "delete", graph, "--no-cluster").requireSuccess();
     assertThat(graph).doesNotExist();
+  }
+
+  @Test
+  void graphDeletionKeepsUncommittedFileOfAnotherWriter() throws Exception {
+    Path graph = importGraph("graph");
+    Path file = Files.createFile(graph.resolve(TemporaryNames.createName()));
+    runInProcess("graph", "delete", graph, "--no-cluster").requireSuccess();
+    assertThat(listFiles(graph)).containsExactly(graph, file);
   }
 
   @Test
