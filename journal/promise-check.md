@@ -440,3 +440,49 @@ The minimum of each third:
 
 Durable storage kept returning to 8 files on A and 12 on B, of 0.2 MB, and no uncommitted or staged file remained. Resident memory still rose by up to
 13 MB between the last thirds, so an hour cannot exclude a leak of that rate.
+
+## The faults of release 0.1.0, repeated on real processes
+
+The promises are the five of `docs/faults.md`. The documents also promise that a stale process's writes are fenced or harmless, that an output has one owner,
+that an input is one version, that a repeated submission runs once, and that a paused job shows a reason and resumes. The campaign checks the five; it never reuses a
+location or changes an input. So each reported fault was repeated on clusters from `bin/lorvik`, on one loaded machine, with SeaweedFS and an HDFS of three DataNodes.
+The code was 417ea23 unless stated. Release 0.1.0 was the control. Three figures are for files, S3 and HDFS.
+
+| Drill | Wrong in 0.1.0 | Wrong now |
+|---|---|---|
+| Two clusters write one output | 4, 4, 1 of 4 | 0 of 12 each; exactly one job completed |
+| The leader is paused while it claims, awaits or publishes an output, and resumed in or after the location's next job | 2 of 12, 4 of 8, 3 of 8 | 0 of 37, 22, 22 that were paused before `_SUCCESS` |
+| Two workers are paused during output, and resumed nine jobs later | 2, 3, 2 of 3 | 0 of 6 each; but see below for S3 |
+| An output inside the input or a stored graph | Accepted | Refused on each backend |
+| Text, Parquet, gzip and zstd are overwritten or renamed over during the import, on each backend | 11 of 16 mixed both versions; 3 reported corruption | 0 of 16; each failed with the file's name |
+| Eight uploads of another program in and beside outputs | 2 aborted | 0 |
+| An adopter lacks memory (4 workers of 32M) | 6 of 6 recomputed all 64 partitions | 0 of 6; and 0 of 6 with a revocation, at e904679 |
+| A damaged checkpoint | Restart from the input | Restart from the previous checkpoint, with equal bytes |
+| Eight workers and 64 busy loops on 2 cores | 10 evictions; `LOADING` after 140 s | No eviction; completed |
+| A proxy discards a worker's frames | `RUNNING` after 70 s | Completed with equal bytes; an eviction only if new connections fail too |
+| Erasure-coded input; both HA NameNodes down | `PAUSED`; `LOADING` after 60 s | Equal bytes; `PAUSED` with the cause |
+| A reused submission key; a job behind a paused one; a blocking `computeMaster` | The first job; `QUEUED`; no leader | 409; completed; only that job fails |
+| Every worker of a temporary cluster is killed | `PAUSED` | Exit code 1 with the cause, at e904679 |
+
+Without a control, these also behaved as documented: 52 reported input files and 45 variations, a 0.1.0 worker, a bucket in another region (a mock),
+ids of 400 KB, and Parquet row groups of 128 MB. A program that catches the memory limit's exception failed, but it failed in 0.1.0 too, so that drill proves nothing.
+
+The coordinator's resident memory is inconclusive. From 18,000 to 72,000 supersteps it grew from 452 to 503 MiB at e904679, and from 389 to 488 MiB in 0.1.0.
+
+| Campaign, with `--min-job-ms 0` | Jobs | Faults | Violations |
+|---|---|---|---|
+| 417ea23, seed 2101, 600,000 vertices | 30 | 118 | 0 |
+| e904679, seed 2201, 200,000 vertices | 10 | 26 | 0 |
+
+### Findings
+
+- An output inside a running job's output was accepted on each backend. It is now refused.
+- `graph delete` aborted another program's S3 upload in the graph's directory. It no longer does, except below `layouts`.
+- A client could not tell a revocation from a needless reset. Accepting every reset of a recovering partition would have weakened the check, so the job now reports a reason, which the check requires.
+- The simulator's pause check passed vacuously if no job was active. It now requires an active job.
+- Open: on S3, a resumed worker's staged object was briefly visible in the completed output in 3 of 6 attempts. The worker deletes it, so a crash at that moment would leave it.
+
+### Wrong guesses
+
+The first input drill replaced the file after one task had completed, and 0.1.0 passed it. A trigger on the worker's `rchar` made the control fail: at 25% of the
+input's bytes for text, but only at 90% for Parquet.
