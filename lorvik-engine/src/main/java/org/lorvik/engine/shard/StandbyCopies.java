@@ -82,15 +82,15 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
   }
 
   /**
-   * Copies up to {@code maxBytes} with one request, and returns whether planned bytes remain. The
+   * Copies up to {@code maxBytes} with one request, and returns their number, or 0 if none is missing. The
    * runs take turns, so that the loss of any worker benefits from incomplete copies.
    *
    * @throws IOException if the read from storage fails. A later call repeats it.
    */
-  public boolean copyNextChunk(long maxBytes) throws IOException {
+  public long copyNextChunk(long maxBytes) throws IOException {
     StandbyFile file = incompleteFiles.poll();
     if (file == null) {
-      return false;
+      return 0;
     }
     incompleteFiles.add(file);
     StandbyFile.Chunk chunk = file.getNextChunk(maxBytes);
@@ -101,7 +101,7 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
       writeChunk(file, content);
     }
     incompleteFiles.removeIf(StandbyFile::isComplete);
-    return !incompleteFiles.isEmpty();
+    return chunk.size();
   }
 
   @Override

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 final class StandbyCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(StandbyCopier.class);
   private static final long CHUNK_BYTES = 2 << 20;
-  // The delay after a request, as a multiple of its duration, so that a busy cluster copies slower.
+  // The delay after a full chunk, as a multiple of its duration, so that a busy cluster copies more
+  // slowly. A smaller chunk's duration is mostly latency, and its delay is reduced in proportion.
   private static final long DELAY_FACTOR = 4;
   private static final long MAX_DELAY_MILLIS = 1000;
 
@@ -92,9 +93,10 @@ final class StandbyCopier {
           }
           return copies.copyNextChunk(CHUNK_BYTES);
         },
-        hasMore ->
-            finishRequest(
-                hasMore, DELAY_FACTOR * (job.channel.scheduler.getMonotonicMillis() - startMillis)),
+        byteCount -> {
+          long durationMillis = job.channel.scheduler.getMonotonicMillis() - startMillis;
+          finishRequest(byteCount > 0, DELAY_FACTOR * durationMillis * byteCount / CHUNK_BYTES);
+        },
         this::handleFailure);
   }
 

@@ -100,7 +100,7 @@ class StandbyCopiesTest {
         .isInstanceOf(NoSuchFileException.class);
     storage.writeFile(LOCATION, content);
 
-    assertThat(copies.copyNextChunk(FILE_BYTES)).isFalse();
+    assertThat(copies.copyNextChunk(FILE_BYTES)).isEqualTo(first.size());
     storage.deleteRecursively(LOCATION);
     assertThat(isReadable(first)).isTrue();
   }
@@ -113,7 +113,7 @@ class StandbyCopiesTest {
 
     copies.planCopies(List.of(List.of(first)), List.of(third));
 
-    assertThat(copies.copyNextChunk(FILE_BYTES)).isFalse();
+    assertThat(copies.copyNextChunk(FILE_BYTES)).isZero();
     assertThat(List.of(first, second, third))
         .filteredOn(this::isReadable)
         .containsExactly(first, third);
@@ -144,8 +144,8 @@ class StandbyCopiesTest {
   /** Returns the number of chunks. */
   private int copyRuns(List<List<SectionRange>> runs, int chunkBytes) throws IOException {
     copies.planCopies(runs, List.of());
-    int chunkCount = 1;
-    while (copies.copyNextChunk(chunkBytes)) {
+    int chunkCount = 0;
+    while (copies.copyNextChunk(chunkBytes) > 0) {
       chunkCount++;
     }
     return chunkCount;
