@@ -1,6 +1,6 @@
 /**
  * The stored formats of a graph and its layouts, their readers, and the groups of partitions that
- * form shards, standby copies and output files.
+ * form shards and output files.
  */
 @NullMarked
 package org.lorvik.engine.graph;

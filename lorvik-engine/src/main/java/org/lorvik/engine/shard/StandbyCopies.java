@@ -82,8 +82,8 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
   }
 
   /**
-   * Copies up to {@code maxBytes} with one request, and returns their number, or 0 if none is missing. The
-   * runs take turns, so that the loss of any worker benefits from incomplete copies.
+   * Copies up to {@code maxBytes} with one request, and returns their number, or 0 if none is
+   * missing. The runs take turns, so that the loss of any worker benefits from incomplete copies.
    *
    * @throws IOException if the read from storage fails. A later call repeats it.
    */
