@@ -1,14 +1,13 @@
 package org.lorvik.engine.coordinator;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
@@ -30,6 +29,15 @@ final class StageDriver {
   private static final int PLANNING_TASK = -1;
   private static final int MAX_RESTART_COUNT = 2;
 
+  /**
+   * After this many restarts, temporary files go to storage, where no loss of a worker affects
+   * them.
+   */
+  private static final int MAX_LOCAL_RESTART_COUNT = 2;
+
+  /** Local files need a connection between each pair of workers. */
+  private static final int MAX_CONNECTIONS_PER_HOST = 8192;
+
   // The rest of a worker's memory is for its JVM and for estimates that are too low.
   private static final double TASK_MEMORY_FRACTION = 0.7;
 
@@ -37,19 +45,24 @@ final class StageDriver {
 
   private final ActiveJob job;
   private final GraphRequirements requirements;
-  private final ArrayDeque<Integer> waitingTasks = new ArrayDeque<>();
+  private final TaskQueue waitingTasks = new TaskQueue();
   private final Map<String, Attempt> attempts = new LinkedHashMap<>();
-  private final Map<Integer, ByteString> results = new TreeMap<>();
+
+  // These occupy their threads and memory until they end, but their results are ignored.
+  private final Set<String> cancelledAttemptNames = new HashSet<>();
+  private final StageResults results = new StageResults();
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
   private final Map<Integer, Integer> exitCounts = new HashMap<>();
   private final List<Attempt> lostAttempts = new ArrayList<>();
   // Not replicated: a power loss also ends the leadership, and so never counts toward the limit.
   private int restartCount;
   private long stageNumber;
+  private long planningNumber;
   private long stageStartMillis;
   private long planningStartMillis;
   private long membershipVersion = -1;
   private boolean hasNewWork;
+  private boolean isStageFinished;
   private String pauseReason = "";
 
   StageDriver(ActiveJob job, GraphRequirements requirements) {
@@ -59,7 +72,7 @@ final class StageDriver {
   }
 
   int getCompletedTaskCount() {
-    return results.size();
+    return results.getCount();
   }
 
   boolean hasRunningAttempt() {
@@ -73,6 +86,7 @@ final class StageDriver {
     if (membershipVersion != job.membership.getVersion()) {
       membershipVersion = job.membership.getVersion();
       requeueLostAttempts();
+      recoverLostFiles();
     }
     if (hasNewWork
         && job.membership.areAllConnected()
@@ -93,22 +107,29 @@ final class StageDriver {
       return;
     }
     hasNewWork = true;
+    if (cancelledAttemptNames.remove(result.getAttemptName())) {
+      return;
+    }
     if (result.hasFailure()) {
       handleFailure(attempt.taskIndex(), result.getFailure());
       return;
     }
     pauseReason = "";
+    results.addResult(attempt.taskIndex(), attempt.incarnation(), result);
     if (result.hasPlan()) {
       followPlan(result.getPlan());
     } else {
-      results.put(attempt.taskIndex(), result.getResult());
+      waitingTasks.recordCompletion(attempt.taskIndex(), attempt.incarnation());
       enqueuePlanningIfDone();
     }
   }
 
   private void beginStage() {
     stageStartMillis = job.context.getNowMillis();
-    IntStream.range(0, getStage().getTaskCount()).forEach(waitingTasks::add);
+    isStageFinished = false;
+    // A holder may have been lost while the stage was proposed.
+    membershipVersion = -1;
+    waitingTasks.startStage(getStage());
     enqueuePlanningIfDone();
     hasNewWork = true;
   }
@@ -118,10 +139,53 @@ final class StageDriver {
   }
 
   private void enqueuePlanningIfDone() {
-    if (results.size() == getStage().getTaskCount()) {
+    if (hasAllResults()) {
       planningStartMillis = job.context.getNowMillis();
-      waitingTasks.add(PLANNING_TASK);
+      waitingTasks.addLastTask(PLANNING_TASK);
     }
+  }
+
+  private boolean hasAllResults() {
+    return results.getCount() == getStage().getTaskCount();
+  }
+
+  /** Repeats the tasks of this stage whose files are lost, or restarts if earlier files are. */
+  private void recoverLostFiles() {
+    if (isStageFinished) {
+      return;
+    }
+    List<Integer> lostTasks = results.removeLostResults(job.membership::isLive);
+    if (!lostTasks.isEmpty()) {
+      lostTasks.forEach(waitingTasks::addFirstTask);
+      planningNumber++;
+      waitingTasks.removeTask(PLANNING_TASK);
+      cancelAttempts(attempt -> attempt.taskIndex() == PLANNING_TASK);
+    }
+    if (!hasAllResults()
+        && !getStage().getHolderIncarnationsList().stream().allMatch(job.membership::isLive)) {
+      restartStages(
+          StageResults.getRestartStage(getStage()), "a worker with temporary files was lost");
+    }
+  }
+
+  private void restartStages(Stage first, String cause) {
+    LOGGER.warn(
+        "job={} stage='{}' restarts at stage '{}': {}",
+        job.data.getId(),
+        getStage().getName(),
+        first.getName(),
+        cause);
+    proposeStage(first.toBuilder().setRestartCount(getStage().getRestartCount() + 1).build());
+  }
+
+  private void cancelAttempts(Predicate<Attempt> isSelected) {
+    attempts.forEach(
+        (name, attempt) -> {
+          if (isSelected.test(attempt) && cancelledAttemptNames.add(name)) {
+            job.membership.sendMessage(
+                attempt.incarnation(), job.createMessage().setCancelAttempt(name).build());
+          }
+        });
   }
 
   private void followPlan(StagePlan plan) {
@@ -132,8 +196,9 @@ final class StageDriver {
         getStage().getTaskCount(),
         planningStartMillis - stageStartMillis,
         job.context.getNowMillis() - planningStartMillis);
+    isStageFinished = true;
     if (plan.hasStage()) {
-      proposeStage(plan.getStage());
+      proposeStage(results.linkStage(getStage(), plan.getStage()));
     } else if (plan.hasGraph()) {
       job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), this::deleteRuns);
     } else {
@@ -153,9 +218,10 @@ final class StageDriver {
 
   private void proposeStage(Stage stage) {
     stageNumber++;
-    waitingTasks.clear();
-    attempts.clear();
-    results.clear();
+    isStageFinished = true;
+    waitingTasks.startStage(Stage.getDefaultInstance());
+    cancelAttempts(_ -> true);
+    results.clearResults();
     failureCounts.clear();
     exitCounts.clear();
     job.proposeCommand(Command.newBuilder().setStartStage(stage), this::beginStage);
@@ -168,20 +234,24 @@ final class StageDriver {
         pauseReason = "storage is unavailable: " + failure.getMessage();
       }
       long failedStageNumber = stageNumber;
+      long failedPlanningNumber = planningNumber;
       job.context.scheduleCallback(
           Failures.getRetryDelayMillis(failureCount, taskIndex),
           () -> {
-            if (stageNumber == failedStageNumber) {
-              waitingTasks.add(taskIndex);
+            if (stageNumber == failedStageNumber
+                && (taskIndex != PLANNING_TASK || planningNumber == failedPlanningNumber)) {
+              waitingTasks.addLastTask(taskIndex);
               hasNewWork = true;
             }
           });
     } else if (failure.getKind() == Failure.Kind.DAMAGED_FILE && restartCount < MAX_RESTART_COUNT) {
       // Temporary files do not survive a power loss, but the input does.
       restartCount++;
-      proposeStage(Stage.getDefaultInstance());
+      restartStages(Stage.getDefaultInstance(), failure.getMessage());
+    } else if (failure.getKind() == Failure.Kind.LOCAL_FILE_UNAVAILABLE) {
+      restartStages(StageResults.getRestartStage(getStage()), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && job.getOtherJobsBytes() > 0) {
-      waitingTasks.add(taskIndex);
+      waitingTasks.addLastTask(taskIndex);
       job.pauseForMemory(failure.getMessage());
     } else {
       job.failJob(failure.getMessage());
@@ -194,8 +264,10 @@ final class StageDriver {
       Attempt attempt = entry.getValue();
       if (!isRunning(attempt)) {
         attempts.remove(entry.getKey());
-        waitingTasks.addFirst(attempt.taskIndex());
-        lostAttempts.add(attempt);
+        if (!cancelledAttemptNames.remove(entry.getKey())) {
+          waitingTasks.addFirstTask(attempt.taskIndex());
+          lostAttempts.add(attempt);
+        }
       }
     }
     lostAttempts.removeIf(this::countExit);
@@ -231,12 +303,20 @@ final class StageDriver {
         .forEach(attempt -> runningCounts.merge(attempt.incarnation(), 1, Integer::sum));
     RunTask template = createTaskTemplate(workers);
     int maxThreadCount = workers.stream().mapToInt(WorkerInfo::getThreadCount).max().orElseThrow();
-    for (int round = 0; round < maxThreadCount; round++) {
-      for (WorkerInfo worker : workers) {
-        if (!waitingTasks.isEmpty()
-            && round < worker.getThreadCount()
-            && round >= runningCounts.getOrDefault(worker.getIncarnation(), 0)) {
-          startAttempt(worker.getIncarnation(), template, waitingTasks.remove());
+    for (boolean requiresAffinity : List.of(true, false)) {
+      for (int round = 0; round < maxThreadCount; round++) {
+        for (WorkerInfo worker : workers) {
+          long incarnation = worker.getIncarnation();
+          if (round < worker.getThreadCount()
+              && round == runningCounts.getOrDefault(incarnation, 0)) {
+            waitingTasks
+                .takeTask(incarnation, requiresAffinity)
+                .ifPresent(
+                    taskIndex -> {
+                      startAttempt(incarnation, template, taskIndex);
+                      runningCounts.merge(incarnation, 1, Integer::sum);
+                    });
+          }
         }
       }
     }
@@ -248,7 +328,7 @@ final class StageDriver {
         name, new Attempt(taskIndex, incarnation, job.membership.getConnectionId(incarnation)));
     RunTask.Builder task = template.toBuilder().setAttemptName(name).setTaskIndex(taskIndex);
     if (taskIndex == PLANNING_TASK) {
-      task.addAllResults(results.values());
+      task.addAllResults(results.listResults());
     }
     job.membership.sendMessage(incarnation, job.createMessage().setRunTask(task).build());
   }
@@ -262,12 +342,20 @@ final class StageDriver {
                         / worker.getThreadCount())
             .min()
             .orElseThrow();
+    long hostCount = workers.stream().map(WorkerInfo::getHost).distinct().count();
     return RunTask.newBuilder()
         .setSpec(job.data.getSpec())
         .setRequirements(requirements)
         .setJobDirectory(job.getLocations().jobDirectory())
         .setStagingDirectory(job.getLocations().stagingDirectory())
-        .setStage(getStage())
+        .setStage(
+            getStage().toBuilder()
+                .clearRestartStage()
+                .clearHolderIncarnations()
+                .clearAffinityKeys())
+        .setAllowsLocalFiles(
+            getStage().getRestartCount() < MAX_LOCAL_RESTART_COUNT
+                && (long) workers.size() * workers.size() <= hostCount * MAX_CONNECTIONS_PER_HOST)
         .setClusterThreadCount(workers.stream().mapToInt(WorkerInfo::getThreadCount).sum())
         .setTaskMemoryBytes((long) (bytesPerThread * TASK_MEMORY_FRACTION))
         .setClusterMemoryBytes(workers.stream().mapToLong(WorkerInfo::getMemoryBytes).sum())

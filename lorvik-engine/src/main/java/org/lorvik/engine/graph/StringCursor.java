@@ -2,11 +2,15 @@ package org.lorvik.engine.graph;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.StringFile;
@@ -25,6 +29,9 @@ public final class StringCursor {
   private StringIndex index;
   private final long maxWindowBytes;
   private byte[] window = new byte[0];
+  // Windows before this block are full, and each is read while the one before it is in use.
+  private int readAheadEndBlock;
+  private @Nullable CompletableFuture<byte[]> nextWindow;
   private int windowFirstBlock;
   private int windowEndBlock;
   private int block = -1;
@@ -92,6 +99,19 @@ public final class StringCursor {
   /** Returns the count of the strings before the current one. */
   public long getPosition() {
     return position;
+  }
+
+  /**
+   * Declares, before {@link #seekString}, that the caller reads all strings from there up to {@code
+   * endString}, or to the file's end if that is null.
+   */
+  public void enableReadAhead(@Nullable ByteString endString) {
+    readAheadEndBlock =
+        endString == null
+            ? index.getFirstStringsCount()
+            : 1
+                + convertToFloor(
+                    Collections.binarySearch(index.getFirstStringsList(), endString, STRING_ORDER));
   }
 
   /** Moves to the first string that is at least {@code target}, or returns false. Call it once. */
@@ -180,24 +200,61 @@ public final class StringCursor {
   }
 
   private void readWindow(int firstBlock) throws IOException {
-    long previousBytes = getFileOffset(windowEndBlock) - getFileOffset(windowFirstBlock);
-    long startOffset = getFileOffset(firstBlock);
-    long maxBytes = firstBlock == windowEndBlock ? Math.min(maxWindowBytes, 4 * previousBytes) : 0;
+    byte[] spare = new byte[0];
+    if (nextWindow != null && firstBlock == windowEndBlock) {
+      spare = window;
+      try {
+        window = nextWindow.join();
+      } catch (CompletionException exception) {
+        throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+      }
+      windowEndBlock = findWindowEnd(firstBlock);
+    } else {
+      windowEndBlock = findWindowEnd(firstBlock);
+      window = readBlocks(getFileOffset(firstBlock), getFileOffset(windowEndBlock), window);
+    }
     windowFirstBlock = firstBlock;
-    windowEndBlock = firstBlock + 1;
-    while (windowEndBlock < index.getEndOffsetsCount()
-        && getFileOffset(windowEndBlock + 1) - startOffset <= maxBytes) {
-      windowEndBlock++;
+    nextWindow = windowEndBlock < readAheadEndBlock ? startReadAhead(spare) : null;
+  }
+
+  private int findWindowEnd(int firstBlock) {
+    boolean readsAhead = firstBlock < readAheadEndBlock;
+    long previousBytes = getFileOffset(windowEndBlock) - getFileOffset(windowFirstBlock);
+    long grownBytes =
+        firstBlock == windowEndBlock ? Math.min(maxWindowBytes, 4 * previousBytes) : 0;
+    long maxOffset = getFileOffset(firstBlock) + (readsAhead ? maxWindowBytes : grownBytes);
+    int maxEndBlock = readsAhead ? readAheadEndBlock : index.getEndOffsetsCount();
+    int endBlock = firstBlock + 1;
+    while (endBlock < maxEndBlock && getFileOffset(endBlock + 1) <= maxOffset) {
+      endBlock++;
     }
-    int byteCount = (int) (getFileOffset(windowEndBlock) - startOffset);
-    if (byteCount > window.length) {
-      window = new byte[byteCount];
-    }
+    return endBlock;
+  }
+
+  private CompletableFuture<byte[]> startReadAhead(byte[] spare) {
+    long startOffset = getFileOffset(windowEndBlock);
+    long endOffset = getFileOffset(findWindowEnd(windowEndBlock));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return readBlocks(startOffset, endOffset, spare);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** Reads into {@code buffer}, or into a new array if that is too small. */
+  private byte[] readBlocks(long startOffset, long endOffset, byte[] buffer) throws IOException {
+    int byteCount = (int) (endOffset - startOffset);
+    byte[] target = byteCount > buffer.length ? new byte[byteCount + byteCount / 8] : buffer;
     Sections.readRange(
         storage::readImmutableRange,
         location,
         startOffset,
-        MemorySegment.ofArray(window).asSlice(0, byteCount));
+        MemorySegment.ofArray(target).asSlice(0, byteCount));
+    return target;
   }
 
   private long getFileOffset(int blockIndex) {

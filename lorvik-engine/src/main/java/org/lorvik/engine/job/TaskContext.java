@@ -24,4 +24,29 @@ public record TaskContext(
     int clusterThreadCount,
     long taskMemoryBytes,
     long clusterMemoryBytes,
-    BooleanSupplier isCancelled) {}
+    BooleanSupplier isCancelled,
+    RunDirectories runDirectories) {
+  /** Creates a context whose temporary files are all in storage. */
+  public TaskContext(
+      Storage storage,
+      JobSpec spec,
+      GraphRequirements requirements,
+      JobLocations locations,
+      String attemptName,
+      int clusterThreadCount,
+      long taskMemoryBytes,
+      long clusterMemoryBytes,
+      BooleanSupplier isCancelled) {
+    this(
+        storage,
+        spec,
+        requirements,
+        locations,
+        attemptName,
+        clusterThreadCount,
+        taskMemoryBytes,
+        clusterMemoryBytes,
+        isCancelled,
+        RunDirectories.IN_STORAGE);
+  }
+}

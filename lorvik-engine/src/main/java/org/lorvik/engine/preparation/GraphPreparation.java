@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.StageRunner;
@@ -41,8 +42,9 @@ public final class GraphPreparation implements StageRunner {
     if (state.getFormatVersion() != FORMAT_VERSION) {
       return ByteString.EMPTY;
     }
-    if (taskIndex == 0) {
-      for (String directory : state.getObsoleteDirectoriesList()) {
+    for (String directory : state.getObsoleteDirectoriesList()) {
+      context.runDirectories().deleteLocalFiles(directory);
+      if (taskIndex == 0) {
         context.storage().deleteRecursively(directory);
       }
     }
@@ -120,14 +122,33 @@ public final class GraphPreparation implements StageRunner {
     Stage.Builder stage =
         Stage.newBuilder()
             .setName(state.getPhase().name().toLowerCase(Locale.ROOT).replace('_', ' '))
-            .setTaskCount(state.getTaskBoundsCount() - 1);
+            .setTaskCount(state.getTaskBoundsCount() - 1)
+            .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
+            .addAllAffinityKeys(listAffinityKeys(state));
     if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
-      String location = state.getTemporaryDirectory() + "/state";
+      // A restart needs the state after the temporary directory is deleted.
+      String location =
+          context.locations().getShuffleDirectory() + "/state-" + context.attemptName();
       Sections.writeMessageFile(
           context.storage(), location, Durability.DURABLE, SectionKind.PREPARATION_STATE, state);
       state = PreparationState.newBuilder().setStateLocation(location).build();
     }
     return StagePlan.newBuilder().setStage(stage.setState(state.toByteString())).build();
+  }
+
+  /** Sends a task to the worker that wrote its chunks, or the first replica of its partitions. */
+  private static List<Integer> listAffinityKeys(PreparationState state) {
+    IntStream tasks = IntStream.range(0, state.getTaskBoundsCount() - 1);
+    IntStream keys =
+        switch (state.getPhase()) {
+          case READ_INPUT, READ_STRING_INPUT -> tasks;
+          case NUMBER_EDGES ->
+              tasks.map(task -> state.getInputChunks(state.getTaskBounds(task)).getTaskIndex());
+          case WRITE_ADJACENCY, TRANSPOSE_EDGES, BUILD_EXPORTS, BUILD_ROWS ->
+              tasks.map(task -> ~task);
+          default -> IntStream.empty();
+        };
+    return keys.boxed().toList();
   }
 
   private static PreparationState loadState(TaskContext context, Stage stage) throws IOException {

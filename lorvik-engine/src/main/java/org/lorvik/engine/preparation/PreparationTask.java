@@ -96,7 +96,11 @@ final class PreparationTask implements SortContext {
   @Override
   public String createRunLocation() {
     return "%s/run-%s-%s-%s"
-        .formatted(state.getTemporaryDirectory(), taskIndex, runCount++, context.attemptName());
+        .formatted(
+            context.runDirectories().resolveDirectory(state.getTemporaryDirectory()),
+            taskIndex,
+            runCount++,
+            context.attemptName());
   }
 
   ShuffleReader openRuns(List<SortedRun> runs, long[] firstKeys) throws IOException {

@@ -88,6 +88,9 @@ final class StringMerger {
           StringFile file = files.get(position);
           StringIndex index = StringCursor.readIndex(task.getStorage(), file.getName(), file);
           var cursor = new StringCursor(task.getStorage(), file.getName(), index, windowBytes);
+          if (task.getRequestConcurrency() > 1) {
+            cursor.enableReadAhead(endString == null ? null : ByteString.copyFrom(endString));
+          }
           if (cursor.seekString(firstString)) {
             sources[position] = new Source(originBases.get(position), cursor);
           }

@@ -11,6 +11,7 @@ import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.transport.ClusterSecret;
+import org.lorvik.engine.transport.ShuffleService;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.engine.transport.WorkerEndpoint;
 import org.lorvik.engine.worker.Worker;
@@ -89,6 +90,7 @@ public final class WorkerProcess implements AutoCloseable {
             new WorkerResources(
                 storage,
                 new FileLogDisk(directory.resolve("log")),
+                new ShuffleService(transport, info, directory.resolve("shuffle"), storage),
                 new GraphPreparation(),
                 bufferPool,
                 computeThreads,

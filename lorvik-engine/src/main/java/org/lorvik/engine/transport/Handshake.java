@@ -32,10 +32,11 @@ final class Handshake extends ByteToMessageDecoder {
   static final int MAGIC = 0x4c564b01;
 
   private final ClusterSecret secret;
-  private final Transport.Protocol protocol;
+  private Transport.Protocol protocol;
   private final boolean isServer;
   private final long timeoutMillis;
-  private final Runnable onAuthenticated;
+  private Runnable onAuthenticated;
+  private @Nullable Runnable onRpcAuthenticated;
   private final byte[] localNonce;
   private byte @Nullable [] expectedServerProof;
   private @Nullable Future<?> timeout;
@@ -52,6 +53,11 @@ final class Handshake extends ByteToMessageDecoder {
     this.timeoutMillis = timeoutMillis;
     this.onAuthenticated = onAuthenticated;
     this.localNonce = secret.createNonce();
+  }
+
+  /** Makes a server also accept a client of the RPC protocol, for which it runs {@code action}. */
+  void acceptRpcClient(Runnable action) {
+    onRpcAuthenticated = action;
   }
 
   @Override
@@ -106,13 +112,21 @@ final class Handshake extends ByteToMessageDecoder {
       return;
     }
     byte[] clientNonce = readBytes(input, NONCE_BYTES);
-    byte[] expectedProof = computeProof("client", localNonce, clientNonce);
-    if (!MessageDigest.isEqual(expectedProof, readBytes(input, DIGEST_BYTES))) {
+    byte[] proof = readBytes(input, DIGEST_BYTES);
+    if (onRpcAuthenticated != null && !isClientProof(proof, clientNonce)) {
+      protocol = Transport.Protocol.RPC;
+      onAuthenticated = onRpcAuthenticated;
+    }
+    if (!isClientProof(proof, clientNonce)) {
       sendBytes(context, Unpooled.wrappedBuffer(new byte[DIGEST_BYTES]));
       throw new CorruptedFrameException("the client has a different cluster secret or TLS setting");
     }
     sendBytes(context, Unpooled.wrappedBuffer(computeProof("server", localNonce, clientNonce)));
     completeHandshake(context);
+  }
+
+  private boolean isClientProof(byte[] proof, byte[] clientNonce) {
+    return MessageDigest.isEqual(computeProof("client", localNonce, clientNonce), proof);
   }
 
   private void completeHandshake(ChannelHandlerContext context) {

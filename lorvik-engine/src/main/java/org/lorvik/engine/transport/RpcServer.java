@@ -28,18 +28,19 @@ public final class RpcServer {
       Transport transport, InetSocketAddress address, Executor executor, Handler handler)
       throws IOException {
     transport.bindPort(
-        address,
-        Transport.Protocol.RPC,
-        channel ->
-            () ->
-                MessageCodec.receiveMessages(
-                    channel,
-                    bytes -> {
-                      ByteBuffer request = ByteBuffer.wrap(bytes);
-                      long callId = request.getLong();
-                      int method = request.getInt();
-                      executor.execute(() -> answerCall(channel, handler, callId, method, request));
-                    }));
+        address, Transport.Protocol.RPC, channel -> () -> receiveCalls(channel, executor, handler));
+  }
+
+  /** Answers the calls on an authenticated connection. */
+  static void receiveCalls(Channel channel, Executor executor, Handler handler) {
+    MessageCodec.receiveMessages(
+        channel,
+        bytes -> {
+          ByteBuffer request = ByteBuffer.wrap(bytes);
+          long callId = request.getLong();
+          int method = request.getInt();
+          executor.execute(() -> answerCall(channel, handler, callId, method, request));
+        });
   }
 
   static void sendCallMessage(Channel channel, long callId, int code, byte[] body) {

@@ -32,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +69,7 @@ public final class Transport implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final EventLoopGroup controlEventLoops = createEventLoops("control", 1);
   private volatile int networkTimeoutMillis = NETWORK_TIMEOUT_MILLIS;
+  private volatile @Nullable Consumer<Channel> onRpcClient;
   private volatile long nextWarningNanos = System.nanoTime();
 
   public Transport(ClusterSecret secret, int threadCount) {
@@ -79,6 +81,11 @@ public final class Transport implements AutoCloseable {
   public void setHeartbeatTimeout(long timeoutMillis) {
     networkTimeoutMillis =
         Math.clamp(timeoutMillis / 4 * 3, NETWORK_TIMEOUT_MILLIS, Integer.MAX_VALUE / 4);
+  }
+
+  /** Makes every port also accept RPC clients, and passes their connections to {@code action}. */
+  void acceptRpcClients(Consumer<Channel> action) {
+    onRpcClient = action;
   }
 
   /**
@@ -96,13 +103,20 @@ public final class Transport implements AutoCloseable {
             .childHandler(
                 createInitializer(
                     protocol,
-                    channel ->
-                        new Handshake(
-                            secret,
-                            protocol,
-                            true,
-                            getHandshakeTimeoutMillis(),
-                            onAccepted.apply(channel))))
+                    channel -> {
+                      Handshake handshake =
+                          new Handshake(
+                              secret,
+                              protocol,
+                              true,
+                              getHandshakeTimeoutMillis(),
+                              onAccepted.apply(channel));
+                      Consumer<Channel> action = onRpcClient;
+                      if (action != null) {
+                        handshake.acceptRpcClient(() -> action.accept(channel));
+                      }
+                      return handshake;
+                    }))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -1,27 +1,94 @@
 package org.lorvik.engine.worker;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.TaskResult;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the tasks of a job's stages. The coordinator limits their number and retries them. */
 final class TaskExecutor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskExecutor.class);
+
   private final JobChannel channel;
   private final WorkerResources resources;
+
+  // The running attempts that are not cancelled. Their threads poll this set.
+  private final Set<String> attemptNames = ConcurrentHashMap.newKeySet();
+
+  // The restart count of the stages that may have local files.
+  private final Set<Integer> restartCounts = new TreeSet<>();
+
+  private volatile boolean hasStartedTask;
 
   TaskExecutor(JobChannel channel, WorkerResources resources) {
     this.channel = channel;
     this.resources = resources;
   }
 
-  void startTask(RunTask task) {
+  /** Handles the messages that concern tasks, and ignores the others. */
+  void handleMessage(CoordinatorMessage message) {
+    if (message.hasRunTask()) {
+      startTask(message.getRunTask());
+    } else if (message.hasCancelAttempt()) {
+      attemptNames.remove(message.getCancelAttempt());
+    } else if (message.hasConfigure()) {
+      deleteFilesBefore(Integer.MAX_VALUE);
+    }
+  }
+
+  /** Deletes the job's local files. Runs in the background, after the last task has ended. */
+  void deleteAllFiles() {
+    deleteDirectory(getJobDirectory());
+  }
+
+  private void deleteFilesBefore(int restartCount) {
+    for (int oldCount : List.copyOf(restartCounts)) {
+      if (oldCount < restartCount) {
+        restartCounts.remove(oldCount);
+        channel.submitWork(
+            Scheduler.Lane.CONCURRENT,
+            () -> deleteDirectory(getJobDirectory() + "/" + oldCount),
+            _ -> {},
+            WorkerJob::rethrowFailure);
+      }
+    }
+  }
+
+  private boolean deleteDirectory(String path) {
+    try {
+      if (hasStartedTask) {
+        resources.shuffleDisk().deleteRecursively(path);
+      }
+      return true;
+    } catch (IOException exception) {
+      LOGGER.warn("{} cannot delete temporary files: {}", channel.logPrefix, exception.toString());
+      return false;
+    }
+  }
+
+  private String getJobDirectory() {
+    return Long.toHexString(channel.incarnation) + "-" + channel.jobNumber;
+  }
+
+  private void startTask(RunTask task) {
+    hasStartedTask = true;
+    attemptNames.add(task.getAttemptName());
+    deleteFilesBefore(task.getStage().getRestartCount());
+    restartCounts.add(task.getStage().getRestartCount());
     channel.submitWork(
         Scheduler.Lane.CONCURRENT,
         () -> runTask(task),
@@ -46,14 +113,23 @@ final class TaskExecutor {
   }
 
   private void sendResult(RunTask task, TaskResult.Builder result) {
+    attemptNames.remove(task.getAttemptName());
     channel.sendMessage(
         WorkerMessage.newBuilder().setTaskResult(result.setAttemptName(task.getAttemptName())));
   }
 
   private TaskResult.Builder runTask(RunTask task) throws IOException {
+    BooleanSupplier isCancelled =
+        () -> channel.isClosed() || !attemptNames.contains(task.getAttemptName());
+    TaskStorage storage =
+        new TaskStorage(
+            resources,
+            getJobDirectory() + "/" + task.getStage().getRestartCount(),
+            task.getAllowsLocalFiles(),
+            isCancelled);
     TaskContext context =
         new TaskContext(
-            resources.storage(),
+            storage,
             task.getSpec(),
             task.getRequirements(),
             new JobLocations(task.getJobDirectory(), task.getStagingDirectory()),
@@ -61,11 +137,15 @@ final class TaskExecutor {
             task.getClusterThreadCount(),
             task.getTaskMemoryBytes(),
             task.getClusterMemoryBytes(),
-            channel::isClosed);
+            isCancelled,
+            storage);
     StageRunner runner = resources.stageRunner();
     TaskResult.Builder result = TaskResult.newBuilder();
-    return task.getTaskIndex() < 0
-        ? result.setPlan(runner.planNextStage(context, task.getStage(), task.getResultsList()))
-        : result.setResult(runner.runTask(context, task.getStage(), task.getTaskIndex()));
+    if (task.getTaskIndex() < 0) {
+      result.setPlan(runner.planNextStage(context, task.getStage(), task.getResultsList()));
+    } else {
+      result.setResult(runner.runTask(context, task.getStage(), task.getTaskIndex()));
+    }
+    return result.setHasLocalFiles(storage.hasLocalFiles());
   }
 }

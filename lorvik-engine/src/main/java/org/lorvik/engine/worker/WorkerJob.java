@@ -93,9 +93,11 @@ final class WorkerJob {
   }
 
   void handleMessage(CoordinatorMessage message) {
-    if (message.hasRunTask()) {
-      taskExecutor.startTask(message.getRunTask());
-    } else if (message.hasConfigure()) {
+    taskExecutor.handleMessage(message);
+    if (message.hasRunTask() || message.hasCancelAttempt()) {
+      return;
+    }
+    if (message.hasConfigure()) {
       if (epoch == null || message.getEpoch() > epoch.getNumber()) {
         startEpoch(message);
       }
@@ -181,6 +183,7 @@ final class WorkerJob {
                 () -> {
                   standbyCopies.close();
                   peerBlocks.close();
+                  taskExecutor.deleteAllFiles();
                   resources.logDisk().deleteUnusedFiles();
                   resources.pool().freeUnusedBuffers();
                   return true;

@@ -10,6 +10,7 @@ import org.lorvik.storage.Storage;
 public record WorkerResources(
     Storage storage,
     LogDisk logDisk,
+    ShuffleDisk shuffleDisk,
     StageRunner stageRunner,
     BufferPool pool,
     ParallelExecutor executor,

@@ -18,13 +18,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.GenerateSpec;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.PreparedGraph;
+import org.lorvik.engine.proto.Stage;
 import org.lorvik.storage.Storage;
 
 class GraphPreparationTest {
@@ -81,6 +84,33 @@ class GraphPreparationTest {
     assertThat(graph.getPartitionCostsCount()).isEqualTo(32_768);
     assertThat(graph.getEdgeCount()).isEqualTo(100);
     assertThat(stateSizes).isNotEmpty().allMatch(size -> size < 40_000);
+  }
+
+  @Test
+  void stageOfAnEarlierFormatRestartsTheImport() throws IOException {
+    TaskContext context =
+        cluster.createContext(
+            JobSpec.newBuilder()
+                .setImportGraph(cluster.writeInput("1 2\n"))
+                .setOutputLocation("mem:/graph"),
+            REQUIREMENTS,
+            1 << 20);
+    int removedPhase = 3;
+    Stage stage =
+        Stage.newBuilder()
+            .setTaskCount(1)
+            .setState(
+                PreparationState.newBuilder()
+                    .setPhaseValue(removedPhase)
+                    .setTemporaryDirectory("mem:/cluster/job0/shuffle/a")
+                    .build()
+                    .toByteString())
+            .build();
+
+    ByteString result = cluster.runTask(context, stage, 0);
+
+    assertThat(cluster.planNextStage(context, stage, List.of(result)).getStage().getName())
+        .isEqualTo("read input");
   }
 
   @Test

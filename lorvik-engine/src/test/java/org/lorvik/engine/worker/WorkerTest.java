@@ -22,7 +22,8 @@ class WorkerTest {
           new WorkerConfig(WorkerInfo.getDefaultInstance(), 1),
           createRecorder(Scheduler.class),
           createRecorder(WorkerNetwork.class),
-          new WorkerResources(null, null, null, new BufferPool(), null, () -> calls.add("gc")));
+          new WorkerResources(
+              null, null, null, null, new BufferPool(), null, () -> calls.add("gc")));
 
   @Test
   void collectsGarbageOnceAfterJob() {

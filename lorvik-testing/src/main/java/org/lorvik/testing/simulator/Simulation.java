@@ -131,6 +131,9 @@ final class Simulation {
 
   private String findLeak(long initialBytes) {
     for (WorkerNode worker : cluster.workers) {
+      if (!worker.shuffleDisk.files.listAllFiles().isEmpty()) {
+        return worker.getId() + " has shuffle files";
+      }
       if (worker.disk.getFileCount() > 0) {
         return worker.getId() + " has " + worker.disk.getFileCount() + " log files";
       }

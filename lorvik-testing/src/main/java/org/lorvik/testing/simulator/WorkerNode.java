@@ -26,6 +26,7 @@ final class WorkerNode implements WorkerNetwork {
   final int host;
   final SimulatedProcess process;
   final SimulatedLogDisk disk = new SimulatedLogDisk();
+  final SimulatedShuffleDisk shuffleDisk;
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
   private final Worker worker;
@@ -40,6 +41,7 @@ final class WorkerNode implements WorkerNetwork {
   WorkerNode(Cluster cluster, int host) {
     this.cluster = cluster;
     this.host = host;
+    this.shuffleDisk = new SimulatedShuffleDisk(cluster, host);
     this.process = new SimulatedProcess(cluster.queue, cluster.scenario.maxWorkDuration());
     WorkerInfo info =
         WorkerInfo.newBuilder()
@@ -59,6 +61,7 @@ final class WorkerNode implements WorkerNetwork {
             new WorkerResources(
                 cluster.storage,
                 disk,
+                shuffleDisk,
                 new GraphPreparation(),
                 pool,
                 ParallelExecutor.create(1),
@@ -80,6 +83,9 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasConfigure() && message.getTerm() == term) {
       process.epoch = Math.max(process.epoch, message.getEpoch());
     }
+    if (message.hasCancelAttempt()) {
+      cluster.countEvent("cancelled attempt");
+    }
     if (message.hasPreload() && message.getEpoch() == process.epoch) {
       cluster.countEvent("preload on owner");
     }
@@ -90,6 +96,7 @@ final class WorkerNode implements WorkerNetwork {
       cluster.queue.printTrace(() -> getId() + " <- connection " + connectionId + " " + message);
       boolean isRare =
           message.hasConfigure()
+              || message.getRunTask().getStage().getReadsTemporaryFiles()
               || message.hasTakeCheckpoint()
               || message.hasTakePeerCheckpoint()
               || message.hasReleaseLog()

@@ -9,6 +9,8 @@ final class ColumnEncoder {
   /** After a prediction that saved nothing, this many frames are written without trying one. */
   private static final int SKIPPED_FRAME_COUNT = 7;
 
+  private static final int SAMPLING_STRIDE = 5;
+
   private final long[] residuals = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
@@ -20,6 +22,7 @@ final class ColumnEncoder {
    *
    * @param keys the frame's keys, which may be {@code column} itself
    */
+  @SuppressWarnings("ReferenceEquality")
   void appendColumn(long[] column, long[] keys, int start, int end, SectionBuilder section) {
     int count = end - start;
     boolean ascends = RecordBatch.isAscending(column, start, end);
@@ -116,12 +119,14 @@ final class ColumnEncoder {
     }
   }
 
-  /** Returns the largest width. */
+  /** Estimates the count of each width from a sample, and returns the largest width. */
   private int countWidths(int count) {
     Arrays.fill(countsByWidth, 0);
     long usedBits = 0;
+    for (int index = count - 1; index >= 0; index -= SAMPLING_STRIDE) {
+      countsByWidth[BitPacking.countBits(residuals[index])] += SAMPLING_STRIDE;
+    }
     for (int index = 0; index < count; index++) {
-      countsByWidth[BitPacking.countBits(residuals[index])]++;
       usedBits |= residuals[index];
     }
     return BitPacking.countBits(usedBits);

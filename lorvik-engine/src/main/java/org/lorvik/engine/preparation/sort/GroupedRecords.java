@@ -9,6 +9,7 @@ import org.lorvik.engine.memory.NativeMemory;
  */
 final class GroupedRecords implements SortBuffer {
   private static final int MIN_MEAN_GROUP_SIZE = 6;
+  private static final int PREFETCH_COUNT = 32;
 
   private final int fieldCount;
   private final int maxCount;
@@ -22,6 +23,9 @@ final class GroupedRecords implements SortBuffer {
   private int count;
   private int scannedGroup;
   private int scannedCountInGroup;
+
+  /** Keeps the compiler from removing the loads that prefetch the groups. */
+  long prefetchedBits;
 
   GroupedRecords(boolean weighted, long memoryBytes) {
     fieldCount = weighted ? 2 : 1;
@@ -82,6 +86,9 @@ final class GroupedRecords implements SortBuffer {
       scannedCountInGroup = 0;
     }
     for (int start = 0; start < batch.count; ) {
+      if (scannedGroup % PREFETCH_COUNT == 0) {
+        prefetchGroups();
+      }
       long group = groups.getValue(scannedGroup);
       int end = Math.min(batch.count, start + (int) group - scannedCountInGroup);
       copyGroup(
@@ -114,6 +121,25 @@ final class GroupedRecords implements SortBuffer {
   public void close() {
     fields.close();
     groups.close();
+  }
+
+  /**
+   * Loads the first, middle and last record of the next groups, so that their cache misses overlap.
+   */
+  private void prefetchGroups() {
+    long address = fields.getAddress();
+    long bits = 0;
+    for (int index = scannedGroup;
+        index < Math.min(groups.getCount(), scannedGroup + PREFETCH_COUNT);
+        index++) {
+      int first = (int) (groups.getValue(index) >>> 32) * fieldCount;
+      int lastOffset = (int) groups.getValue(index) * fieldCount - 1;
+      bits |=
+          NativeMemory.getLong(address, first)
+              | NativeMemory.getLong(address, first + lastOffset / 2)
+              | NativeMemory.getLong(address, first + lastOffset);
+    }
+    prefetchedBits = bits;
   }
 
   private void copyGroup(long key, int firstRecord, RecordBatch batch, int start, int end) {

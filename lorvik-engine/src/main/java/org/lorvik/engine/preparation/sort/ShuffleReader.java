@@ -9,7 +9,9 @@ import org.lorvik.engine.proto.SortedRun;
 
 /** Reads consecutive key ranges, one per partition, from a set of sorted runs. */
 public final class ShuffleReader implements AutoCloseable {
-  private static final long MAX_WINDOW_BYTES = 1 << 20;
+  private static final long MAX_WINDOW_BYTES = 4 << 20;
+
+  private static final long MAX_LOCAL_WINDOW_BYTES = 1 << 20;
 
   private final long[] firstKeys;
   private final Map<Integer, RunCursor> cursors = new TreeMap<>();
@@ -33,7 +35,9 @@ public final class ShuffleReader implements AutoCloseable {
             .filter(run -> run.getMaxKey() >= minKey && run.getMinKey() <= maxKey)
             .toList();
     long windowBytes =
-        Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / Math.max(1, overlappingRuns.size()));
+        Math.min(
+            task.getRequestConcurrency() > 1 ? MAX_WINDOW_BYTES : MAX_LOCAL_WINDOW_BYTES,
+            task.getMemoryBytes(2) / Math.max(1, overlappingRuns.size()));
     try {
       task.runRequests(
           overlappingRuns.size(),

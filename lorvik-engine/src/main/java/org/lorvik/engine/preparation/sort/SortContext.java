@@ -1,5 +1,9 @@
 package org.lorvik.engine.preparation.sort;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.storage.Storage;
 
@@ -22,10 +26,17 @@ public interface SortContext {
   /** Throws CancellationException if the task was cancelled. */
   void checkCancellation();
 
-  /** Runs a loop whose iterations mostly wait for storage. */
+  /**
+   * Runs a loop whose iterations mostly wait for storage. Concurrent ones start in random order, so
+   * that the tasks do not all read from one machine first.
+   */
   default void runRequests(int count, ParallelExecutor.LoopBody body) {
     try (ParallelExecutor executor = ParallelExecutor.create(getRequestConcurrency())) {
-      executor.runLoop(count, body);
+      List<Integer> order = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+      if (getRequestConcurrency() > 1) {
+        Collections.shuffle(order);
+      }
+      executor.runLoop(count, (thread, position) -> body.runIteration(thread, order.get(position)));
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.lorvik.engine.preparation.Edge;
+import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 
@@ -42,6 +43,67 @@ class RecordSorterTest {
 
     @Override
     public void checkCancellation() {}
+  }
+
+  @Property(tries = 200, seed = "2")
+  void runsKeepGroupedAndPredictableRecords(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    int[] shifts = random.ints(3, 0, 64).toArray();
+    int maxGroupSize = 1 << random.nextInt(10);
+    int firstWeightedRecord = random.nextInt(-3000, 9000);
+    SortContext context = new LocalContext(new InMemoryStorage(), 1L << random.nextInt(14, 30));
+    List<Edge> expected = new ArrayList<>();
+    while (expected.size() < 3000) {
+      long key = random.nextLong() >> shifts[0];
+      for (int count = random.nextInt(maxGroupSize); count >= 0; count--) {
+        long value = key + (random.nextLong() >> shifts[random.nextInt(10) == 0 ? 1 : 2]);
+        expected.add(
+            new Edge(
+                key,
+                value,
+                expected.size() < firstWeightedRecord ? RecordSink.UNIT_WEIGHT : expected.size()));
+      }
+    }
+    List<Edge> actual = new ArrayList<>();
+
+    try (RecordSorter sorter = RecordSorter.createForShuffle(context, 16)) {
+      for (Edge edge : expected) {
+        sorter.addRecord(edge.source(), edge.target(), edge.weightBits());
+      }
+      try (ShuffleReader reader =
+          new ShuffleReader(context, sorter.finishRuns(), new long[] {Long.MIN_VALUE, 0}, 1, 2)) {
+        reader.readRecords(1, (key, value, weight) -> actual.add(new Edge(key, value, weight)));
+      }
+    }
+
+    actual.sort(Edge.ORDER);
+    assertThat(actual)
+        .isEqualTo(
+            expected.stream().filter(edge -> edge.source() >= 0).sorted(Edge.ORDER).toList());
+  }
+
+  @Property(tries = 200, seed = "3")
+  void unsortedRunKeepsItsOrder(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    int[] shifts = random.ints(2, 0, 64).toArray();
+    SortContext context = new LocalContext(new InMemoryStorage(), 1L << 30);
+    RecordBatch batch = new RecordBatch();
+    List<Edge> expected = new ArrayList<>();
+    long key = random.nextLong();
+    for (int count = random.nextInt(RecordBatch.CAPACITY); count >= 0; count--) {
+      key += random.nextLong() >> shifts[random.nextInt(8) / 7];
+      expected.add(new Edge(key, key + count, ~key));
+      batch.setRecord(batch.count++, key, key + count, ~key);
+    }
+    List<Edge> actual = new ArrayList<>();
+
+    SortedRun run = RunWriter.writeRun(context, 1L << 30, batch::flushRecords);
+    try (ShuffleReader reader = new ShuffleReader(context, List.of(run))) {
+      reader.readRecords(
+          0, (source, target, weight) -> actual.add(new Edge(source, target, weight)));
+    }
+
+    assertThat(actual).isEqualTo(expected);
   }
 
   @Property(tries = 100, seed = "1")

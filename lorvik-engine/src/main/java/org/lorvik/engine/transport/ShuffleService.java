@@ -1,0 +1,190 @@
+package org.lorvik.engine.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.worker.ShuffleDisk;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.FileStorage;
+import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageOutput;
+
+/** Keeps a worker's shuffle files in a local directory, and serves them on the worker's port. */
+public final class ShuffleService implements ShuffleDisk {
+  /** A request is an int64 offset, an int32 length and the path. The reply is the bytes. */
+  private static final int READ_METHOD = 0;
+
+  /** A reply fits in a pooled buffer of the transport. */
+  private static final int MAX_REQUEST_BYTES = 120 << 10;
+
+  private static final int MAX_BATCH_BYTES = 8 * MAX_REQUEST_BYTES;
+
+  /** Bounds the replies that a worker buffers for each of its peers. */
+  private static final int MAX_PENDING_REQUEST_COUNT = 24;
+
+  private static final int SERVER_THREAD_COUNT = 4;
+  private static final long RESERVED_DISK_BYTES = 2L << 30;
+  private static final long RESERVED_DISK_BYTES_PER_THREAD = 512 << 20;
+
+  private record Peer(RpcClient client, Semaphore requestPermits) {}
+
+  private final Transport transport;
+  private final String ownAddress;
+  private final Path directory;
+  private final Storage storage;
+  private final long reservedDiskBytes;
+  private final Storage files = new FileStorage();
+  private final Map<String, Peer> peersByAddress = new ConcurrentHashMap<>();
+
+  /** Deletes what an earlier process left in {@code directory}, and starts serving. */
+  public ShuffleService(Transport transport, WorkerInfo worker, Path directory, Storage storage)
+      throws IOException {
+    this.transport = transport;
+    this.directory = directory;
+    this.storage = storage;
+    ownAddress = worker.getHost() + ":" + worker.getPort();
+    reservedDiskBytes =
+        RESERVED_DISK_BYTES + worker.getThreadCount() * RESERVED_DISK_BYTES_PER_THREAD;
+    files.deleteRecursively("file:" + directory);
+    var executor =
+        new ThreadPoolExecutor(
+            SERVER_THREAD_COUNT,
+            SERVER_THREAD_COUNT,
+            5000,
+            MILLISECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("shuffle", true));
+    executor.allowCoreThreadTimeOut(true);
+    transport.acceptRpcClients(
+        channel ->
+            RpcServer.receiveCalls(channel, executor, (_, request) -> answerRequest(request)));
+  }
+
+  @Override
+  public String getAddress() {
+    return ownAddress;
+  }
+
+  /** A local file system is as fast as this disk, and its files outlive a worker's process. */
+  @Override
+  public boolean shouldKeepFile(String storageDirectory) {
+    return storage.getRequestConcurrency(storageDirectory) > 1
+        && directory.resolveSibling(".").toFile().getUsableSpace() > reservedDiskBytes;
+  }
+
+  @Override
+  public StorageOutput createFile(String path) throws IOException {
+    return files.createFile(getLocation(path), Durability.TEMPORARY);
+  }
+
+  @Override
+  public void deleteRecursively(String path) throws IOException {
+    if (!path.contains("/")) {
+      // A job has ended.
+      peersByAddress.values().forEach(peer -> peer.client().closeConnection());
+      peersByAddress.clear();
+    }
+    files.deleteRecursively(getLocation(path));
+  }
+
+  @Override
+  public void readRange(
+      String address,
+      String path,
+      long offset,
+      MemorySegment destination,
+      BooleanSupplier isCancelled)
+      throws IOException {
+    if (address.equals(ownAddress)) {
+      files.readFully(getLocation(path), offset, destination);
+      return;
+    }
+    for (long start = 0; start < destination.byteSize(); start += MAX_BATCH_BYTES) {
+      MemorySegment part =
+          destination.asSlice(start, Math.min(MAX_BATCH_BYTES, destination.byteSize() - start));
+      ByteBuffer target = part.asByteBuffer();
+      callPeer(address, createRequests(path, offset + start, target.remaining()), isCancelled)
+          .forEach(target::put);
+    }
+  }
+
+  /** Retries for longer than the coordinator needs to evict a dead peer and cancel the task. */
+  private List<ByteBuffer> callPeer(
+      String address, List<byte[]> requests, BooleanSupplier isCancelled) throws IOException {
+    long timeoutMillis = transport.getHandshakeTimeoutMillis();
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(2 * timeoutMillis);
+    for (int attemptCount = 1; ; attemptCount++) {
+      Peer peer = peersByAddress.computeIfAbsent(address, this::createPeer);
+      peer.requestPermits().acquireUninterruptibly(requests.size());
+      try {
+        return peer.client().callMethods(READ_METHOD, requests, timeoutMillis, isCancelled);
+      } catch (IOException exception) {
+        if (System.nanoTime() - deadlineNanos >= 0 || transport.isClosed()) {
+          throw exception;
+        }
+      } finally {
+        peer.requestPermits().release(requests.size());
+      }
+      LockSupport.parkNanos(
+          MILLISECONDS.toNanos(Failures.getRetryDelayMillis(Math.min(attemptCount, 2))));
+    }
+  }
+
+  private Peer createPeer(String address) {
+    int separator = address.lastIndexOf(':');
+    return new Peer(
+        new RpcClient(
+            transport,
+            InetSocketAddress.createUnresolved(
+                address.substring(0, separator),
+                Integer.parseInt(address.substring(separator + 1)))),
+        new Semaphore(MAX_PENDING_REQUEST_COUNT, true));
+  }
+
+  private static List<byte[]> createRequests(String path, long offset, int byteCount) {
+    byte[] pathBytes = path.getBytes(UTF_8);
+    List<byte[]> requests = new ArrayList<>();
+    for (int start = 0; start < byteCount; start += MAX_REQUEST_BYTES) {
+      requests.add(
+          ByteBuffer.allocate(Long.BYTES + Integer.BYTES + pathBytes.length)
+              .putLong(offset + start)
+              .putInt(Math.min(MAX_REQUEST_BYTES, byteCount - start))
+              .put(pathBytes)
+              .array());
+    }
+    return requests;
+  }
+
+  private byte[] answerRequest(ByteBuffer request) throws IOException {
+    long offset = request.getLong();
+    byte[] bytes = new byte[Objects.checkIndex(request.getInt(), MAX_REQUEST_BYTES + 1)];
+    files.readFully(
+        getLocation(UTF_8.decode(request).toString()), offset, MemorySegment.ofArray(bytes));
+    return bytes;
+  }
+
+  private String getLocation(String path) throws IOException {
+    if (path.contains("..")) {
+      throw new IOException("path " + path + " is outside the shuffle directory");
+    }
+    return "file:" + directory + "/" + path;
+  }
+}

@@ -1,0 +1,33 @@
+package org.lorvik.engine.worker;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.function.BooleanSupplier;
+import org.lorvik.storage.StorageOutput;
+
+/**
+ * The disk on which a worker keeps the temporary files of its tasks, and its access to the other
+ * workers' disks. Paths are relative to the disk's root.
+ */
+public interface ShuffleDisk {
+  /** Returns this worker's {@code host:port}. */
+  String getAddress();
+
+  /** Returns whether a new file should be here instead of in {@code storageDirectory}. */
+  boolean shouldKeepFile(String storageDirectory);
+
+  StorageOutput createFile(String path) throws IOException;
+
+  void deleteRecursively(String path) throws IOException;
+
+  /**
+   * Fills {@code destination} from a file of the worker at {@code address}, which may be this one.
+   */
+  void readRange(
+      String address,
+      String path,
+      long offset,
+      MemorySegment destination,
+      BooleanSupplier isCancelled)
+      throws IOException;
+}

@@ -1,0 +1,68 @@
+package org.lorvik.testing.simulator;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.function.BooleanSupplier;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.worker.ShuffleDisk;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.StorageOutput;
+
+/** A worker's shuffle files, which others can read while it runs and no link is blocked. */
+final class SimulatedShuffleDisk implements ShuffleDisk {
+  final InMemoryStorage files = new InMemoryStorage();
+  private final Cluster cluster;
+  private final int host;
+
+  /** The disk fails after this many reads. */
+  private int remainingReadCount;
+
+  SimulatedShuffleDisk(Cluster cluster, int host) {
+    this.cluster = cluster;
+    this.host = host;
+    this.remainingReadCount =
+        cluster.queue.drawBoolean(0.2) ? cluster.queue.random.nextInt(24) : Integer.MAX_VALUE;
+  }
+
+  @Override
+  public String getAddress() {
+    return Integer.toString(host);
+  }
+
+  /** Every fourth worker has a full disk. */
+  @Override
+  public boolean shouldKeepFile(String storageDirectory) {
+    return host % 4 != 2;
+  }
+
+  @Override
+  public StorageOutput createFile(String path) {
+    return files.createFile("mem:/" + path, Durability.TEMPORARY);
+  }
+
+  @Override
+  public void deleteRecursively(String path) throws IOException {
+    files.deleteRecursively("mem:/" + path);
+  }
+
+  @Override
+  public void readRange(
+      String address,
+      String path,
+      long offset,
+      MemorySegment destination,
+      BooleanSupplier isCancelled)
+      throws IOException {
+    WorkerNode holder =
+        cluster.getWorker(WorkerInfo.newBuilder().setPort(Integer.parseInt(address)).build());
+    boolean isReachable =
+        holder.host == host
+            || (holder.process.isRunning() && cluster.links.canConnect(host, holder.host));
+    if (holder.shuffleDisk.remainingReadCount-- <= 0 || !isReachable) {
+      cluster.countEvent("unreachable shuffle file");
+      throw new IOException("no reply from " + holder.getId());
+    }
+    holder.shuffleDisk.files.readFully("mem:/" + path, offset, destination);
+  }
+}
