@@ -152,7 +152,6 @@ final class ActiveJob {
     Configure.Builder configuration =
         Configure.newBuilder()
             .setRun(getRun())
-            .addAllFirstShards(data.getFirstShardsList())
             .setGraphDescriptor(data.getGraph().getGraphDescriptor());
     return data.hasCheckpoint() ? configuration.setCheckpoint(data.getCheckpoint()) : configuration;
   }

@@ -17,7 +17,6 @@ import org.lorvik.engine.proto.PartitionsMoved;
 import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.RecoveryCompleted;
 import org.lorvik.engine.proto.RecoveryStarted;
-import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
 import org.lorvik.engine.proto.StateChanged;
@@ -220,10 +219,6 @@ final class ReplicatedJob {
         start.getShardsList().stream()
             .filter(shard -> shard.getId() >= data.getNextShardId())
             .toList();
-    if (isFirstPlacement
-        && data.getSpec().getRun().getRecoveryStrategy() == RecoveryStrategy.STANDBY) {
-      data.addAllFirstShards(newShards);
-    }
     if (start.getDiscardsCheckpoint() || start.getDiscardsPeerCheckpoint()) {
       data.clearPeerCheckpoint();
     }
