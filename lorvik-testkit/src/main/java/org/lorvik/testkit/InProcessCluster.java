@@ -89,7 +89,7 @@ final class InProcessCluster implements AutoCloseable {
     CheckpointManifest.Builder manifest =
         CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
     for (ShardSet worker : workers) {
-      try (ShardSnapshot snapshot = worker.getSupersteps().takeSnapshots(superstep).getFirst()) {
+      try (ShardSnapshot snapshot = worker.getSupersteps().takeSnapshots(request).getFirst()) {
         manifest.addAllBlocks(ShardSnapshot.writeFile(List.of(snapshot), job.storage(), request));
       }
       worker.releaseLog(superstep);

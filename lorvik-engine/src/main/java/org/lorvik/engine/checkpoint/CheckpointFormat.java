@@ -10,18 +10,22 @@ import org.lorvik.engine.proto.CheckpointBlock;
  *
  * <p>The header has six int32: magic number, version, a hash of the checkpoint directory's last two
  * names (the job and the attempt), superstep, first partition and partition count. The index has
- * the offset in the block (int64), size (int64) and CRC32C (int32) of each partition's state.
+ * the offset in the block (int64), size (int64) and CRC32C (int32) of each partition's state. The
+ * version is that of the {@code PartitionCodec} that packed the states.
  */
 final class CheckpointFormat {
   static final int HEADER_BYTES = 24;
   static final int INDEX_ENTRY_BYTES = 20;
   private static final int MAGIC = 0x434B564C;
-  private static final int FORMAT_VERSION = 1;
 
   private CheckpointFormat() {}
 
   static String getLocation(String directory, int fileNumber) {
     return directory + "/partitions-" + fileNumber;
+  }
+
+  static int getVersion(CheckpointBlock block) {
+    return Math.max(1, block.getVersion());
   }
 
   /** Returns a buffer for the header and the index, positioned after the written header. */
@@ -30,7 +34,7 @@ final class CheckpointFormat {
     return ByteBuffer.allocate(HEADER_BYTES + block.getPartitionCount() * INDEX_ENTRY_BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(MAGIC)
-        .putInt(FORMAT_VERSION)
+        .putInt(getVersion(block))
         .putInt(directory.substring(identityStart + 1).hashCode())
         .putInt(superstep)
         .putInt(block.getFirstPartition())

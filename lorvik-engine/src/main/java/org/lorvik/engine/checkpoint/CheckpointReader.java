@@ -5,8 +5,10 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -27,12 +29,14 @@ public final class CheckpointReader implements StateSource {
 
   private final Storage storage;
   private final CheckpointManifest manifest;
+  private final @Nullable CheckpointReader base;
   private final Map<CheckpointBlock, ByteBuffer> prefixes = new HashMap<>();
   private final Map<Integer, NativeBuffer> prefetchedStates = new HashMap<>();
 
   public CheckpointReader(Storage storage, CheckpointManifest manifest) {
     this.storage = storage;
     this.manifest = manifest;
+    this.base = manifest.hasBase() ? new CheckpointReader(storage, manifest.getBase()) : null;
   }
 
   @Override
@@ -59,6 +63,9 @@ public final class CheckpointReader implements StateSource {
    * same file, whose few servers are slow to answer a request per partition.
    */
   public synchronized void prefetchStates(PartitionRange range) throws IOException {
+    if (base != null) {
+      base.prefetchStates(range);
+    }
     long remainingBytes = MAX_PREFETCHED_BYTES;
     for (int first = range.first(); first < range.end(); ) {
       StoredState start = findState(first);
@@ -83,6 +90,9 @@ public final class CheckpointReader implements StateSource {
   public synchronized void freeStates() {
     prefetchedStates.values().forEach(NativeBuffer::close);
     prefetchedStates.clear();
+    if (base != null) {
+      base.freeStates();
+    }
   }
 
   private synchronized @Nullable NativeBuffer takePrefetchedState(int id) {
@@ -92,13 +102,30 @@ public final class CheckpointReader implements StateSource {
   private void readState(Partition partition) throws IOException {
     int id = partition.getTopology().getPartition();
     StoredState stored = findState(id);
-    NativeBuffer prefetched = takePrefetchedState(id);
-    try (NativeBuffer state = prefetched != null ? prefetched : readBytes(stored, stored.size)) {
-      if (NativeMemory.computeChecksum(state.getSegment()) != stored.checksum) {
-        throw new CorruptFileException(stored.location, "wrong checksum of partition " + id);
+    PartitionCodec codec = partition.createCodec();
+    try (NativeBuffer state = readVerifiedBytes(id, stored)) {
+      if (stored.block.getNeedsBase() && PartitionCodec.isDifferential(state)) {
+        Objects.requireNonNull(base).readProperties(id, codec);
       }
-      partition.decodeState(state);
+      codec.decodeState(state, CheckpointFormat.getVersion(stored.block));
     }
+  }
+
+  private void readProperties(int id, PartitionCodec codec) throws IOException {
+    StoredState stored = findState(id);
+    try (NativeBuffer state = readVerifiedBytes(id, stored)) {
+      codec.decodeProperties(state, CheckpointFormat.getVersion(stored.block));
+    }
+  }
+
+  private NativeBuffer readVerifiedBytes(int id, StoredState stored) throws IOException {
+    NativeBuffer prefetched = takePrefetchedState(id);
+    NativeBuffer state = prefetched != null ? prefetched : readBytes(stored, stored.size);
+    if (NativeMemory.computeChecksum(state.getSegment()) != stored.checksum) {
+      state.close();
+      throw new CorruptFileException(stored.location, "wrong checksum of partition " + id);
+    }
+    return state;
   }
 
   private NativeBuffer readBytes(StoredState start, long size) throws IOException {

@@ -5,7 +5,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -21,14 +23,17 @@ public final class ShardSnapshot implements AutoCloseable {
   private final int firstPartition;
   private final NativeBuffer[] states;
 
-  /** Copies {@code partitions}, which are consecutive. */
-  public ShardSnapshot(Partition[] partitions, BufferPool pool, ParallelExecutor executor) {
+  /** Copies {@code partitions}, which are consecutive. See {@link PartitionCodec#encodeState}. */
+  public ShardSnapshot(
+      Partition[] partitions, int baseSuperstep, BufferPool pool, ParallelExecutor executor) {
     this.firstPartition = partitions[0].getTopology().getPartition();
     this.states = new NativeBuffer[partitions.length];
     try {
       executor.runLoop(
           partitions.length,
-          (_, index) -> states[index] = pool.shrinkBuffer(partitions[index].encodeState(pool)));
+          (_, index) ->
+              states[index] =
+                  pool.shrinkBuffer(partitions[index].createCodec().encodeState(baseSuperstep)));
     } catch (RuntimeException exception) {
       close();
       throw exception;
@@ -58,7 +63,9 @@ public final class ShardSnapshot implements AutoCloseable {
     CheckpointBlock.Builder block =
         CheckpointBlock.newBuilder()
             .setFirstPartition(firstPartition)
-            .setPartitionCount(states.length);
+            .setPartitionCount(states.length)
+            .setVersion(PartitionCodec.VERSION)
+            .setNeedsBase(Stream.of(states).anyMatch(PartitionCodec::isDifferential));
     ByteBuffer prefix =
         CheckpointFormat.createPrefix(
             request.getDirectory(), request.getSuperstep(), block.build());

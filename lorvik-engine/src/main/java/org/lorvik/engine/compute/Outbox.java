@@ -12,7 +12,6 @@ import org.lorvik.engine.compute.mode.CountedPartials;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.BufferPool;
-import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.Reducer;
@@ -156,7 +155,7 @@ public final class Outbox {
     long size =
         Long.BYTES
             + (hasValues()
-                ? ColumnCodec.getMaxEncodedSize(topology.getVertexCount())
+                ? OutboxValuesCodec.getMaxEncodedSize(topology.getVertexCount())
                 : senders.getMaxBitmapSize());
     for (MessageList list : getLists()) {
       size += list.getMaxEncodedSize();
@@ -168,12 +167,11 @@ public final class Outbox {
    * Writes the frontier size, the vertices' values or the senders' bitmap, and the message lists.
    * Returns the number of bytes.
    */
-  long encodeState(long target) {
+  long encodeState(long target, OutboxValuesCodec valuesCodec) {
     setLong(target, 0, frontierSize);
     long size = Long.BYTES;
     if (hasValues()) {
-      size +=
-          ColumnCodec.encodeColumn(values, topology.getVertexCount(), absentBits, target + size);
+      size += valuesCodec.encodeValues(values, absentBits, target + size);
     } else if (channel.monotone() != null) {
       size += senders.encodeBitmap(target + size);
     }
@@ -184,12 +182,11 @@ public final class Outbox {
   }
 
   /** Reverses {@link #encodeState}, and returns the number of bytes. */
-  long decodeState(long source) {
+  long decodeState(long source, OutboxValuesCodec valuesCodec) {
     frontierSize = getLong(source, 0);
     long size = Long.BYTES;
     if (hasValues()) {
-      size +=
-          ColumnCodec.decodeColumn(source + size, topology.getVertexCount(), absentBits, values);
+      size += valuesCodec.decodeValues(source + size, absentBits, values);
     } else if (channel.monotone() != null) {
       size += senders.decodeBitmap(source + size);
     }

@@ -3,11 +3,11 @@ package org.lorvik.engine.compute;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.mode.ModeHistory;
 import org.lorvik.engine.memory.BufferPool;
-import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ProgramSchema;
@@ -19,6 +19,8 @@ public final class Partition implements AutoCloseable {
   private final int propertyCount;
   private final NativeBuffer columns;
   private final long activeBits;
+  private final ChangedBlocks changedBlocks;
+  private final BufferPool pool;
   private final Outbox[] outboxes;
   private final List<BytesColumn> bytesColumns = new ArrayList<>();
   private final @Nullable ModeHistory[] modeHistories;
@@ -41,11 +43,15 @@ public final class Partition implements AutoCloseable {
         propertyCount
             + 2L * bytesPropertyCount
             + channels.stream().filter(channel -> channel.layoutKey() != null).count();
-    long bitmapCount = 1 + channels.stream().filter(channel -> channel.monotone() != null).count();
+    long bitmapCount =
+        ChangedBlocks.LONGS_PER_WORD
+            + 1
+            + channels.stream().filter(channel -> channel.monotone() != null).count();
     this.columns =
         NativeBuffer.allocate(
             (columnCount * vertexCount + bitmapCount * getWordCount()) * Long.BYTES);
     this.activeBits = getColumnAddress((int) columnCount);
+    this.pool = pool;
     this.modeHistories = new ModeHistory[channels.size()];
     this.settledVertices = new SettledVertices[channels.size()];
     this.outboxes = new Outbox[channels.size()];
@@ -66,6 +72,8 @@ public final class Partition implements AutoCloseable {
       }
       outboxes[channel.index()] = new Outbox(channel, topology, values, senderBits, pool);
     }
+    this.changedBlocks =
+        new ChangedBlocks(lastBitmap + (long) getWordCount() * Long.BYTES, vertexCount);
     activateAllVertices();
   }
 
@@ -95,47 +103,18 @@ public final class Partition implements AutoCloseable {
     return computeCount;
   }
 
-  /**
-   * Packs the state for a checkpoint: each numeric property, the active bits, each bytes property
-   * and each outbox.
-   */
-  public NativeBuffer encodeState(BufferPool pool) {
-    long columnSize = ColumnCodec.getMaxEncodedSize(vertexCount);
-    long maxSize = propertyCount * columnSize + ColumnCodec.getMaxEncodedSize(getWordCount());
-    for (Outbox outbox : outboxes) {
-      maxSize += outbox.getMaxEncodedSize();
-    }
-    maxSize += bytesColumns.stream().mapToLong(BytesColumn::getMaxEncodedSize).sum();
-    NativeBuffer buffer = pool.acquireBuffer(maxSize);
-    long target = buffer.getAddress();
-    for (int property = 0; property < propertyCount; property++) {
-      target += ColumnCodec.encodeColumn(getColumnAddress(property), vertexCount, 0, target);
-    }
-    target += ColumnCodec.encodeColumn(activeBits, getWordCount(), 0, target);
-    for (BytesColumn column : bytesColumns) {
-      target += column.encodeValues(target);
-    }
-    for (Outbox outbox : outboxes) {
-      target += outbox.encodeState(target);
-    }
-    buffer.truncateSize(target - buffer.getAddress());
-    return buffer;
+  public PartitionCodec createCodec() {
+    return new PartitionCodec(this, pool);
+  }
+
+  /** Packs the whole state. */
+  public NativeBuffer encodeState(BufferPool targetPool) {
+    return new PartitionCodec(this, targetPool).encodeState(PartitionCodec.NO_BASE);
   }
 
   /** Reverses {@link #encodeState} on a new partition. */
   public void decodeState(NativeBuffer buffer) {
-    long source = buffer.getAddress();
-    for (int property = 0; property < propertyCount; property++) {
-      source += ColumnCodec.decodeColumn(source, vertexCount, 0, getColumnAddress(property));
-    }
-    source += ColumnCodec.decodeColumn(source, getWordCount(), 0, activeBits);
-    for (BytesColumn column : bytesColumns) {
-      source += column.decodeValues(source);
-    }
-    for (Outbox outbox : outboxes) {
-      source += outbox.decodeState(source);
-    }
-    activeVertexCount = countActiveVertices();
+    createCodec().decodeState(buffer, PartitionCodec.VERSION);
   }
 
   @Override
@@ -150,6 +129,24 @@ public final class Partition implements AutoCloseable {
       }
     }
     columns.close();
+  }
+
+  long[] getPropertyAddresses() {
+    long[] addresses = new long[propertyCount];
+    Arrays.setAll(addresses, this::getColumnAddress);
+    return addresses;
+  }
+
+  ChangedBlocks getChangedBlocks() {
+    return changedBlocks;
+  }
+
+  List<Outbox> getOutboxes() {
+    return List.of(outboxes);
+  }
+
+  List<BytesColumn> getBytesColumns() {
+    return bytesColumns;
   }
 
   BytesColumn getBytesColumn(int property) {
@@ -192,6 +189,10 @@ public final class Partition implements AutoCloseable {
 
   int countActiveVertices() {
     return NativeMemory.countBits(activeBits, getWordCount());
+  }
+
+  void updateActiveVertexCount() {
+    activeVertexCount = countActiveVertices();
   }
 
   boolean hasHaltedVertex() {

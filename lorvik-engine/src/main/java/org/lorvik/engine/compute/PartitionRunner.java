@@ -61,6 +61,9 @@ public final class PartitionRunner implements AutoCloseable {
     VertexCursor cursor =
         new VertexCursor(
             graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess, latch);
+    partition
+        .getChangedBlocks()
+        .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);
     if (computedVertexCount > 0) {
       computeVertices(partition, cursor);
     }
@@ -102,10 +105,9 @@ public final class PartitionRunner implements AutoCloseable {
 
   private void computeVertices(Partition partition, VertexCursor cursor) {
     Throwable throwable =
-        latch.runProgram(
-            () ->
-                CompilationBarrier.runSeparately(
-                    loop.createLoop(instance.program(), cursor, partition)));
+        latch.runProgram(() ->
+            CompilationBarrier.runSeparately(
+                loop.createLoop(instance.program(), cursor, partition)));
     if (throwable instanceof JobFailedException
         || throwable instanceof PartitionTopology.EdgeLoadException) {
       throw (RuntimeException) throwable;

@@ -1,6 +1,10 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.CheckpointBlock;
+import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.CommitCheckpoint;
 import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobDataOrBuilder;
@@ -10,9 +14,15 @@ import org.lorvik.storage.Storage;
 /**
  * Keeps a job's last two checkpoints. The previous one has no logs, so it is read only if the last
  * one is damaged, and then by every partition. See journal/previous-checkpoint.md.
+ *
+ * <p>A differential checkpoint also needs its <i>base</i>, which is a full one. Consecutive
+ * checkpoints have different bases, so no damaged file affects both.
  */
 final class CheckpointRetention {
   private static final String PREFIX = "/checkpoint-";
+  // A differential checkpoint repeats the changes of the earlier ones with its base. Beyond this
+  // fraction of the base's size, a new base is cheaper.
+  private static final double MAX_DIFFERENTIAL_FRACTION = 0.5;
 
   private CheckpointRetention() {}
 
@@ -21,6 +31,24 @@ final class CheckpointRetention {
     return job.getLocations().jobDirectory()
         + PREFIX
         + String.format(Locale.ROOT, "%019d-%010d", epoch, superstep);
+  }
+
+  /** Returns the base of the next checkpoint, or null if that must be a full one. */
+  static @Nullable CheckpointManifest selectBase(JobDataOrBuilder data) {
+    if (!data.hasPreviousCheckpoint()) {
+      return null;
+    }
+    CheckpointManifest previous = data.getPreviousCheckpoint();
+    if (!previous.hasBase()) {
+      return previous;
+    }
+    CheckpointManifest base = previous.getBase();
+    return getSize(previous) <= MAX_DIFFERENTIAL_FRACTION * getSize(base) ? base : null;
+  }
+
+  /** Returns the bytes of a checkpoint without those of its base. */
+  static long getSize(CheckpointManifest manifest) {
+    return manifest.getBlocksList().stream().mapToLong(CheckpointBlock::getSize).sum();
   }
 
   static void addCheckpoint(JobData.Builder data, CommitCheckpoint commit) {
@@ -47,23 +75,26 @@ final class CheckpointRetention {
         : "the input";
   }
 
-  /** Deletes the older checkpoints, committed or not, except the previous one. */
+  /** Deletes the older checkpoints, committed or not, except the previous one and the bases. */
   static void deleteObsoleteCheckpoints(ActiveJob job) {
     Storage storage = job.context.storage;
     String jobDirectory = job.getLocations().jobDirectory();
     String lastDirectory = job.data.getCheckpoint().getDirectory();
-    String previousDirectory = job.data.getPreviousCheckpoint().getDirectory();
-    job.context.runCleanup(
-        () -> {
-          for (FileStatus child : storage.listDirectory(jobDirectory)) {
-            String location = child.location();
-            if (location.startsWith(jobDirectory + PREFIX)
-                && location.compareTo(lastDirectory) < 0
-                && !location.equals(previousDirectory)) {
-              storage.deleteRecursively(location);
-            }
-          }
-          return true;
-        });
+    List<String> keptDirectories =
+        List.of(
+            job.data.getCheckpoint().getBase().getDirectory(),
+            job.data.getPreviousCheckpoint().getDirectory(),
+            job.data.getPreviousCheckpoint().getBase().getDirectory());
+    job.context.runCleanup(() -> {
+      for (FileStatus child : storage.listDirectory(jobDirectory)) {
+        String location = child.location();
+        if (location.startsWith(jobDirectory + PREFIX)
+            && location.compareTo(lastDirectory) < 0
+            && !keptDirectories.contains(location)) {
+          storage.deleteRecursively(location);
+        }
+      }
+      return true;
+    });
   }
 }

@@ -146,6 +146,9 @@ final class CheckpointScheduler {
         || pending.addAllBlocks(blocks).getBlocksCount() < job.data.getShardsCount()) {
       return;
     }
+    if (pending.getBlocksList().stream().noneMatch(CheckpointBlock::getNeedsBase)) {
+      pending.clearBase();
+    }
     CheckpointManifest manifest = pending.build();
     job.storageTrigger.setUploadMillis((double) (job.context.getNowMillis() - pendingStartMillis));
     job.proposeCommand(
@@ -192,9 +195,13 @@ final class CheckpointScheduler {
     lastStartedSuperstep = superstep;
     job.redo.markCheckpoint();
     job.storageTrigger.startMeasurement();
-    owners.broadcastMessage(
-        job.createMessage()
-            .setTakeCheckpoint(
-                TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory)));
+    TakeCheckpoint.Builder request =
+        TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory);
+    CheckpointManifest base = CheckpointRetention.selectBase(job.data);
+    if (base != null) {
+      pending.setBase(base);
+      request.setBaseSuperstep(base.getSuperstep());
+    }
+    owners.broadcastMessage(job.createMessage().setTakeCheckpoint(request));
   }
 }

@@ -159,8 +159,8 @@ final class Shard implements AutoCloseable {
     sender.prepareCheckpoint(superstep);
   }
 
-  ShardSnapshot takeSnapshot() {
-    return new ShardSnapshot(partitions, context.pool, context.executor);
+  ShardSnapshot takeSnapshot(int baseSuperstep) {
+    return new ShardSnapshot(partitions, baseSuperstep, context.pool, context.executor);
   }
 
   void addStates(PeerSnapshot snapshot) {

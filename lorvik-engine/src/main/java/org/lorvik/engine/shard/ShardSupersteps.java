@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.BufferPool;
@@ -18,6 +19,7 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.TakeCheckpoint;
 
 /**
  * The deliveries, supersteps and snapshots of a {@link ShardSet}'s shards. They block, and run one
@@ -37,11 +39,10 @@ public final class ShardSupersteps {
 
   /** Sends a shard's outboxes of {@code superstep}, from memory or from its log. */
   public void deliverOutboxes(int shardId, int superstep, Delivery delivery) {
-    runIrreversible(
-        () -> {
-          getShard(shardId).deliverOutboxes(superstep, delivery);
-          return true;
-        });
+    runIrreversible(() -> {
+      getShard(shardId).deliverOutboxes(superstep, delivery);
+      return true;
+    });
   }
 
   /**
@@ -54,11 +55,10 @@ public final class ShardSupersteps {
       @Nullable SuperstepRecord previous,
       List<NativeBuffer> payloads,
       @Nullable Delivery nextDelivery) {
-    runIrreversible(
-        () -> {
-          getShard(shardId).startSuperstep(previous, payloads, nextDelivery);
-          return true;
-        });
+    runIrreversible(() -> {
+      getShard(shardId).startSuperstep(previous, payloads, nextDelivery);
+      return true;
+    });
   }
 
   /**
@@ -67,20 +67,18 @@ public final class ShardSupersteps {
    */
   public List<ShardReport> continueSupersteps(
       Collection<Integer> shardIds, BooleanSupplier shouldSuspend) {
-    return runIrreversible(
-        () ->
-            shardIds.stream()
-                .map(id -> getShard(id).continueSuperstep(shouldSuspend))
-                .takeWhile(Objects::nonNull)
-                .toList());
+    return runIrreversible(() ->
+        shardIds.stream()
+            .map(id -> getShard(id).continueSuperstep(shouldSuspend))
+            .takeWhile(Objects::nonNull)
+            .toList());
   }
 
   /** Returns, by shard id, each superstep that has started and not completed. */
   public Map<Integer, Integer> getStartedSupersteps() {
     Map<Integer, Integer> supersteps = new HashMap<>();
-    shards.forEach(
-        (id, shard) ->
-            shard.getStartedSuperstep().ifPresent(superstep -> supersteps.put(id, superstep)));
+    shards.forEach((id, shard) ->
+        shard.getStartedSuperstep().ifPresent(superstep -> supersteps.put(id, superstep)));
     return supersteps;
   }
 
@@ -90,11 +88,13 @@ public final class ShardSupersteps {
   }
 
   /** Copies each shard's state. The caller closes the snapshots. */
-  public List<ShardSnapshot> takeSnapshots(int superstep) {
-    prepareCheckpoint(superstep);
+  public List<ShardSnapshot> takeSnapshots(TakeCheckpoint request) {
+    prepareCheckpoint(request.getSuperstep());
+    int baseSuperstep =
+        request.hasBaseSuperstep() ? request.getBaseSuperstep() : PartitionCodec.NO_BASE;
     List<ShardSnapshot> snapshots = new ArrayList<>();
     try {
-      shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot()));
+      shards.values().forEach(shard -> snapshots.add(shard.takeSnapshot(baseSuperstep)));
     } catch (RuntimeException exception) {
       snapshots.forEach(ShardSnapshot::close);
       throw exception;

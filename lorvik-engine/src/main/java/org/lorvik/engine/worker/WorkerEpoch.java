@@ -257,7 +257,7 @@ final class WorkerEpoch {
 
   private void takeCheckpoint(TakeCheckpoint request) {
     steps.runStep(
-        () -> job.shards.getSupersteps().takeSnapshots(request.getSuperstep()),
+        () -> job.shards.getSupersteps().takeSnapshots(request),
         snapshots -> uploadCheckpoint(request, snapshots, 1));
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
@@ -52,8 +53,10 @@ class CheckpointFileTest {
     CheckpointManifest.Builder builder =
         CheckpointManifest.newBuilder().setDirectory(DIRECTORY).setSuperstep(4);
     ParallelExecutor executor = ParallelExecutor.create(1);
-    try (ShardSnapshot first = new ShardSnapshot(Arrays.copyOf(saved, 2), pool, executor);
-        ShardSnapshot second = new ShardSnapshot(new Partition[] {saved[2]}, pool, executor)) {
+    try (ShardSnapshot first =
+            new ShardSnapshot(Arrays.copyOf(saved, 2), PartitionCodec.NO_BASE, pool, executor);
+        ShardSnapshot second =
+            new ShardSnapshot(new Partition[] {saved[2]}, PartitionCodec.NO_BASE, pool, executor)) {
       builder.addAllBlocks(
           ShardSnapshot.writeFile(
               List.of(first, second),

@@ -81,7 +81,7 @@ class ShardSetTest {
     checkSuperstep(1, List.of(0));
     TakeCheckpoint request =
         TakeCheckpoint.newBuilder().setSuperstep(1).setDirectory(CHECKPOINT_DIRECTORY).build();
-    try (ShardSnapshot snapshot = supersteps.takeSnapshots(1).getFirst()) {
+    try (ShardSnapshot snapshot = supersteps.takeSnapshots(request).getFirst()) {
       configuration
           .getCheckpointBuilder()
           .setSuperstep(1)

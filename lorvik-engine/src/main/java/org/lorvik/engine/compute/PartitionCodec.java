@@ -1,0 +1,176 @@
+package org.lorvik.engine.compute;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.PropertyCodec;
+
+/**
+ * Packs one partition's state for a checkpoint: the numeric properties, the active bits, each bytes
+ * property and each outbox. See journal/differential-checkpoints.md.
+ *
+ * <p>The first int64 is 0 in a <i>whole</i> state. In a <i>differential</i> state it is 1, and a
+ * bitmap of {@link ChangedBlocks} follows. The numeric properties then have only those blocks.
+ * Version 1 has no first int64, and its properties have no base value.
+ */
+public final class PartitionCodec {
+  public static final int VERSION = 2;
+
+  /** The base superstep that requests a whole state. */
+  public static final int NO_BASE = Integer.MIN_VALUE;
+
+  private final Partition partition;
+  private final BufferPool pool;
+  private final int vertexCount;
+  private final int blockWordCount;
+
+  PartitionCodec(Partition partition, BufferPool pool) {
+    this.partition = partition;
+    this.pool = pool;
+    this.vertexCount = partition.getTopology().getVertexCount();
+    this.blockWordCount = partition.getChangedBlocks().getWordCount();
+  }
+
+  /** Returns whether a state of the current version needs the properties of its base. */
+  public static boolean isDifferential(NativeBuffer state) {
+    return getLong(state.getAddress(), 0) != 0;
+  }
+
+  /** Packs the changes after {@code baseSuperstep} if they are few, or else the whole state. */
+  public NativeBuffer encodeState(int baseSuperstep) {
+    try (NativeBuffer scratch = acquireLongs(partition.getWordCount())) {
+      long bitmap = scratch.getAddress();
+      boolean isDifferential = partition.getChangedBlocks().selectBlocks(baseSuperstep, bitmap);
+      int valueCount = isDifferential ? countVertices(bitmap) : vertexCount;
+      try (NativeBuffer selected = acquireLongs(isDifferential ? valueCount : 0)) {
+        NativeBuffer state = pool.acquireBuffer(getMaxEncodedSize(valueCount));
+        setLong(state.getAddress(), 0, isDifferential ? 1 : 0);
+        long target = state.getAddress() + Long.BYTES;
+        if (isDifferential) {
+          target += ColumnCodec.encodeColumn(bitmap, blockWordCount, 0, target);
+        }
+        for (long column : partition.getPropertyAddresses()) {
+          if (isDifferential) {
+            copyBlocks(bitmap, column, selected.getAddress(), /* isGather= */ true);
+          }
+          long values = isDifferential ? selected.getAddress() : column;
+          target += PropertyCodec.encodeColumn(values, valueCount, target);
+        }
+        state.truncateSize(encodeRemainder(target, bitmap) - state.getAddress());
+        return state;
+      }
+    }
+  }
+
+  /**
+   * Reverses {@link #encodeState} on a new partition. For a differential state, {@link
+   * #decodeProperties} of its base must precede this.
+   */
+  public void decodeState(NativeBuffer state, int version) {
+    long source = state.getAddress() + decodeProperties(state, version);
+    source +=
+        ColumnCodec.decodeColumn(
+            source, partition.getWordCount(), 0, partition.getActiveBitsAddress());
+    for (BytesColumn column : partition.getBytesColumns()) {
+      source += column.decodeValues(source);
+    }
+    try (NativeBuffer scratch = acquireLongs(partition.getWordCount())) {
+      OutboxValuesCodec valuesCodec = createValuesCodec(scratch.getAddress(), version);
+      for (Outbox outbox : partition.getOutboxes()) {
+        source += outbox.decodeState(source, valuesCodec);
+      }
+    }
+    partition.updateActiveVertexCount();
+  }
+
+  /** Restores only the numeric properties, and returns their encoded size. */
+  public long decodeProperties(NativeBuffer state, int version) {
+    if (version > 1 && isDifferential(state)) {
+      return decodeChanges(state.getAddress() + Long.BYTES) - state.getAddress();
+    }
+    long source = state.getAddress() + (version == 1 ? 0 : Long.BYTES);
+    for (long column : partition.getPropertyAddresses()) {
+      source +=
+          version == 1
+              ? ColumnCodec.decodeColumn(source, vertexCount, 0, column)
+              : PropertyCodec.decodeColumn(source, vertexCount, column);
+    }
+    return source - state.getAddress();
+  }
+
+  /** Returns the address after the properties. */
+  private long decodeChanges(long start) {
+    try (NativeBuffer bitmap = acquireLongs(blockWordCount)) {
+      long source = start + ColumnCodec.decodeColumn(start, blockWordCount, 0, bitmap.getAddress());
+      int valueCount = countVertices(bitmap.getAddress());
+      try (NativeBuffer selected = acquireLongs(valueCount)) {
+        for (long column : partition.getPropertyAddresses()) {
+          source += PropertyCodec.decodeColumn(source, valueCount, selected.getAddress());
+          copyBlocks(bitmap.getAddress(), column, selected.getAddress(), /* isGather= */ false);
+        }
+      }
+      return source;
+    }
+  }
+
+  /** Writes what follows the numeric properties, and returns the address after it. */
+  private long encodeRemainder(long start, long scratchBitmap) {
+    long target = start;
+    target +=
+        ColumnCodec.encodeColumn(
+            partition.getActiveBitsAddress(), partition.getWordCount(), 0, target);
+    for (BytesColumn column : partition.getBytesColumns()) {
+      target += column.encodeValues(target);
+    }
+    OutboxValuesCodec valuesCodec = createValuesCodec(scratchBitmap, VERSION);
+    for (Outbox outbox : partition.getOutboxes()) {
+      target += outbox.encodeState(target, valuesCodec);
+    }
+    return target;
+  }
+
+  private long getMaxEncodedSize(int valueCount) {
+    return Long.BYTES
+        + ColumnCodec.getMaxEncodedSize(blockWordCount)
+        + partition.getPropertyAddresses().length * PropertyCodec.getMaxEncodedSize(valueCount)
+        + ColumnCodec.getMaxEncodedSize(partition.getWordCount())
+        + partition.getBytesColumns().stream().mapToLong(BytesColumn::getMaxEncodedSize).sum()
+        + partition.getOutboxes().stream().mapToLong(Outbox::getMaxEncodedSize).sum();
+  }
+
+  /** Returns the number of vertices in the blocks of {@code bitmap}. The last block is shorter. */
+  private int countVertices(long bitmap) {
+    int count = NativeMemory.countBits(bitmap, blockWordCount) * ChangedBlocks.BLOCK_LENGTH;
+    int lastBlock = (vertexCount - 1) / ChangedBlocks.BLOCK_LENGTH;
+    boolean hasLastBlock = count > 0 && (getLong(bitmap, lastBlock >>> 6) >>> lastBlock & 1) != 0;
+    return hasLastBlock ? count + Math.ceilMod(vertexCount, ChangedBlocks.BLOCK_LENGTH) : count;
+  }
+
+  /** Copies the blocks of {@code bitmap} from {@code column} to {@code selected}, or back. */
+  private void copyBlocks(long bitmap, long column, long selected, boolean isGather) {
+    long position = selected;
+    for (int word = 0; word < blockWordCount; word++) {
+      for (long bits = getLong(bitmap, word); bits != 0; bits &= bits - 1) {
+        long block = (long) word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        long firstVertex = block * ChangedBlocks.BLOCK_LENGTH;
+        long size = Math.min(ChangedBlocks.BLOCK_LENGTH, vertexCount - firstVertex) * Long.BYTES;
+        long values = column + firstVertex * Long.BYTES;
+        NativeMemory.copyBytes(isGather ? values : position, isGather ? position : values, size);
+        position += size;
+      }
+    }
+  }
+
+  private OutboxValuesCodec createValuesCodec(long scratchBitmap, int version) {
+    return new OutboxValuesCodec(
+        partition.getPropertyAddresses(), vertexCount, scratchBitmap, version);
+  }
+
+  private NativeBuffer acquireLongs(int count) {
+    return pool.acquireBuffer((long) count * Long.BYTES);
+  }
+}

@@ -1,0 +1,163 @@
+package org.lorvik.engine.compute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.PropertyCodec;
+import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.shard.PathGraphs;
+import org.lorvik.storage.InMemoryStorage;
+
+class PartitionCodecTest {
+  private static final int VERTEX_COUNT = PathGraphs.VERTEX_COUNT;
+
+  private final BufferPool pool = new BufferPool();
+  private final ProgramSchema schema = new ProgramSchema();
+  private final StoredGraph graph;
+
+  PartitionCodecTest() throws IOException {
+    InMemoryStorage storage = new InMemoryStorage();
+    schema.addLongProperty("first");
+    schema.addLongProperty("second");
+    graph = StoredGraph.open(storage, PathGraphs.importGraph(storage, 1));
+  }
+
+  @Property(tries = 300, seed = "1")
+  void restoresChangesOnTopOfBase(
+      @ForAll long seed, @ForAll @IntRange(max = 12) int laterSuperstepCount) throws IOException {
+    Random random = new Random(seed);
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition saved = new Partition(topology, schema, List.of(), pool);
+        Partition restored = new Partition(topology, schema, List.of(), pool)) {
+      computeVertices(saved, 0, IntStream.range(0, VERTEX_COUNT), random);
+      computeVertices(saved, 1, random.ints(50, 0, VERTEX_COUNT), random);
+      try (NativeBuffer base = saved.encodeState(pool)) {
+        for (int index = 0; index < laterSuperstepCount; index++) {
+          computeVertices(saved, 2 + index, random.ints(1, 0, VERTEX_COUNT), random);
+        }
+        try (NativeBuffer state = saved.createCodec().encodeState(1)) {
+          // The partition has 13 blocks.
+          assertThat(PartitionCodec.isDifferential(state) || laterSuperstepCount > 6).isTrue();
+          if (PartitionCodec.isDifferential(state)) {
+            assertThat(state.getSize()).isLessThan(base.getSize() * 6 / 10);
+            restored.createCodec().decodeProperties(base, PartitionCodec.VERSION);
+          }
+          restored.decodeState(state);
+        }
+      }
+
+      assertThat(readLongs(restored.getColumnAddress(0), 2 * VERTEX_COUNT))
+          .isEqualTo(readLongs(saved.getColumnAddress(0), 2 * VERTEX_COUNT));
+      assertThat(readLongs(restored.getActiveBitsAddress(), saved.getWordCount()))
+          .isEqualTo(readLongs(saved.getActiveBitsAddress(), saved.getWordCount()));
+    }
+    pool.freeUnusedBuffers();
+  }
+
+  @Example
+  void writesWholeStateIfBasePrecedesRestore() throws IOException {
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition partition = new Partition(topology, schema, List.of(), pool)) {
+      assertThat(isDifferential(partition, 5)).isFalse();
+
+      computeVertices(partition, 6, IntStream.of(1), new Random(1));
+
+      assertThat(isDifferential(partition, 4)).isFalse();
+      assertThat(isDifferential(partition, 5)).isTrue();
+    }
+    pool.freeUnusedBuffers();
+  }
+
+  @Property(tries = 100, seed = "2")
+  void storesDepthsBesideMarkerInOneByte(
+      @ForAll long seed, @ForAll @IntRange(min = 5, max = 100) int markerPercent) {
+    Random random = new Random(seed);
+    int count = random.nextInt(1000, 3000);
+    long marker = random.nextBoolean() ? Long.MAX_VALUE : Long.MIN_VALUE + 1000;
+    try (NativeBuffer values = NativeBuffer.allocateLongs(count, marker);
+        NativeBuffer decoded = NativeBuffer.allocateLongs(count, 0);
+        NativeBuffer encoded = NativeBuffer.allocate(PropertyCodec.getMaxEncodedSize(count))) {
+      IntStream.range(0, count)
+          .filter(_ -> random.nextInt(100) >= markerPercent)
+          .forEach(index -> NativeMemory.setLong(values.getAddress(), index, random.nextInt(200)));
+
+      long size = PropertyCodec.encodeColumn(values.getAddress(), count, encoded.getAddress());
+
+      assertThat(PropertyCodec.decodeColumn(encoded.getAddress(), count, decoded.getAddress()))
+          .isEqualTo(size)
+          .isLessThan(count * 14L / 10);
+      assertThat(decoded.getSegment().mismatch(values.getSegment())).isEqualTo(-1);
+    }
+  }
+
+  @Property(tries = 200, seed = "3")
+  void storesOutboxThatEqualsPropertyAsBitmap(@ForAll long seed, @ForAll boolean hasOtherValue) {
+    Random random = new Random(seed);
+    int count = random.nextInt(100, 1000);
+    long absentBits = random.nextLong();
+    try (NativeBuffer unrelated = NativeBuffer.allocateLongs(count, 1);
+        NativeBuffer property = NativeBuffer.allocateLongs(count, 0);
+        NativeBuffer values = NativeBuffer.allocateLongs(count, absentBits);
+        NativeBuffer decoded = NativeBuffer.allocateLongs(count, 0);
+        NativeBuffer scratch = NativeBuffer.allocateLongs(count, 0);
+        NativeBuffer encoded = NativeBuffer.allocate(OutboxValuesCodec.getMaxEncodedSize(count))) {
+      for (int vertex = 0; vertex < count; vertex++) {
+        long value = random.nextLong();
+        NativeMemory.setLong(property.getAddress(), vertex, value);
+        NativeMemory.setLong(
+            values.getAddress(), vertex, random.nextBoolean() ? value : absentBits);
+      }
+      if (hasOtherValue) {
+        NativeMemory.setLong(values.getAddress(), random.nextInt(count), random.nextLong());
+      }
+      long[] properties = {unrelated.getAddress(), property.getAddress()};
+      OutboxValuesCodec codec =
+          new OutboxValuesCodec(properties, count, scratch.getAddress(), PartitionCodec.VERSION);
+
+      long size = codec.encodeValues(values.getAddress(), absentBits, encoded.getAddress());
+      NativeMemory.fillLongs(scratch.getAddress(), count, 0);
+
+      assertThat(size > count).isEqualTo(hasOtherValue);
+      assertThat(codec.decodeValues(encoded.getAddress(), absentBits, decoded.getAddress()))
+          .isEqualTo(size);
+      assertThat(decoded.getSegment().mismatch(values.getSegment())).isEqualTo(-1);
+    }
+  }
+
+  private static boolean isDifferential(Partition partition, int baseSuperstep) {
+    try (NativeBuffer state = partition.createCodec().encodeState(baseSuperstep)) {
+      return PartitionCodec.isDifferential(state);
+    }
+  }
+
+  private static void computeVertices(
+      Partition partition, int superstep, IntStream vertices, Random random) {
+    long bitmap = partition.getActiveBitsAddress();
+    NativeMemory.fillLongs(bitmap, partition.getWordCount(), 0);
+    for (int vertex : vertices.toArray()) {
+      NativeMemory.setLong(
+          bitmap, vertex >>> 6, NativeMemory.getLong(bitmap, vertex >>> 6) | 1L << vertex);
+      for (long column : partition.getPropertyAddresses()) {
+        NativeMemory.setLong(column, vertex, random.nextLong());
+      }
+    }
+    partition.getChangedBlocks().markVertices(superstep, bitmap, partition.countActiveVertices());
+  }
+
+  private static long[] readLongs(long address, int count) {
+    return NativeMemory.getSegment(address, (long) count * Long.BYTES)
+        .toArray(ValueLayout.JAVA_LONG);
+  }
+}
