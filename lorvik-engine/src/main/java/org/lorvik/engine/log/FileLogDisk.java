@@ -1,29 +1,31 @@
 package org.lorvik.engine.log;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Log files in a directory. They are reused, since overwriting cached pages is cheaper. */
+/**
+ * Log files in a directory. They are reused, since overwriting a cached page costs far less than
+ * allocating one. See journal/log-page-cache.md.
+ */
 public final class FileLogDisk implements LogDisk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileLogDisk.class);
+  private static final int COPY_BYTES = 1 << 20;
 
   private final Path directory;
-  private final Deque<DiskFile> unusedFiles = new ArrayDeque<>();
+  private final Deque<OpenFile> unusedCachedFiles = new ArrayDeque<>();
+  private final Deque<OpenFile> unusedDirectFiles = new ArrayDeque<>();
   private long fileCount;
 
   /** Creates the directory, and deletes the files of an earlier process. */
@@ -37,84 +39,107 @@ public final class FileLogDisk implements LogDisk {
   }
 
   @Override
-  public synchronized LogFile acquireFile() throws IOException {
-    if (!unusedFiles.isEmpty()) {
-      return unusedFiles.removeFirst();
-    }
-    Path path = Files.createDirectories(directory).resolve("segment-" + fileCount++);
-    return new DiskFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+  public LogFile acquireFile() throws IOException {
+    return new AcquiredFile(takeFile(/* isDirect= */ false));
   }
 
   @Override
   public synchronized void deleteUnusedFiles() {
-    for (DiskFile file : unusedFiles) {
+    List<OpenFile> files =
+        Stream.concat(unusedCachedFiles.stream(), unusedDirectFiles.stream()).toList();
+    unusedCachedFiles.clear();
+    unusedDirectFiles.clear();
+    for (OpenFile file : files) {
       try {
-        Files.deleteIfExists(file.path);
+        Files.deleteIfExists(file.path());
       } catch (IOException exception) {
-        LOGGER.warn("cannot delete log file {}: {}", file.path, exception.toString());
+        LOGGER.warn("cannot delete log file {}: {}", file.path(), exception.toString());
       }
     }
-    if (!unusedFiles.isEmpty()) {
+    if (!files.isEmpty()) {
       // Closing frees a deleted file's cached pages, which is slow.
-      List<DiskFile> deletedFiles = List.copyOf(unusedFiles);
-      Thread.ofPlatform().name("log-close").daemon().start(() -> closeFiles(deletedFiles));
+      Thread.ofPlatform().name("log-close").daemon().start(() -> closeFiles(files));
     }
-    unusedFiles.clear();
   }
 
-  private static void closeFiles(List<DiskFile> files) {
-    for (DiskFile file : files) {
+  private synchronized OpenFile takeFile(boolean isDirect) throws IOException {
+    OpenFile file = (isDirect ? unusedDirectFiles : unusedCachedFiles).pollLast();
+    return file != null
+        ? file
+        : OpenFile.createFile(
+            Files.createDirectories(directory).resolve("segment-" + fileCount++), isDirect);
+  }
+
+  private synchronized void recycleFile(OpenFile file) {
+    (file.isDirect() ? unusedDirectFiles : unusedCachedFiles).addLast(file);
+  }
+
+  private static void closeFiles(List<OpenFile> files) {
+    for (OpenFile file : files) {
       try {
-        file.channel.close();
+        file.channel().close();
       } catch (IOException exception) {
-        LOGGER.warn("cannot close log file {}: {}", file.path, exception.toString());
+        LOGGER.warn("cannot close log file {}: {}", file.path(), exception.toString());
       }
     }
   }
 
-  private final class DiskFile implements LogFile {
-    private final Path path;
-    private final FileChannel channel;
+  private final class AcquiredFile implements LogFile {
+    // A read must end before an eviction recycles its file.
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+    private volatile OpenFile file;
 
-    DiskFile(Path path, FileChannel channel) {
-      this.path = path;
-      this.channel = channel;
+    AcquiredFile(OpenFile file) {
+      this.file = file;
     }
 
     @Override
     public String getName() {
-      return path.toString();
+      return file.path().toString();
     }
 
     @Override
     public void writeBytes(long offset, MemorySegment source) throws IOException {
-      try {
-        for (ByteBuffer bytes = source.asByteBuffer(); bytes.hasRemaining(); ) {
-          channel.write(bytes, offset + bytes.position());
-        }
-      } catch (IOException exception) {
-        throw new IOException("cannot write log file " + path + ": " + exception, exception);
-      }
+      file.writeBytes(offset, source);
     }
 
     @Override
     public void readBytes(long offset, MemorySegment destination) throws IOException {
+      lock.readLock().lock();
       try {
-        for (ByteBuffer bytes = destination.asByteBuffer(); bytes.hasRemaining(); ) {
-          if (channel.read(bytes, offset + bytes.position()) < 0) {
-            throw new EOFException("the file is truncated");
-          }
-        }
-      } catch (IOException exception) {
-        throw new IOException("cannot read log file " + path + ": " + exception, exception);
+        file.readBytes(offset, destination);
+      } finally {
+        lock.readLock().unlock();
       }
     }
 
     @Override
-    public void releaseFile() {
-      synchronized (FileLogDisk.this) {
-        unusedFiles.addLast(this);
+    public void evictFromCache(long size) throws IOException {
+      OpenFile source = file;
+      OpenFile target = takeFile(/* isDirect= */ true);
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment buffer = arena.allocate(target.alignSize(COPY_BYTES), target.alignment());
+        for (long offset = 0; offset < size; offset += buffer.byteSize()) {
+          long length = Math.min(buffer.byteSize(), size - offset);
+          source.readBytes(offset, buffer.asSlice(0, length));
+          target.writeBytes(offset, buffer.asSlice(0, target.alignSize(length)));
+        }
+      } catch (IOException exception) {
+        recycleFile(target);
+        throw exception;
       }
+      lock.writeLock().lock();
+      try {
+        file = target;
+      } finally {
+        lock.writeLock().unlock();
+      }
+      recycleFile(source);
+    }
+
+    @Override
+    public void releaseFile() {
+      recycleFile(file);
     }
   }
 }

@@ -13,6 +13,12 @@ public interface LogDisk {
 
     void readBytes(long offset, MemorySegment destination) throws IOException;
 
+    /**
+     * Moves the first {@code size} bytes out of the page cache, whose pages the next acquired file
+     * reuses. No write may follow. After a failure the file is unchanged.
+     */
+    default void evictFromCache(long size) throws IOException {}
+
     /** Gives the file up. The disk may reuse it. */
     void releaseFile();
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.LogSpace;
+import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.LogSink;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class LogWriter implements LogSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
   private static final int MAX_PENDING_BATCH_COUNT = 2;
+  private static final int MEMORY_PER_CACHED_BYTE = 10;
 
   private record Request(LogSegment segment, boolean isRelease) {}
 
@@ -37,7 +39,7 @@ final class LogWriter implements LogSink {
 
   LogWriter(JobChannel channel, LogDisk disk, long budgetBytes, Runnable onBatchDone) {
     this.channel = channel;
-    this.space = new LogSpace(disk);
+    this.space = new LogSpace(disk, NativeAllocator.getLimitBytes() / MEMORY_PER_CACHED_BYTE);
     this.budgetBytes = budgetBytes;
     this.onBatchDone = onBatchDone;
   }

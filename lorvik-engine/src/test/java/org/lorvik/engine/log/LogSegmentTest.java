@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ class LogSegmentTest {
       LogSegment segment = new LogSegment(0, round);
       List<byte[]> chunks = addChunks(segment, random, 2 << round % 20);
       checkChunks(segment, chunks);
-      segment.writeToDisk(new LogSpace(disk));
+      segment.writeToDisk(new LogSpace(disk, Long.MAX_VALUE));
       checkChunks(segment, chunks);
       segment.releaseSegment();
     }
@@ -45,7 +46,7 @@ class LogSegmentTest {
   @Test
   void smallSegmentsShareFilesUntilTheLastIsReleased() throws IOException {
     LogDisk disk = new FileLogDisk(directory);
-    LogSpace space = new LogSpace(disk);
+    LogSpace space = new LogSpace(disk, Long.MAX_VALUE);
     Random random = new Random(4);
     LinkedHashMap<LogSegment, List<byte[]>> liveSegments = new LinkedHashMap<>();
     for (int superstep = 1; superstep <= 2000; superstep++) {
@@ -66,13 +67,37 @@ class LogSegmentTest {
   }
 
   @Test
+  void readsEvictedSegmentsWhileNewOnesReuseCachedFile() throws IOException {
+    LogDisk disk = new FileLogDisk(directory);
+    LogSpace space = new LogSpace(disk, /* maxCachedBytes= */ 0);
+    Random random = new Random(5);
+    for (int round = 0; round < 2; round++) {
+      Map<LogSegment, List<byte[]>> segments = new LinkedHashMap<>();
+      for (int superstep = 0; superstep < 8; superstep++) {
+        LogSegment segment = new LogSegment(0, superstep);
+        segments.put(segment, addChunks(segment, random, 2 << 20));
+        segment.writeToDisk(space);
+      }
+
+      ByteBuffer header = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("segment-0")));
+      assertThat(header.getInt(HEADER_BYTES - Integer.BYTES)).as("superstep").isPositive();
+      for (Map.Entry<LogSegment, List<byte[]>> entry : segments.entrySet()) {
+        checkChunks(entry.getKey(), entry.getValue());
+        entry.getKey().releaseSegment();
+      }
+    }
+    disk.deleteUnusedFiles();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void namesATruncatedOrCorruptFile() throws IOException {
     Random random = new Random(2);
     for (int round = 0; round < 100; round++) {
       LogDisk disk = new FileLogDisk(directory);
       LogSegment segment = new LogSegment(0, round);
       List<byte[]> chunks = addChunks(segment, random, 500);
-      segment.writeToDisk(new LogSpace(disk));
+      segment.writeToDisk(new LogSpace(disk, Long.MAX_VALUE));
       Path file = directory.resolve("segment-0");
       byte[] content = Files.readAllBytes(file);
       int offset = random.nextInt(HEADER_BYTES, content.length);
@@ -95,7 +120,7 @@ class LogSegmentTest {
     LogSegment segment = new LogSegment(0, 0);
     List<byte[]> chunks = addChunks(segment, new Random(3), 500);
 
-    assertThatThrownBy(() -> segment.writeToDisk(new LogSpace(disk)))
+    assertThatThrownBy(() -> segment.writeToDisk(new LogSpace(disk, Long.MAX_VALUE)))
         .isInstanceOf(IOException.class);
     checkChunks(segment, chunks);
     segment.releaseSegment();

@@ -1,0 +1,85 @@
+package org.lorvik.engine.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+
+/**
+ * A local file with buffered or direct I/O.
+ *
+ * @param alignment 1 for buffered I/O. The offset, address and size of a write are multiples of it.
+ */
+record OpenFile(Path path, FileChannel channel, long alignment) {
+  static OpenFile createFile(Path path, boolean isDirect) throws IOException {
+    if (!isDirect) {
+      return new OpenFile(path, FileChannel.open(path, CREATE, READ, WRITE), 1);
+    }
+    try {
+      long blockSize = Files.getFileStore(Files.createFile(path)).getBlockSize();
+      return new OpenFile(path, FileChannel.open(path, READ, WRITE, getDirectOption()), blockSize);
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
+      Files.deleteIfExists(path);
+      throw new IOException("cannot open " + path + " for direct I/O: " + exception, exception);
+    }
+  }
+
+  boolean isDirect() {
+    return alignment > 1;
+  }
+
+  long alignSize(long size) {
+    return Math.ceilDiv(size, alignment) * alignment;
+  }
+
+  void writeBytes(long offset, MemorySegment source) throws IOException {
+    try {
+      for (ByteBuffer bytes = source.asByteBuffer(); bytes.hasRemaining(); ) {
+        channel.write(bytes, offset + bytes.position());
+      }
+    } catch (IOException exception) {
+      throw new IOException("cannot write log file " + path + ": " + exception, exception);
+    }
+  }
+
+  void readBytes(long offset, MemorySegment destination) throws IOException {
+    if (!isDirect()) {
+      readAlignedBytes(offset, destination);
+      return;
+    }
+    long skippedBytes = offset % alignment;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment blocks =
+          arena.allocate(alignSize(skippedBytes + destination.byteSize()), alignment);
+      readAlignedBytes(offset - skippedBytes, blocks);
+      destination.copyFrom(blocks.asSlice(skippedBytes, destination.byteSize()));
+    }
+  }
+
+  /** A static reference gives a compiler warning that no annotation suppresses. */
+  private static OpenOption getDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  }
+
+  private void readAlignedBytes(long offset, MemorySegment destination) throws IOException {
+    try {
+      for (ByteBuffer bytes = destination.asByteBuffer(); bytes.hasRemaining(); ) {
+        if (channel.read(bytes, offset + bytes.position()) < 0) {
+          throw new EOFException("the file is truncated");
+        }
+      }
+    } catch (IOException exception) {
+      throw new IOException("cannot read log file " + path + ": " + exception, exception);
+    }
+  }
+}
