@@ -105,9 +105,10 @@ public final class PartitionRunner implements AutoCloseable {
 
   private void computeVertices(Partition partition, VertexCursor cursor) {
     Throwable throwable =
-        latch.runProgram(() ->
-            CompilationBarrier.runSeparately(
-                loop.createLoop(instance.program(), cursor, partition)));
+        latch.runProgram(
+            () ->
+                CompilationBarrier.runSeparately(
+                    loop.createLoop(instance.program(), cursor, partition)));
     if (throwable instanceof JobFailedException
         || throwable instanceof PartitionTopology.EdgeLoadException) {
       throw (RuntimeException) throwable;

@@ -85,16 +85,17 @@ final class CheckpointRetention {
             job.data.getCheckpoint().getBase().getDirectory(),
             job.data.getPreviousCheckpoint().getDirectory(),
             job.data.getPreviousCheckpoint().getBase().getDirectory());
-    job.context.runCleanup(() -> {
-      for (FileStatus child : storage.listDirectory(jobDirectory)) {
-        String location = child.location();
-        if (location.startsWith(jobDirectory + PREFIX)
-            && location.compareTo(lastDirectory) < 0
-            && !keptDirectories.contains(location)) {
-          storage.deleteRecursively(location);
-        }
-      }
-      return true;
-    });
+    job.context.runCleanup(
+        () -> {
+          for (FileStatus child : storage.listDirectory(jobDirectory)) {
+            String location = child.location();
+            if (location.startsWith(jobDirectory + PREFIX)
+                && location.compareTo(lastDirectory) < 0
+                && !keptDirectories.contains(location)) {
+              storage.deleteRecursively(location);
+            }
+          }
+          return true;
+        });
   }
 }

@@ -39,10 +39,11 @@ public final class ShardSupersteps {
 
   /** Sends a shard's outboxes of {@code superstep}, from memory or from its log. */
   public void deliverOutboxes(int shardId, int superstep, Delivery delivery) {
-    runIrreversible(() -> {
-      getShard(shardId).deliverOutboxes(superstep, delivery);
-      return true;
-    });
+    runIrreversible(
+        () -> {
+          getShard(shardId).deliverOutboxes(superstep, delivery);
+          return true;
+        });
   }
 
   /**
@@ -55,10 +56,11 @@ public final class ShardSupersteps {
       @Nullable SuperstepRecord previous,
       List<NativeBuffer> payloads,
       @Nullable Delivery nextDelivery) {
-    runIrreversible(() -> {
-      getShard(shardId).startSuperstep(previous, payloads, nextDelivery);
-      return true;
-    });
+    runIrreversible(
+        () -> {
+          getShard(shardId).startSuperstep(previous, payloads, nextDelivery);
+          return true;
+        });
   }
 
   /**
@@ -67,18 +69,20 @@ public final class ShardSupersteps {
    */
   public List<ShardReport> continueSupersteps(
       Collection<Integer> shardIds, BooleanSupplier shouldSuspend) {
-    return runIrreversible(() ->
-        shardIds.stream()
-            .map(id -> getShard(id).continueSuperstep(shouldSuspend))
-            .takeWhile(Objects::nonNull)
-            .toList());
+    return runIrreversible(
+        () ->
+            shardIds.stream()
+                .map(id -> getShard(id).continueSuperstep(shouldSuspend))
+                .takeWhile(Objects::nonNull)
+                .toList());
   }
 
   /** Returns, by shard id, each superstep that has started and not completed. */
   public Map<Integer, Integer> getStartedSupersteps() {
     Map<Integer, Integer> supersteps = new HashMap<>();
-    shards.forEach((id, shard) ->
-        shard.getStartedSuperstep().ifPresent(superstep -> supersteps.put(id, superstep)));
+    shards.forEach(
+        (id, shard) ->
+            shard.getStartedSuperstep().ifPresent(superstep -> supersteps.put(id, superstep)));
     return supersteps;
   }
 
