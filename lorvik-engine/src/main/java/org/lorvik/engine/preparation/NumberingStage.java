@@ -122,7 +122,9 @@ final class NumberingStage implements PreparationStage {
 
   private static void convertNumbersToIndexes(long indexesAddress, long[] column, int count) {
     for (int index = 0; index < count; index++) {
-      column[index] = NativeMemory.getLong(indexesAddress, (int) column[index]);
+      // An int index needs no bounds check.
+      int number = (int) column[index];
+      column[index] = NativeMemory.getLong(indexesAddress, number);
     }
   }
 }
