@@ -141,6 +141,13 @@ final class CheckpointScheduler {
     }
   }
 
+  /** Called before the output, which would otherwise leave a partial log until the job's end. */
+  void leaveLastBarrier(int superstep) {
+    if (hasPartialLog) {
+      startCheckpoint(superstep);
+    }
+  }
+
   void addBlocks(List<CheckpointBlock> blocks) {
     if (pending == null
         || pending.addAllBlocks(blocks).getBlocksCount() < job.data.getShardsCount()) {

@@ -167,6 +167,7 @@ final class EpochBarrier {
     records.checkSuperstepLimit();
     startSupersteps();
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
+      checkpoints.leaveLastBarrier(progress.getMinSuperstep());
       startOutputRound();
     }
   }

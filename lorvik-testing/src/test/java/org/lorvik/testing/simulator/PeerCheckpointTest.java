@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.lorvik.engine.protocol.Scheduler;
 
 /** Scripts the losses that a peer checkpoint must survive, and those that it cannot. */
 class PeerCheckpointTest {
@@ -75,6 +76,15 @@ class PeerCheckpointTest {
     assertThat(runJob(seed, faults)).doesNotContainKey(FALLBACK);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void storageCheckpointFollowsRecoveryDuringTheOutput(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> runAfterEvent(cluster, "WRITING_OUTPUT", () -> interruptLongOutput(cluster));
+
+    assertThat(runJob(seed, faults)).containsKeys(RECOVERY, "full checkpoint");
+  }
+
   /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
   private static Map<String, Integer> runJob(long seed, Consumer<Cluster> faults) {
     Workload workload =
@@ -102,6 +112,14 @@ class PeerCheckpointTest {
   private static void interruptRecovery(Cluster cluster, int lossCount) {
     killWorkers(cluster, 1);
     runAfterEvent(cluster, RECOVERY, () -> killWorkers(cluster, lossCount));
+  }
+
+  /** A short output could end the job before the checkpoint commits. */
+  private static void interruptLongOutput(Cluster cluster) {
+    for (WorkerNode worker : cluster.workers) {
+      worker.process.slowLane(Scheduler.Lane.COMPUTE, 150 * EventQueue.SECOND);
+    }
+    killWorkers(cluster, 3);
   }
 
   private static void killWorkers(Cluster cluster, int count) {
