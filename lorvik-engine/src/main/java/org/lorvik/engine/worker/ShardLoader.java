@@ -81,11 +81,8 @@ final class ShardLoader {
         hasImports -> {
           adoption.isBuildingExchange = hasImports;
           if (hasImports) {
-            runStep(adoption, load::buildExchange, _ -> adoption.isBuildingExchange = false);
-            runStep(
-                adoption,
-                usesPeers ? load::readTopologies : () -> load.readPartitions(reader),
-                _ -> {});
+            buildExchange(
+                adoption, usesPeers ? load::readTopologies : () -> load.readPartitions(reader));
           }
         });
     if (reader != null) {
@@ -136,6 +133,20 @@ final class ShardLoader {
       }
     }
     return null;
+  }
+
+  /**
+   * Builds the inboxes, and then runs {@code readStep}. Every survivor's replay waits for the
+   * subscriptions, so concurrent reads would take the cores from the critical path.
+   */
+  private void buildExchange(Adoption adoption, Step readStep) {
+    runStep(
+        adoption,
+        adoption.load::buildExchange,
+        _ -> {
+          adoption.isBuildingExchange = false;
+          runStep(adoption, readStep, _ -> {});
+        });
   }
 
   /** Runs {@code step} in the background, and then passes {@code onEnd} whether it succeeded. */
