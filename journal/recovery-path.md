@@ -32,7 +32,7 @@ None was timed alone on those machines, where two crashes differ by more than mo
 | Select one partition's slots for all frames together | Kept; see `message-log.md` |
 | Keep the interrupted superstep's transfers across the epoch | Not built at first: a sender cannot know what a dead relay had forwarded. See below. |
 | Hold the next full exchange back until the redo ends | Not built. It delays the redo's small frames, but must be sent either way. |
-| Keep a standby copy of the topology on the likely adopters | Built later, as an [option](standby-copies.md) |
+| Keep a standby copy of the topology on the likely adopters | [Built later](standby-copies.md) |
 | Subscribe after reading only the imports, and replay during the rest of the reload | Built next |
 
 ## The second path
@@ -119,3 +119,27 @@ Other changes also lie between the two commits.
 
 The median stall is 7% longer and the worst 10%, both outside the old range. The median rose because the subtracted superstep is shorter: the time between the two completed supersteps
 is unchanged. The first recovery did regress, and its reload takes about 30 ms longer. The cause was not profiled.
+
+## With local copies
+
+With [standby copies](standby-copies.md), a reload is bound by the CPU. The figures are for PageRank on 500M edges and 8 two-core virtual machines, 8 supersteps after a storage checkpoint.
+
+| Part | ms on one adopter |
+|---|---|
+| Reading the imports | 5 to 40; from storage, 100 to 230 |
+| Building the inboxes | 20 to 140 alone, and up to 340 beside the 16 threads that read the rows |
+| Reading the rows and decoding the states | 80 to 210 |
+| Replaying one superstep | 10 to 70 |
+| Redoing one superstep | 10 to 30; the first takes 45 to 120 |
+
+| Change | Reload and redo, ms | Outcome |
+|---|---|---|
+| Build the inboxes first, and read the rows during the subscription round and the replay | 1,263 (new JVMs), 1,092 and 823, against 1,334 and 1,290 in alternating jobs | Kept |
+| Stream 3 supersteps instead of 16, so that the redo's frames do not queue behind the replay | 1,838 and 1,798, against 2,154, 1,487 and 1,753 in alternating crashes with incomplete copies | **Not adopted**: no gain is shown, and the survivors wait for the coordinator |
+| Frames of earlier rounds overtake queued ones | | Not built. A receiver grants senders in request order, so an urgent frame would still wait. |
+
+Wrong guess: that the inbox code is cold in a first recovery. JFR showed it in the interpreter for up to 1 s, also with `-XX:-UseCodeCacheFlushing`. Without JFR, the compilation log shows
+that it stays compiled from the first load, so the method tracing probably caused that. The table above comes from printed timestamps.
+
+**The checkpoint interval now sets the stall.** With default options, just after `3ca0d5a`, three kills in one job stalled it for 3.8, 3.3 and 4.4 s. Their reloads took 446, 803 and 562 ms. The
+rest was mostly the redo of 52, 46 and 59 supersteps, at 55 to 65 ms each on 7, 6 and 5 adopters.
