@@ -20,6 +20,11 @@ Release 0.1.0 read ordinary files as a wrong graph with exit code 0. The cases h
 | | Require the first rows' padding in every row | Chosen. It also refuses a stray space that merges nothing; `trim=true` reads that file. |
 | `NULL` and `NA` as string ids | Always refuse | Rejected: `NA` is Namibia |
 | | Refuse among integers or quoted strings | Chosen |
+| A `Total` row in a vertex file | Refuse or skip it by its name | Rejected: `Total` is a company and a word |
+| | Sum the columns while reading | Rejected: every file would pay, and a split sees only its own rows |
+| | Read the file again if a split ends with that name, and refuse a sum or count in the last row | Chosen (`TotalRow`). A bare `Total` in a one-column file stays a vertex. |
+| An option such as `encoding` that edge and vertex files share | Check each file | Rejected: Parquet edges with a Latin-1 vertex file could not be read |
+| | Open files while planning until one uses the option | Chosen (`SharedOptions`). Usually two files are opened; a refusal opens all. |
 
 ## Wrong guesses
 

@@ -21,6 +21,7 @@ import org.lorvik.formats.input.InputReading;
 import org.lorvik.formats.input.InputReadings;
 import org.lorvik.formats.input.InputSnapshot;
 import org.lorvik.formats.input.InputSplit;
+import org.lorvik.formats.input.SharedOptions;
 import org.lorvik.formats.input.SplitSummary;
 import org.lorvik.storage.Storage;
 
@@ -86,6 +87,7 @@ final class InputSplits {
       splits.addAll(
           GraphInput.planSplits(storage, input.getVertexFileLocation(), true, options, splitBytes));
     }
+    SharedOptions.checkApplicability(storage, splits, input.getOptionsMap());
     return splits;
   }
 

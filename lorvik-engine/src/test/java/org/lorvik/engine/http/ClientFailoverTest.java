@@ -20,6 +20,7 @@ import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.LorvikClient;
+import org.lorvik.client.LorvikException;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.StateChanged;
 
@@ -41,6 +42,16 @@ final class ClientFailoverTest {
     assertThat(client.listJobs()).extracting(JobStatus::id).containsExactly(jobId);
     client.cancelJob(jobId);
     assertThat(client.waitForJob(jobId).state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void reportsConflictForReusedSubmissionKey() throws Exception {
+    String jobId = client.submitJob(request);
+    request.setField("output_location", "/other");
+    assertThatThrownBy(() -> client.submitJob(request))
+        .isExactlyInstanceOf(LorvikException.class)
+        .hasMessageContaining("belongs to job " + jobId + ", which differs in output_location;");
+    assertThat(client.listJobs()).extracting(JobStatus::id).containsExactly(jobId);
   }
 
   @Test

@@ -23,4 +23,7 @@ sealed interface ColumnValues permits ParquetColumn, PartitionColumn {
   StringId getStringId(int index);
 
   double getWeight(int index);
+
+  /** Returns whether a value that is not null marks its row as undirected. */
+  boolean isUndirected(int index, DirectionColumn direction);
 }

@@ -1,5 +1,7 @@
 package org.lorvik.formats.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 
 /**
@@ -9,9 +11,13 @@ import java.util.List;
  * @param undirectedValues the lower-case values that mark an undirected edge
  */
 record DirectionColumn(int index, List<String> undirectedValues) {
-  static DirectionColumn findColumn(List<String> names, Columns columns) {
+  static DirectionColumn findColumn(List<String> names, Columns columns, InputOptions options) {
     DirectionColumn found = new DirectionColumn(Columns.NONE, List.of());
-    for (int index = 0; index < names.size() && columns.target() != Columns.NONE; index++) {
+    // With the option undirected, the caller adds every reverse edge.
+    if (options.isVertexFile() || options.isTrue("undirected")) {
+      return found;
+    }
+    for (int index = 0; index < names.size(); index++) {
       String name = ColumnNames.normalizeName(names.get(index));
       List<String> values =
           switch (name) {
@@ -29,6 +35,17 @@ record DirectionColumn(int index, List<String> undirectedValues) {
       }
     }
     return found;
+  }
+
+  String describeDirection() {
+    return index == Columns.NONE
+        ? "directed"
+        : "directed, unless column %d marks an edge as undirected".formatted(index + 1);
+  }
+
+  boolean isUndirected(String value) {
+    byte[] bytes = value.getBytes(UTF_8);
+    return isUndirected(bytes, 0, bytes.length);
   }
 
   boolean isUndirected(byte[] bytes, int start, int end) {

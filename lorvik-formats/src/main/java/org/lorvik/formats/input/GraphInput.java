@@ -17,7 +17,7 @@ import org.lorvik.storage.Storage;
  * for bad input or options, and {@link IOException} for a storage failure.
  */
 public final class GraphInput {
-  private static final int CONCURRENT_REQUEST_COUNT = 16;
+  static final int CONCURRENT_REQUEST_COUNT = 16;
 
   private GraphInput() {}
 

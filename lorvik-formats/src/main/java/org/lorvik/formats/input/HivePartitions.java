@@ -72,12 +72,39 @@ final class HivePartitions {
 
   /** Refuses a text file whose directory may hold one of its id or weight columns. */
   static void checkTextFile(InputFile file, List<String> header) {
+    checkDirectionKey(file, header);
     boolean mayLackIds = !header.isEmpty() && !file.options.hasIdColumnOption();
     for (String key : getValues(file, header).keySet()) {
       if (mayLackIds || Columns.isSelectedName(key, file.options)) {
         throw file.createError(
             "column '%s' is the key of a partition directory, which is supported only for Parquet; if it holds ids or weights, write the table as Parquet or without that partitioning, and otherwise set the options source_column, target_column and weight_column"
                 .formatted(key));
+      }
+    }
+  }
+
+  /**
+   * Returns the keys of the file's partition directories that are not among {@code columnNames}.
+   */
+  static List<String> listIgnoredKeys(InputFile file, List<String> columnNames) {
+    Set<String> keys = new TreeSet<>(List.of(file.options.getValue(KEYS_OPTION).split("/", -1)));
+    keys.addAll(parseLocation(file.location, true).keySet());
+    return parseLocation(file.location, false).keySet().stream()
+        .filter(key -> keys.contains(key) && columnNames.stream().noneMatch(key::equalsIgnoreCase))
+        .toList();
+  }
+
+  /** Refuses a file whose edges only an ignored partition key marks as undirected. */
+  static void checkDirectionKey(InputFile file, List<String> columnNames) {
+    Columns noColumns = new Columns(Columns.NONE, Columns.NONE, Columns.NONE, "");
+    for (String key : listIgnoredKeys(file, columnNames)) {
+      String value = parseLocation(file.location, false).getOrDefault(key, "");
+      if (!file.options.hasValue("undirected")
+          && DirectionColumn.findColumn(List.of(key), noColumns, file.options)
+              .isUndirected(value)) {
+        throw file.createError(
+            "the directory %s=%s marks its edges as undirected; pass --undirected if all edges are, store that column in the files if some are, or set the option undirected=false to add no reverse edges"
+                .formatted(key, value));
       }
     }
   }

@@ -168,7 +168,7 @@ record InputOptions(Map<String, String> values) {
         : "set the option skip_lines=" + lineCount;
   }
 
-  /** Omits the options that edge and vertex files share, since either file may need them. */
+  /** Omits the options that {@link SharedOptions} checks. */
   static List<String> listInapplicableOptions(String format) {
     return switch (format) {
       case "parquet" ->

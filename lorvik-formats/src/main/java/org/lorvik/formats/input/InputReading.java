@@ -29,7 +29,7 @@ public record InputReading(String location, Selection selection, Map<String, Str
 
   static InputReading describeFixedFormat(
       InputFile file, String format, String columns, String direction) {
-    return create(file, Selection.FIXED, format, "none", columns, direction);
+    return create(file, Selection.FIXED, format, List.of(), columns, direction);
   }
 
   static InputReading describeTable(
@@ -45,22 +45,26 @@ public record InputReading(String location, Selection selection, Map<String, Str
                         + (names.isEmpty() && columns.weight() != Columns.NONE
                             ? " if present"
                             : ""));
-    String header = names.isEmpty() ? "none" : String.join(", ", names);
-    return create(file, columns.getSelection(file, names), format, header, description, direction);
+    return create(file, columns.getSelection(file, names), format, names, description, direction);
   }
 
   private static InputReading create(
       InputFile file,
       Selection selection,
       String format,
-      String header,
+      List<String> names,
       String columns,
       String direction) {
     String prefix = file.options.isVertexFile() ? "vertex_file_" : "input_";
     Map<String, String> summary = new HashMap<>();
     summary.put(prefix + "format", format);
-    summary.put(prefix + "header", truncateValue(header));
+    summary.put(
+        prefix + "header", names.isEmpty() ? "none" : truncateValue(String.join(", ", names)));
     summary.put(prefix + "columns", columns);
+    List<String> ignoredKeys = HivePartitions.listIgnoredKeys(file, names);
+    if (!ignoredKeys.isEmpty()) {
+      summary.put(prefix + "ignored_keys", truncateValue(String.join(", ", ignoredKeys)));
+    }
     if (!file.options.isVertexFile()) {
       summary.put("input_direction", file.options.isTrue("undirected") ? "undirected" : direction);
     }

@@ -30,6 +30,7 @@ final class ParquetColumn implements ColumnValues {
   private final StringId stringId = new StringId();
   private Validity validity = Validity.NO_NULLS;
   private int[] listOffsets = new int[0];
+  private boolean[] booleans = new boolean[0];
   private int[] ints = new int[0];
   private long[] longs = new long[0];
   private float[] floats = new float[0];
@@ -81,6 +82,7 @@ final class ParquetColumn implements ColumnValues {
   public void loadBatch() {
     validity = reader.getLeafValidity();
     switch (type) {
+      case BOOLEAN -> booleans = reader.getBooleans();
       case INT32 -> ints = reader.getInts();
       case INT64 -> longs = reader.getLongs();
       case FLOAT -> floats = reader.getFloats();
@@ -146,7 +148,7 @@ final class ParquetColumn implements ColumnValues {
       throw new InvalidValueException(
           isBinary(schema) && stringId.getLength() > 0
               ? "a binary id is not valid text; set the option binary_ids=hex"
-              : defect);
+              : defect.replace(StringId.ENCODING_ADVICE, ""));
     }
     return stringId;
   }
@@ -202,6 +204,20 @@ final class ParquetColumn implements ColumnValues {
       case FLOAT -> floats[index];
       default -> (double) getInteger(index) + (isUnsigned && getInteger(index) < 0 ? 0x1p64 : 0);
     };
+  }
+
+  @Override
+  public boolean isUndirected(int index, DirectionColumn direction) {
+    if (type == PhysicalType.BOOLEAN) {
+      return direction.isUndirected(Boolean.toString(booleans[index]));
+    }
+    if (isNumber(schema)) {
+      double value = getWeight(index);
+      return (value == 0 || value == 1) && direction.isUndirected(value == 0 ? "0" : "1");
+    }
+    return binaries != null
+        && direction.isUndirected(
+            binaries.buffer(index), binaries.start(index), binaries.end(index));
   }
 
   private void checkNotNull(int index) {

@@ -44,7 +44,7 @@ final class ParquetReader implements Closeable {
       }
       try (ParquetReader parquet = new ParquetReader(file)) {
         ParquetTable table = parquet.resolveTable();
-        if (table.getProjection().stream().noneMatch(ParquetColumn::isBinary)) {
+        if (!table.hasBinaryIdColumn()) {
           break;
         }
         if (parquet.reader.getFileMetaData().numRows() > 0) {
@@ -67,7 +67,7 @@ final class ParquetReader implements Closeable {
                         values -> values instanceof ParquetColumn column && column.hasBinaryId()));
   }
 
-  private ParquetTable resolveTable() {
+  ParquetTable resolveTable() {
     return new ParquetTable(file, reader.getFileSchema().getColumns());
   }
 
@@ -75,12 +75,13 @@ final class ParquetReader implements Closeable {
     ParquetTable table = resolveTable();
     output.invalidWeightMessage = table.columns.weightProblem();
     output.reading =
-        InputReading.describeTable(file, "parquet", table.names, table.columns, "directed");
+        InputReading.describeTable(
+            file, "parquet", table.names, table.columns, table.direction.describeDirection());
     readBatches(
         table,
         RowGroupPredicate.byteRange(startOffset, endOffset),
         batches -> {
-          ParquetRows rows = new ParquetRows(file, startOffset, table.openColumns(batches), output);
+          ParquetRows rows = new ParquetRows(file, startOffset, table, batches, output);
           while (callLibrary(batches::nextBatch)) {
             rows.readBatch(batches.getRecordCount());
           }

@@ -1,5 +1,6 @@
 package org.lorvik.formats.input;
 
+import dev.hardwood.reader.ColumnReaders;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the rows of consecutive Parquet batches to a sink, as edges or vertices. */
@@ -8,17 +9,28 @@ final class ParquetRows {
   private final ColumnValues sources;
   private final ColumnValues targets;
   private final @Nullable ColumnValues weights;
+  private final @Nullable ColumnValues directions;
+  private final DirectionColumn directionColumn;
   private final SplitOutput output;
   private final String location;
   private final long startOffset;
   private final boolean hasStringIds;
   private long firstRowNumber = 1;
 
-  /** {@code columns} has the vertices, or the sources, the targets and optionally the weights. */
-  ParquetRows(InputFile file, long startOffset, ColumnValues[] columns, SplitOutput output) {
-    this.columns = columns;
+  ParquetRows(
+      InputFile file,
+      long startOffset,
+      ParquetTable table,
+      ColumnReaders readers,
+      SplitOutput output) {
     this.output = output;
     this.startOffset = startOffset;
+    columns = table.openColumns(readers);
+    directionColumn = table.direction;
+    directions =
+        directionColumn.index() == Columns.NONE
+            ? null
+            : table.openColumn(readers, directionColumn.index());
     sources = columns[0];
     targets = columns[Math.min(1, columns.length - 1)];
     weights = columns.length == 3 ? columns[2] : null;
@@ -30,6 +42,9 @@ final class ParquetRows {
     for (ColumnValues column : columns) {
       column.loadBatch();
     }
+    if (directions != null) {
+      directions.loadBatch();
+    }
     boolean hasList = sources.isList() || targets.isList();
     int row = 0;
     try {
@@ -39,7 +54,7 @@ final class ParquetRows {
         } else if (hasList) {
           addAdjacencyList(row);
         } else {
-          addEdge(row, row, readWeight(row, row));
+          addEdge(row, row, readWeight(row, row), isUndirected(row));
         }
       }
     } catch (InvalidValueException exception) {
@@ -67,10 +82,11 @@ final class ParquetRows {
     if (edgeCount == 0) {
       addVertex(isReversed ? targets : sources, row);
     }
+    boolean isUndirected = isUndirected(row);
     for (int edge = 0; edge < edgeCount; edge++) {
       int index = firstIndex + edge;
       double weight = readWeight(firstWeightIndex + edge * weightStride, row);
-      addEdge(isReversed ? index : row, isReversed ? row : index, weight);
+      addEdge(isReversed ? index : row, isReversed ? row : index, weight, isUndirected);
     }
   }
 
@@ -82,14 +98,42 @@ final class ParquetRows {
     }
   }
 
-  private void addEdge(int sourceIndex, int targetIndex, double weight) {
+  private void addEdge(int sourceIndex, int targetIndex, double weight, boolean isUndirected) {
     if (hasStringIds) {
-      output
-          .getStringSink()
-          .addEdge(sources.getStringId(sourceIndex), targets.getStringId(targetIndex), weight);
+      StringId firstId = sources.getStringId(sourceIndex);
+      StringId secondId = targets.getStringId(targetIndex);
+      output.getStringSink().addEdge(firstId, secondId, weight);
+      if (isUndirected && !firstId.hasSameBytes(secondId)) {
+        output.getStringSink().addEdge(secondId, firstId, weight);
+      }
     } else {
-      output.getSink().addEdge(sources.getId(sourceIndex), targets.getId(targetIndex), weight);
+      long firstId = sources.getId(sourceIndex);
+      long secondId = targets.getId(targetIndex);
+      output.getSink().addEdge(firstId, secondId, weight);
+      if (isUndirected && firstId != secondId) {
+        output.getSink().addEdge(secondId, firstId, weight);
+      }
     }
+  }
+
+  private boolean isUndirected(int row) {
+    if (directions == null) {
+      return false;
+    }
+    int firstIndex = directions.getFirstIndex(row);
+    int endIndex = directions.getFirstIndex(row + 1);
+    int undirectedCount = 0;
+    for (int index = firstIndex; index < endIndex; index++) {
+      if (!directions.isNull(index) && directions.isUndirected(index, directionColumn)) {
+        undirectedCount++;
+      }
+    }
+    if (undirectedCount > 0 && undirectedCount < endIndex - firstIndex) {
+      throw new InvalidValueException(
+          "the list in column %d marks only some of the row's edges as undirected; write one edge per row"
+              .formatted(directionColumn.index() + 1));
+    }
+    return undirectedCount > 0;
   }
 
   private double readWeight(int index, int row) {

@@ -27,6 +27,7 @@ final class ParquetTable {
   final List<String> names = new ArrayList<>();
 
   final Columns columns;
+  final DirectionColumn direction;
 
   /** The indexes of the source, target and weight columns that exist, in that order. */
   private final int[] selectedIndexes;
@@ -43,6 +44,8 @@ final class ParquetTable {
       throw file.createError("expected at least 2 columns, but found " + names.size());
     }
     columns = Columns.resolve(file, nameAdjacencyColumns(), this::isNumber);
+    direction = DirectionColumn.findColumn(names, columns, file.options);
+    HivePartitions.checkDirectionKey(file, names);
     selectedIndexes =
         IntStream.of(columns.source(), columns.target(), columns.weight())
             .filter(index -> index != Columns.NONE)
@@ -133,10 +136,17 @@ final class ParquetTable {
         : IdType.STRING;
   }
 
+  boolean hasBinaryIdColumn() {
+    return IntStream.of(columns.source(), columns.target())
+        .filter(this::isStored)
+        .mapToObj(storedColumns::get)
+        .anyMatch(ParquetColumn::isBinary);
+  }
+
   /** Returns the stored columns to read, of which one is always needed to count the rows. */
   List<ColumnSchema> getProjection() {
     List<ColumnSchema> projection =
-        IntStream.of(selectedIndexes)
+        IntStream.concat(IntStream.of(selectedIndexes), IntStream.of(direction.index()))
             .filter(this::isStored)
             .distinct()
             .mapToObj(storedColumns::get)
@@ -147,13 +157,14 @@ final class ParquetTable {
   /** Returns the source, target and weight columns that exist, in that order. */
   ColumnValues[] openColumns(ColumnReaders readers) {
     return IntStream.of(selectedIndexes)
-        .mapToObj(
-            index ->
-                isStored(index)
-                    ? new ParquetColumn(
-                        readers.getColumnReader(storedColumns.get(index).fieldPath().toString()),
-                        file.options)
-                    : getPartitionColumn(index))
+        .mapToObj(index -> openColumn(readers, index))
         .toArray(ColumnValues[]::new);
+  }
+
+  ColumnValues openColumn(ColumnReaders readers, int index) {
+    return isStored(index)
+        ? new ParquetColumn(
+            readers.getColumnReader(storedColumns.get(index).fieldPath().toString()), file.options)
+        : getPartitionColumn(index);
   }
 }

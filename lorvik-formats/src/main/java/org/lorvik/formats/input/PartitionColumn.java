@@ -58,6 +58,11 @@ final class PartitionColumn implements ColumnValues {
   }
 
   @Override
+  public boolean isUndirected(int index, DirectionColumn direction) {
+    return direction.isUndirected(text);
+  }
+
+  @Override
   public double getWeight(int index) {
     if (weight == null) {
       if (!isNumber()) {

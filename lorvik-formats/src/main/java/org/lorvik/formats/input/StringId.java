@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 
 /**
  * A view of non-empty UTF-8 text without control characters. The reader reuses the view and its
@@ -12,6 +13,8 @@ import java.nio.charset.CharacterCodingException;
 public final class StringId {
   /** Bounds the heap that indexes, merges and output batches use for ids. */
   public static final int MAX_BYTES = 256 << 10;
+
+  static final String ENCODING_ADVICE = "; set the option encoding, for example to windows-1252";
 
   private byte[] bytes = new byte[0];
   private int offset;
@@ -42,6 +45,11 @@ public final class StringId {
     return length > 0 && ByteWords.isPrintableAscii(newBytes, start, end) ? "" : findDefect();
   }
 
+  boolean hasSameBytes(StringId other) {
+    return Arrays.equals(
+        bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
+  }
+
   boolean hasText(String text) {
     return length == text.length() && bytes[offset] == text.charAt(0) && toString().equals(text);
   }
@@ -54,7 +62,7 @@ public final class StringId {
       }
       return text.isEmpty() ? "an id is empty" : "";
     } catch (CharacterCodingException exception) {
-      return "an id is not valid UTF-8; set the option encoding, for example to windows-1252";
+      return "an id is not valid UTF-8" + ENCODING_ADVICE;
     }
   }
 

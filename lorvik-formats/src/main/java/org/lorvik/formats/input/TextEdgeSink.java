@@ -1,7 +1,6 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
-import java.util.Arrays;
 
 /** Applies what a text file's preamble or header declares to its edges, and passes them on. */
 final class TextEdgeSink {
@@ -71,13 +70,7 @@ final class TextEdgeSink {
   }
 
   void addReverseEdge(StringId firstId, StringId secondId, double weight) {
-    if (!Arrays.equals(
-        firstId.getBytes(),
-        firstId.getOffset(),
-        firstId.getOffset() + firstId.getLength(),
-        secondId.getBytes(),
-        secondId.getOffset(),
-        secondId.getOffset() + secondId.getLength())) {
+    if (!firstId.hasSameBytes(secondId)) {
       output.getStringSink().addEdge(secondId, firstId, weight);
     }
   }

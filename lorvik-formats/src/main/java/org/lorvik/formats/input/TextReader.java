@@ -1,7 +1,6 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
-import java.util.List;
 
 /** Reads the lines of one split of any text format, as its {@link TextLayout} describes them. */
 final class TextReader {
@@ -19,6 +18,7 @@ final class TextReader {
   private final boolean hasStringIds;
   private final StringId sourceId = new StringId();
   private final StringId targetId = new StringId();
+  private boolean endsWithTotalLabel;
 
   private TextReader(InputFile file, TextLayout layout, LineBuffer lines, SplitOutput output) {
     this.file = file;
@@ -34,10 +34,7 @@ final class TextReader {
     this.sourceIds = new TextIds(options, layout, lines, numbers, layout.columns.source());
     this.targetIds = new TextIds(options, layout, lines, numbers, layout.columns.target());
     this.attributes = new AttributeDictionary(lines, options);
-    // With the option undirected, the caller adds every reverse edge.
-    this.direction =
-        DirectionColumn.findColumn(
-            options.isTrue("undirected") ? List.of() : layout.header, layout.columns);
+    this.direction = DirectionColumn.findColumn(layout.header, layout.columns, options);
   }
 
   /** {@code endOffset} is {@link Long#MAX_VALUE} if the split is the whole file. */
@@ -50,6 +47,9 @@ final class TextReader {
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextReader reader = new TextReader(file, layout, lines, output);
       reader.readLines();
+      if (reader.endsWithTotalLabel) {
+        TotalRow.checkLastRow(file, layout);
+      }
       output.reading = layout.sampledIdType.isPresent() ? reader.describeReading() : null;
       if (startOffset == 0 && layout.declaredEdgeCount >= 0) {
         reader.edges.applyDeclaredCounts(file.location, endOffset == Long.MAX_VALUE);
@@ -59,11 +59,9 @@ final class TextReader {
 
   private InputReading describeReading() {
     String directionText =
-        layout.reverseWeightFactor == 0 ? "directed" : "undirected, as the file declares";
-    if (direction.index() != Columns.NONE) {
-      directionText =
-          "directed, unless column %d marks an edge as undirected".formatted(direction.index() + 1);
-    }
+        layout.reverseWeightFactor == 0
+            ? direction.describeDirection()
+            : "undirected, as the file declares";
     String weightName =
         layout.hasAttributeDictionary
             ? AttributeDictionary.getWeightKey(file.options)
@@ -206,6 +204,7 @@ final class TextReader {
     }
     if (columns.target() == Columns.NONE) {
       addVertex(sourceStart, sourceEnd);
+      endsWithTotalLabel = hasStringIds && TotalRow.isLabel(sourceId);
     } else {
       addEdge(
           sourceStart,

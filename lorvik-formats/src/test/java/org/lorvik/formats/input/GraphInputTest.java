@@ -179,6 +179,14 @@ class GraphInputTest {
 
     writeText("g.properties", properties + "arcs=1 ");
     assertThat(readPath("g").edges).containsExactly("0>1");
+    assertThat(readPath("g").readings.createSummary())
+        .containsEntry("input_format", "bvgraph")
+        .containsEntry("input_header", "none")
+        .containsEntry("input_columns", "a vertex and its out-neighbours, weight = none")
+        .containsEntry("input_direction", "directed");
+    assertThatThrownBy(() -> RecordedGraph.readInput(storage, "file:/g", "encoding=latin1", 9))
+        .hasMessageContaining("encoding does not apply");
+    assertThat(RecordedGraph.readInput(storage, "file:/g", "comments=false", 9).edges).hasSize(1);
     writeText("g.properties", properties + "arcs=2");
     assertThatThrownBy(() -> readPath("g")).hasMessageContaining("declares 2 edges, but has 1");
   }

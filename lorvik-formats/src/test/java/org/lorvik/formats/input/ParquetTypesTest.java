@@ -1,10 +1,12 @@
 package org.lorvik.formats.input;
 
+import static dev.hardwood.metadata.PhysicalType.BOOLEAN;
 import static dev.hardwood.metadata.PhysicalType.BYTE_ARRAY;
 import static dev.hardwood.metadata.PhysicalType.DOUBLE;
 import static dev.hardwood.metadata.PhysicalType.INT64;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +34,10 @@ class ParquetTypesTest {
 
   private static byte[][] parseHex(String... values) {
     return Arrays.stream(values).map(HexFormat.of()::parseHex).toArray(byte[][]::new);
+  }
+
+  private static byte[][] encodeStrings(String... values) {
+    return Arrays.stream(values).map(value -> value.getBytes(UTF_8)).toArray(byte[][]::new);
   }
 
   private static byte[] writeDouble(double target) throws IOException {
@@ -100,6 +106,71 @@ class ParquetTypesTest {
     assertThat(readEdges(writeBinary("61", "62"), "")).containsExactly("0>a", "0>b");
     assertThatThrownBy(() -> readEdges(writeBinary("61", "00ff"), "binary_ids=text"))
         .hasMessageContainingAll("row 2", "binary_ids=hex");
+    assertThatThrownBy(() -> readEdges(writeDouble(1), "binary_ids=hex"))
+        .hasMessageContaining("binary_ids does not apply");
+  }
+
+  @Test
+  void addsReverseEdgesOfUndirectedRows() throws IOException {
+    byte[] content =
+        ParquetFiles.writeBatch(
+            createSchema("Source")
+                .primitive("Target", INT64, REQUIRED)
+                .primitive("Type", BYTE_ARRAY, REQUIRED),
+            batch ->
+                batch
+                    .longs(0, new long[] {1, 3, 5})
+                    .longs(1, new long[] {2, 4, 5})
+                    .bytes(2, encodeStrings("Undirected", "Directed", "Undirected")));
+    for (String options : List.of("", "id_type=string")) {
+      assertThat(readEdges(content, options)).containsExactly("1>2", "2>1", "3>4", "5>5");
+    }
+    assertThat(readEdges(content, "undirected=true")).containsExactly("1>2", "3>4", "5>5");
+    assertThat(RecordedGraph.readBytes(content, "", 1 << 20).readings.createSummary())
+        .containsEntry("input_format", "parquet")
+        .containsEntry("input_header", "Source, Target, Type")
+        .containsEntry(
+            "input_columns",
+            "source = Source (column 1), target = Target (column 2), weight = none")
+        .containsEntry("input_direction", "directed, unless column 3 marks an edge as undirected");
+  }
+
+  @Test
+  void readsBooleanAndIntegerDirections() throws IOException {
+    byte[] content =
+        ParquetFiles.writeBatch(
+            createSchema("page")
+                .list("links", OPTIONAL, element -> element.primitive(INT64, REQUIRED))
+                .primitive("directed", BOOLEAN, REQUIRED),
+            batch ->
+                batch
+                    .longs(0, new long[] {1, 4})
+                    .list("links", new int[] {0, 2, 3})
+                    .longs(1, new long[] {2, 3, 5})
+                    .booleans(2, new boolean[] {false, true}));
+    assertThat(readEdges(content, "")).containsExactly("1>2", "2>1", "1>3", "3>1", "4>5");
+    String names = "source,target,weight,directed";
+    assertThat(readEdges(ParquetFiles.writeRow(names, 1, 2, 7, 0), ""))
+        .containsExactly("1>2:7.0", "2>1:7.0");
+    assertThat(readEdges(ParquetFiles.writeRow(names, 1, 2, 7, 1), "")).containsExactly("1>2:7.0");
+  }
+
+  @Test
+  void rejectsListWithMixedDirections() throws IOException {
+    byte[] content =
+        ParquetFiles.writeBatch(
+            createSchema("page")
+                .list("links", OPTIONAL, element -> element.primitive(INT64, REQUIRED))
+                .list("directed", OPTIONAL, element -> element.primitive(BOOLEAN, REQUIRED)),
+            batch ->
+                batch
+                    .longs(0, new long[] {1})
+                    .list("links", new int[] {0, 2})
+                    .longs(1, new long[] {2, 3})
+                    .list("directed", new int[] {0, 2})
+                    .booleans(2, new boolean[] {false, true}));
+    assertThatThrownBy(() -> readEdges(content, ""))
+        .hasMessageContaining("row 1: the list in column 3 marks only some");
   }
 
   @Test

@@ -39,9 +39,11 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
       }
     }
     RecordedGraph graph = new RecordedGraph();
-    for (InputSplit split :
+    List<InputSplit> splits =
         GraphInput.planSplits(
-            storage, location, options.startsWith("vertices"), values, splitBytes)) {
+            storage, location, options.startsWith("vertices"), values, splitBytes);
+    SharedOptions.checkApplicability(storage, splits, values);
+    for (InputSplit split : splits) {
       SplitSummary summary =
           GraphInput.getIdType(split) == IdType.STRING
               ? GraphInput.readSplit(storage, split, (StringEdgeSink) graph)

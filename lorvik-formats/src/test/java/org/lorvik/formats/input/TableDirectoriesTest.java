@@ -90,6 +90,43 @@ class TableDirectoriesTest {
   }
 
   @Test
+  void summarizesIgnoredKeys() throws IOException {
+    writeText("user=1/day=5/a.csv", "2,2020\n");
+    writeRow("source=1/a.parquet", "target", 2);
+    assertThat(
+            RecordedGraph.readInput(storage, TABLE + "/u*", "", 1 << 20).readings.createSummary())
+        .containsEntry("input_ignored_keys", "user, day");
+    assertThat(
+            RecordedGraph.readInput(storage, TABLE + "/s*", "", 1 << 20).readings.createSummary())
+        .doesNotContainKey("input_ignored_keys");
+  }
+
+  @Test
+  void rejectsIgnoredKeyThatMarksEdgesAsUndirected() throws IOException {
+    writeRow("Type=Undirected/a.parquet", "source,target", 1, 2);
+    writeText("directed=false/a.csv", "1,2\n");
+    writeText("directed=true/a.csv", "1,2\n");
+    for (String suffix : List.of("/Type=Undirected", "/directed=false")) {
+      assertThatThrownBy(() -> readEdges(suffix, "")).hasMessageContaining("pass --undirected");
+      assertThat(readEdges(suffix, "undirected=true")).containsExactly("1>2");
+      assertThat(readEdges(suffix, "undirected=false")).containsExactly("1>2");
+    }
+    assertThat(readEdges("/directed=true", "")).containsExactly("1>2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"encoding, latin1", "comments, true", "multiline, true", "trim, true"})
+  void acceptsTextOptionOnlyIfOneFileIsText(String name, String value) throws IOException {
+    String options = "id_type=string " + name + "=" + value;
+    for (String path : List.of("a", "b", "d")) {
+      writeRow(path, "source,target", 1, 2);
+    }
+    assertThatThrownBy(() -> readEdges("", options)).hasMessageContaining(name + " does not apply");
+    writeText("c", "source,target\nx,y\n");
+    assertThat(readEdges("", options)).containsExactly("1>2", "1>2", "x>y", "1>2");
+  }
+
+  @Test
   void rejectsKeyThatMayBeAnId() throws IOException {
     writeRow("user=1/a.parquet", "friend,since", 2, 2020);
     writeRow("user=2/a.parquet", "friend,since", 3, 2021);

@@ -160,6 +160,13 @@ class TextEvidenceTest {
           u_id,v_id / 1,2 ++ v_id,u_id / 4,3 ! `` ! differs from the header
           src,dst / 1,2 ++ dst,src / 2,1 ++ 3,1 ! `` ! has no header
           src,dst / a,b ! bipartite=negate ! does not apply to string ids
+          a,b / b,c ! binary_ids=hex ! binary_ids does not apply
+          1,2 ! trim=true ! trim does not apply
+          a b / b c ! trim=false ! trim does not apply
+          id,posts / ann,0.1 / bob,0.2 / Total,0.3 / , ! vertices ! 'Total', holds the sum
+          id,posts / ann,900 / bob,200 / Grand Total,"1,100" ! vertices ! of the 2 rows above
+          id,city / ann,Oslo / bob,Rome / TOTAL,2 ! vertices ! sum or count
+          id / ann / bob / Total: 2 ! vertices ! sum or count
           0 0 ! bipartite=negate ! targets from 1
           1 2 3 ! format=adjacency weight_column=3 ! weight_column does not apply
           % sym unweighted / 1 2 ! bipartite=negate ! does not apply to a symmetric file
@@ -201,6 +208,18 @@ class TextEvidenceTest {
   void reportsOtherNumericAttributeAsWeightProblem() throws IOException {
     assertThat(readFiles("1 2 {'km': 3}", "", 99).invalidWeightMessage).contains("[km]");
     assertEdges("1 2 {'km': 3}", "weight_column=km", "1>2:3.0");
+  }
+
+  @Test
+  void readsVertexNamedTotalUnlessTheLastRowIsAnAggregate() throws IOException {
+    for (String text :
+        List.of(
+            "id / BP / Eni / Total",
+            "id,wells / BP,3 / Eni,4 / Total,2",
+            "id,wells / BP,0 / Eni,0 / Total,0",
+            "id,wells / BP,3 / Total,7 / Eni,4")) {
+      assertThat(readFiles(text, "vertices", 7).ids).containsOnly("BP", "Eni", "Total");
+    }
   }
 
   @Test

@@ -61,6 +61,22 @@ final class InputAndOutputTest {
   }
 
   @Test
+  void summarizesHowTheInputWasRead() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("user=1"));
+    Files.writeString(input.resolve("part.csv"), "to,from,cost\n2,1,5\n");
+    Path vertices = Files.writeString(directory.resolve("vertices"), "3\n");
+    assertThat(runJob(input, "wcc", "--vertex-file", vertices).summary())
+        .containsEntry("input_format", "csv")
+        .containsEntry("input_header", "to, from, cost")
+        .containsEntry(
+            "input_columns",
+            "source = from (column 2), target = to (column 1), weight = cost (column 3)")
+        .containsEntry("input_direction", "directed")
+        .containsEntry("input_ignored_keys", "user")
+        .containsEntry("vertex_file_columns", "id = column 1");
+  }
+
+  @Test
   void keepsUncommittedFileOfAnotherWriter() throws Exception {
     Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\n");
     Path file = Files.createFile(directory.resolve(TemporaryNames.createName()));

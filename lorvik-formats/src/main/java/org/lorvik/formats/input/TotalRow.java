@@ -1,0 +1,85 @@
+package org.lorvik.formats.input;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Refuses a spreadsheet's row of totals at the end of a vertex file with string ids. */
+final class TotalRow {
+  private static final int MAX_LABEL_BYTES = 32;
+  private static final Pattern LABEL =
+      Pattern.compile("(?i)(?:grand )?totals?(?::(?: *(\\d{1,18}))?)?");
+  private static final Pattern NUMBER = Pattern.compile("-?\\d++(\\.\\d++)?([eE][-+]?\\d++)?");
+  private static final double RELATIVE_TOLERANCE = 1e-9;
+
+  private TotalRow() {}
+
+  static boolean isLabel(StringId id) {
+    int firstLetter = id.getBytes()[id.getOffset()] | 0x20;
+    return (firstLetter == 't' || firstLetter == 'g')
+        && id.getLength() <= MAX_LABEL_BYTES
+        && LABEL.matcher(id.toString()).matches();
+  }
+
+  /**
+   * Reads the whole file again, since "Total" is a valid id unless its row aggregates the others.
+   */
+  static void checkLastRow(InputFile file, TextLayout layout) throws IOException {
+    Map<Integer, Double> sumsByColumn = new HashMap<>();
+    List<String> lastRow = List.of();
+    long precedingRowCount = -1;
+    try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
+      FieldScanner fields = new FieldScanner(lines, layout.delimiter, file.options, false);
+      for (; lines.startLine(); lines.skipLine()) {
+        List<String> row = new ArrayList<>();
+        boolean isData = lines.getOffset() >= layout.dataOffset;
+        while (isData && fields.findField(row.isEmpty())) {
+          row.add(fields.getText());
+        }
+        if (row.size() > layout.columns.source() && !row.get(layout.columns.source()).isEmpty()) {
+          parseNumbers(lastRow)
+              .forEach((column, value) -> sumsByColumn.merge(column, value, Double::sum));
+          lastRow = row;
+          precedingRowCount++;
+        }
+      }
+    }
+    Matcher label =
+        LABEL.matcher(precedingRowCount < 2 ? "" : lastRow.get(layout.columns.source()));
+    if (label.matches()
+        && (Long.toString(precedingRowCount).equals(label.group(1))
+            || hasAggregate(lastRow, sumsByColumn, precedingRowCount))) {
+      throw file.createError(
+          "the last row, '%s', holds the sum or count of the %d rows above it; remove the row, or move it up if it is a vertex"
+              .formatted(label.group(), precedingRowCount));
+    }
+  }
+
+  /** Returns whether a field is the nonzero sum of a numeric column, or another column's count. */
+  private static boolean hasAggregate(
+      List<String> row, Map<Integer, Double> sumsByColumn, long rowCount) {
+    return parseNumbers(row).entrySet().stream()
+        .anyMatch(
+            field -> {
+              double expected = sumsByColumn.getOrDefault(field.getKey(), (double) rowCount);
+              return Math.abs(field.getValue() - expected)
+                  < RELATIVE_TOLERANCE * Math.abs(expected);
+            });
+  }
+
+  /** Returns the numeric fields by column index. Commas count as thousands separators. */
+  private static Map<Integer, Double> parseNumbers(List<String> row) {
+    Map<Integer, Double> numbers = new HashMap<>();
+    for (int column = 0; column < row.size(); column++) {
+      String text = row.get(column).replace(",", "");
+      if (NUMBER.matcher(text).matches()) {
+        numbers.put(column, Double.valueOf(text));
+      }
+    }
+    return numbers;
+  }
+}
