@@ -15,8 +15,6 @@ final class TaskBounds {
   /** Each task reads from each task before it, so this many edges must pay for a read. */
   private static final long MIN_EDGES_PER_TASK_PAIR = 1 << 14;
 
-  private static final int SHRINKING_WAVE_COUNT = 4;
-
   private TaskBounds() {}
 
   static int chooseTaskCount(TaskContext context, long edgeCount) {
@@ -49,29 +47,17 @@ final class TaskBounds {
     state.addTaskBounds(state.getInputChunksCount());
   }
 
-  /**
-   * Sets bounds of tasks with similar or shrinking total costs, each with at least one item if
-   * there is one.
-   */
+  /** Sets bounds of tasks with similar total costs, each with at least one item if there is one. */
   static NextStep assignTasks(
       TaskContext context, PreparationState.Builder state, int itemCount, IntToLongFunction costs) {
-    int equalCount = chooseTaskCount(context, state.getEdgeCount());
-    int threadCount = Math.max(1, context.clusterThreadCount());
-    long shrinkingCount = (long) SHRINKING_WAVE_COUNT * threadCount;
-    boolean shrinksTasks =
-        equalCount <= shrinkingCount
-            && shrinkingCount <= MAX_TASK_COUNT
-            && state.getEdgeCount()
-                >= shrinkingCount * shrinkingCount * 2 * MIN_EDGES_PER_TASK_PAIR;
+    int taskCount = chooseTaskCount(context, state.getEdgeCount());
     double totalCost = IntStream.range(0, itemCount).mapToLong(costs).sum();
     state.clearTaskBounds().addTaskBounds(0);
     long costBefore = 0;
     int previousTask = 0;
     for (int item = 0; item < itemCount; item++) {
       long cost = costs.applyAsLong(item);
-      double fraction = Math.min(Math.nextDown(1.0), (costBefore + cost / 2.0) / totalCost);
-      int task =
-          (int) (shrinksTasks ? convertToWave(fraction) * threadCount : fraction * equalCount);
+      int task = Math.min(taskCount - 1, (int) ((costBefore + cost / 2.0) / totalCost * taskCount));
       if (item > 0 && task != previousTask) {
         state.addTaskBounds(item);
       }
@@ -79,19 +65,5 @@ final class TaskBounds {
       costBefore += cost;
     }
     return new NextStep.RunStage(state.addTaskBounds(itemCount));
-  }
-
-  /**
-   * Maps a fraction of the cost to waves of 40, 30, 20 and 10% of it. The short last tasks let
-   * machines of different speeds finish together.
-   */
-  private static double convertToWave(double fraction) {
-    double remainingUnits = fraction * SHRINKING_WAVE_COUNT * (SHRINKING_WAVE_COUNT + 1) / 2;
-    int wave = 0;
-    while (wave < SHRINKING_WAVE_COUNT - 1 && remainingUnits >= SHRINKING_WAVE_COUNT - wave) {
-      remainingUnits -= SHRINKING_WAVE_COUNT - wave;
-      wave++;
-    }
-    return wave + remainingUnits / (SHRINKING_WAVE_COUNT - wave);
   }
 }

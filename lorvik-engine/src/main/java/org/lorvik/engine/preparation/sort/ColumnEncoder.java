@@ -15,7 +15,13 @@ final class ColumnEncoder {
   private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
   private final int[] countsByWidth = new int[Long.SIZE + 1];
+  private final boolean predictsFromKeys;
   private int remainingSkipCount;
+
+  /** {@code predictsFromKeys} saves about a byte per edge, which pays only on a network. */
+  ColumnEncoder(boolean predictsFromKeys) {
+    this.predictsFromKeys = predictsFromKeys;
+  }
 
   /**
    * Appends {@code column[start, end)} to {@code section}.
@@ -30,7 +36,8 @@ final class ColumnEncoder {
     long usedBits = ascends && column[end - 1] == min ? 0 : subtractMin(column, start, count, min);
     int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
     int bitCount = roundWidth(BitPacking.countBits(usedBits >>> shift));
-    if (bitCount > 1 && (ascends || --remainingSkipCount < 0)) {
+    if (bitCount > 1
+        && (ascends || ((predictsFromKeys || column == keys) && --remainingSkipCount < 0))) {
       int format =
           ascends
               ? PackedColumn.ASCENDING

@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation.sort;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
@@ -24,13 +25,12 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   private final SectionBuilder index;
   private final int blockBytes;
   private final SortedRun.Builder run = SortedRun.newBuilder().setMinKey(Long.MAX_VALUE);
-  private final ColumnEncoder[] encoders = {
-    new ColumnEncoder(), new ColumnEncoder(), new ColumnEncoder()
-  };
+  private final ColumnEncoder[] encoders = new ColumnEncoder[3];
   private boolean isBlockStarted;
 
   /** Starts a run whose blocks suit a sort buffer of {@code memoryBytes}. */
   public RunWriter(SortContext task, long memoryBytes) throws IOException {
+    Arrays.setAll(encoders, _ -> new ColumnEncoder(task.getRequestConcurrency() > 1));
     run.setLocation(task.createRunLocation());
     output = task.getStorage().createFile(run.getLocation(), Durability.TEMPORARY);
     blockBytes = RecordSorter.getBlockBytes(memoryBytes);

@@ -15,7 +15,8 @@ import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 
 class RecordSorterTest {
-  private record LocalContext(Storage storage, long memoryBytes) implements SortContext {
+  private record LocalContext(Storage storage, long memoryBytes, int requestConcurrency)
+      implements SortContext {
     @Override
     public Storage getStorage() {
       return storage;
@@ -38,7 +39,7 @@ class RecordSorterTest {
 
     @Override
     public int getRequestConcurrency() {
-      return 1;
+      return requestConcurrency;
     }
 
     @Override
@@ -51,7 +52,7 @@ class RecordSorterTest {
     int[] shifts = random.ints(3, 0, 64).toArray();
     int maxGroupSize = 1 << random.nextInt(10);
     int firstWeightedRecord = random.nextInt(-3000, 9000);
-    SortContext context = new LocalContext(new InMemoryStorage(), 1L << random.nextInt(14, 30));
+    SortContext context = new LocalContext(new InMemoryStorage(), 1L << random.nextInt(14, 30), 2);
     List<Edge> expected = new ArrayList<>();
     while (expected.size() < 3000) {
       long key = random.nextLong() >> shifts[0];
@@ -86,7 +87,7 @@ class RecordSorterTest {
   void unsortedRunKeepsItsOrder(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     int[] shifts = random.ints(2, 0, 64).toArray();
-    SortContext context = new LocalContext(new InMemoryStorage(), 1L << 30);
+    SortContext context = new LocalContext(new InMemoryStorage(), 1L << 30, 2);
     RecordBatch batch = new RecordBatch();
     List<Edge> expected = new ArrayList<>();
     long key = random.nextLong();
@@ -112,7 +113,7 @@ class RecordSorterTest {
     int recordCount = random.nextInt(random.nextInt(10) == 0 ? 150_000 : 1000);
     int[] shifts = random.ints(3, 0, 64).toArray();
     int firstWeightedRecord = random.nextInt(2 * recordCount + 1);
-    SortContext context = new LocalContext(new InMemoryStorage(), 1L << random.nextInt(10, 26));
+    SortContext context = new LocalContext(new InMemoryStorage(), 1L << random.nextInt(10, 26), 1);
     List<Edge> expected = new ArrayList<>();
     List<Edge> actual = new ArrayList<>();
 
