@@ -29,7 +29,7 @@ final class GroupedRecords implements SortBuffer {
 
   GroupedRecords(boolean weighted, long memoryBytes) {
     fieldCount = weighted ? 2 : 1;
-    maxCount = Math.clamp(memoryBytes / 3 / (fieldCount * Long.BYTES), MIN_CAPACITY, 1 << 29);
+    maxCount = Math.clamp(memoryBytes / 3 / fieldCount / Long.BYTES, MIN_CAPACITY, 1 << 29);
     groups = new RecordBuffer(false, memoryBytes / 3);
   }
 
