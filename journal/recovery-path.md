@@ -143,3 +143,5 @@ that it stays compiled from the first load, so the method tracing probably cause
 
 **The checkpoint interval now sets the stall.** With default options, just after `3ca0d5a`, three kills in one job stalled it for 3.8, 3.3 and 4.4 s. Their reloads took 446, 803 and 562 ms. The
 rest was mostly the redo of 52, 46 and 59 supersteps, at 55 to 65 ms each on 7, 6 and 5 adopters.
+
+Three kills at once, two supersteps after a checkpoint, stalled another job for 2.8 s, of which the reload took 2.2 s. With 8 workers, about two of seven lost partitions then lose their adopter too.
