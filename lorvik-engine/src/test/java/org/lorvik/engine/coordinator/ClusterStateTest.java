@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import org.lorvik.engine.proto.PeerCheckpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -28,6 +29,18 @@ class ClusterStateTest {
 
     commitCheckpoint(newEpoch, 10);
     assertThat(getJob().getCheckpointSuperstep()).isEqualTo(10);
+  }
+
+  @Test
+  void rejectsPeerCheckpointOfOlderEpoch() {
+    state.applyCommand(Command.newBuilder().setSubmitJob(JobSpec.getDefaultInstance()).build());
+    PeerCheckpoint.Builder checkpoint = PeerCheckpoint.newBuilder().setEpoch(startEpoch());
+    applyJobCommand(Command.newBuilder().setCommitPeerCheckpoint(checkpoint.setSuperstep(5)));
+    startEpoch();
+
+    applyJobCommand(Command.newBuilder().setCommitPeerCheckpoint(checkpoint.setSuperstep(10)));
+
+    assertThat(getJob().getRestoreSuperstep()).isEqualTo(5);
   }
 
   @Test
