@@ -30,6 +30,7 @@ final class WorkerNode implements WorkerNetwork {
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
   private final Worker worker;
+  private final ReceivedBlocks receivedBlocks = new ReceivedBlocks();
   private @Nullable ControlConnection connection;
   private int memberIndex;
   private int attemptCount;
@@ -165,6 +166,7 @@ final class WorkerNode implements WorkerNetwork {
     if (!process.isAlive()) {
       return;
     }
+    receivedBlocks.checkSentFrame(frame);
     EventQueue queue = cluster.queue;
     WorkerNode target = cluster.getWorker(peer);
     long blockedDuration = cluster.links.getBlockedDuration(host, target.host);
@@ -203,6 +205,7 @@ final class WorkerNode implements WorkerNetwork {
   private void receiveFrame(Frame frame, byte[] content) {
     NativeBuffer payload = pool.acquireBuffer(content.length);
     payload.getSegment().copyFrom(MemorySegment.ofArray(content));
+    receivedBlocks.addFrame(frame);
     worker.onFrame(frame.withPayload(payload));
     if (frame.kind() == Frame.Kind.RELAY_BUNDLE) {
       cluster.countEvent("relayed frame");
