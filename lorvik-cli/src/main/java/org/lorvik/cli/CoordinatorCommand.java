@@ -57,8 +57,8 @@ final class CoordinatorCommand implements Callable<Integer> {
       names = "--heartbeat-timeout-ms",
       paramLabel = "MS",
       converter = Converters.PositiveLong.class,
-      description = HEARTBEAT_HELP)
-  private long heartbeatTimeoutMillis = CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
+      description = HEARTBEAT_HELP + " Without this option, a dead machine is detected within 1 s.")
+  private @Nullable Long heartbeatTimeoutMillis;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -75,7 +75,9 @@ final class CoordinatorCommand implements Callable<Integer> {
             dataDirectory.toAbsolutePath(),
             storage,
             file.secret(),
-            heartbeatTimeoutMillis,
+            Objects.requireNonNullElse(
+                heartbeatTimeoutMillis, CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS),
+            /* probesHosts= */ heartbeatTimeoutMillis == null,
             JavaCommands.createMasterCommand());
     try (CoordinatorProcess process = CoordinatorProcess.startCoordinator(options);
         var _ =

@@ -5,16 +5,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Selects the backend by the location's scheme. S3 and HDFS are loaded on first use. */
-public final class RoutingStorage implements Storage, AutoCloseable {
+public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
   private final FileStorage fileStorage = new FileStorage();
-  private final Map<String, Storage> remoteBackends = new HashMap<>();
+  private final Map<String, Storage> remoteBackends = new ConcurrentHashMap<>();
   private boolean isClosed;
 
   public RoutingStorage() {}
@@ -109,6 +110,16 @@ public final class RoutingStorage implements Storage, AutoCloseable {
   @Override
   public void deleteUncommittedFiles(String directory) throws IOException {
     getBackend(directory).deleteUncommittedFiles(directory);
+  }
+
+  /** Applies to the backends that are loaded. */
+  @Override
+  public void setUnreachableHosts(Set<String> hosts) {
+    for (Storage backend : remoteBackends.values()) {
+      if (backend instanceof ReplicatedStorage replicatedStorage) {
+        replicatedStorage.setUnreachableHosts(hosts);
+      }
+    }
   }
 
   @Override

@@ -3,9 +3,10 @@ package org.lorvik.engine.coordinator;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.HostProber;
 
 /** A coordinator's log and connections. No method blocks or calls back before it returns. */
-public interface CoordinatorNetwork {
+public interface CoordinatorNetwork extends HostProber {
   /**
    * Replicates a command. Commands of one leadership are applied at most once, in order and without
    * gaps. {@code onApplied} runs on the event thread after this member has applied the command. If

@@ -1,7 +1,6 @@
 package org.lorvik.engine.coordinator;
 
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
@@ -49,11 +48,13 @@ final class Leader {
     } else if (worker == null) {
       return;
     } else if (message.hasHeartbeat()) {
-      membership.recordHeartbeat(connectionId, message.getHeartbeat());
-      context.network.sendToWorker(
-          connectionId,
-          CoordinatorMessage.newBuilder().setTerm(context.term).setHeartbeat(true).build());
+      membership.answerHeartbeat(connectionId, message);
       return;
+    } else if (message.hasKeepalive()) {
+      membership.hostDetector.recordMessage(worker.getIncarnation(), /* sendsKeepalives= */ true);
+      return;
+    } else if (message.hasHostProbed()) {
+      membership.hostDetector.recordProbeResult(worker, message.getHostProbed());
     } else if (driver != null) {
       driver.handleMessage(worker, message);
     }

@@ -12,6 +12,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerMetrics;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ final class Membership {
   static final int MAX_EXIT_COUNT = 5;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
-  private static final long TICK_MILLIS = 100;
+  private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
   private static final long EXIT_BACKOFF_MILLIS = 3000;
   private static final long QUARANTINE_MILLIS = 30_000;
   // When every worker is silent, the coordinator's own network is the likelier cause.
@@ -43,7 +44,9 @@ final class Membership {
     }
   }
 
+  final HostFailureDetector hostDetector;
   private final LeaderContext context;
+  private final UnreachableHosts unreachableHosts;
   // The replicated members, less those whose eviction is proposed.
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
@@ -57,11 +60,14 @@ final class Membership {
 
   Membership(LeaderContext context) {
     this.context = context;
+    this.hostDetector = new HostFailureDetector(context, this, this::evictUnreachableWorker);
+    this.unreachableHosts = new UnreachableHosts(context);
     this.lastTickMillis = context.getNowMillis();
     for (WorkerInfo worker : context.state.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
       Member member = new Member(worker, lastTickMillis + context.config.heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
+      hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
       probeMember(member);
     }
     context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
@@ -156,6 +162,8 @@ final class Membership {
   void addMember(WorkerInfo worker) {
     lastJoinMillis = context.getNowMillis();
     members.putIfAbsent(worker.getIncarnation(), new Member(worker, lastJoinMillis));
+    hostDetector.addWorker(worker, backoff.getTimeoutFactor(worker, lastJoinMillis));
+    unreachableHosts.removeHost(worker.getHost());
     version++;
   }
 
@@ -171,11 +179,13 @@ final class Membership {
     }
   }
 
-  void recordHeartbeat(long connectionId, WorkerMetrics metrics) {
+  void answerHeartbeat(long connectionId, WorkerMessage message) {
     Member member = membersByConnection.get(connectionId);
     if (member != null) {
       member.lastHeardMillis = context.getNowMillis();
-      member.metrics = metrics;
+      member.metrics = message.getHeartbeat();
+      hostDetector.recordMessage(member.info.getIncarnation(), message.getSendsKeepalives());
+      context.network.sendToWorker(connectionId, unreachableHosts.createHeartbeat());
     }
   }
 
@@ -213,6 +223,7 @@ final class Membership {
     if (member == null) {
       return;
     }
+    hostDetector.removeWorker(incarnation);
     if (hasExited) {
       exitedIncarnations.add(incarnation);
       if (exitedIncarnations.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
@@ -230,6 +241,16 @@ final class Membership {
                     .setCause(cause)
                     .setHasExited(hasExited)),
         () -> {});
+  }
+
+  private void evictUnreachableWorker(WorkerInfo worker, String cause) {
+    backoff.recordEviction(worker, context.getNowMillis());
+    evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
+    if (unreachableHosts.addHost(worker.getHost())) {
+      // The workers need the list before the recovery's first read.
+      CoordinatorMessage heartbeat = unreachableHosts.createHeartbeat();
+      members.keySet().forEach(incarnation -> sendMessage(incarnation, heartbeat));
+    }
   }
 
   private void closeConnection(Member member) {
@@ -282,6 +303,8 @@ final class Membership {
             /* hasExited= */ false);
       }
     }
+    hostDetector.checkHosts();
+    unreachableHosts.removeExpiredHosts();
     if (quarantineEndMillis.values().removeIf(endMillis -> endMillis <= now)) {
       version++;
     }

@@ -68,6 +68,8 @@ final class Registrar {
       reply.setWelcome(
           Welcome.newBuilder()
               .setLastEndedJobNumber(lastEndedJobNumber)
+              .setKeepaliveIntervalMs(
+                  context.config.probesHosts() ? HostFailureDetector.KEEPALIVE_INTERVAL_MILLIS : 0)
               .setHeartbeatTimeoutMs(context.config.heartbeatTimeoutMillis()));
     } else if (context.state.getWorkers().containsKey(incarnation)) {
       // Its eviction is not committed yet, and a new leader might still need its state.

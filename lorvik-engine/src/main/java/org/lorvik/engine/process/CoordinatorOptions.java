@@ -9,6 +9,7 @@ import java.util.List;
  * @param id this member's id in {@code addresses}
  * @param dataDirectory a local directory for the Raft log and snapshots
  * @param storageLocation the cluster's durable storage, which every process can reach
+ * @param probesHosts whether a worker on a dead host is evicted before the heartbeat timeout
  * @param masterJavaCommand starts the JVM of a jar's master computation, given a main class
  */
 public record CoordinatorOptions(
@@ -19,6 +20,7 @@ public record CoordinatorOptions(
     String storageLocation,
     String secret,
     long heartbeatTimeoutMillis,
+    boolean probesHosts,
     List<String> masterJavaCommand) {
   public static final long DEFAULT_HEARTBEAT_TIMEOUT_MILLIS = 4000;
 

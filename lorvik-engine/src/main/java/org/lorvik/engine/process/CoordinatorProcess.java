@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.consensus.ConsensusOptions;
@@ -75,6 +76,7 @@ public final class CoordinatorProcess implements AutoCloseable {
               new CoordinatorConfig(
                   options.storageLocation(),
                   options.heartbeatTimeoutMillis(),
+                  options.probesHosts(),
                   createMasterFactory(options),
                   CoordinatorConfig.HISTORY_SEGMENT_LENGTH),
               eventThread,
@@ -155,6 +157,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public void probeWorker(WorkerInfo worker, Runnable onRefused) {
       workers.probeWorker(worker, onRefused);
+    }
+
+    @Override
+    public void probeHost(WorkerInfo worker, long timeoutMillis, Consumer<Boolean> onResult) {
+      workers.probeHost(worker, timeoutMillis, onResult);
     }
   }
 

@@ -33,6 +33,10 @@ final class InboundLinks {
     return connection;
   }
 
+  void releaseReservations() {
+    window.releaseReservations();
+  }
+
   /** The offsets of one connection. Confined to its event loop. */
   final class Connection {
     private final Channel channel;

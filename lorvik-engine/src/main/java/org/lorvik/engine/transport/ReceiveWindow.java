@@ -21,10 +21,10 @@ final class ReceiveWindow {
   static final long TARGET_LATENCY_NANOS = 250_000_000;
 
   private final SequencedSet<Credit> waitingCredits = new LinkedHashSet<>();
+  private final SequencedSet<Credit> reservingCredits = new LinkedHashSet<>();
   private final LongSupplier nanoClock;
   private long capacityBytes = MIN_CAPACITY_BYTES;
   private long totalReservedBytes;
-  private int senderCount;
 
   /** One connection's part of the window. The window's lock guards it. */
   static final class Credit {
@@ -81,21 +81,32 @@ final class ReceiveWindow {
     grantRequests();
   }
 
+  /** Like {@link #releaseReservation}, for every sender. */
+  synchronized void releaseReservations() {
+    while (!reservingCredits.isEmpty()) {
+      setReservedBytes(reservingCredits.getFirst(), 0);
+    }
+    grantRequests();
+  }
+
   synchronized long getGrantedOffset(Credit credit) {
     return credit.grantedOffset;
   }
 
   private void setReservedBytes(Credit credit, long byteCount) {
     totalReservedBytes -= credit.reservedBytes;
-    senderCount -= Long.signum(credit.reservedBytes);
     credit.reservedBytes = Math.max(0, byteCount);
     totalReservedBytes += credit.reservedBytes;
-    senderCount += Long.signum(credit.reservedBytes);
+    if (credit.reservedBytes > 0) {
+      reservingCredits.add(credit);
+    } else {
+      reservingCredits.remove(credit);
+    }
   }
 
   private void grantRequests() {
     while (!waitingCredits.isEmpty()
-        && (totalReservedBytes < capacityBytes || senderCount < MIN_SENDER_COUNT)) {
+        && (totalReservedBytes < capacityBytes || reservingCredits.size() < MIN_SENDER_COUNT)) {
       Credit credit = waitingCredits.removeFirst();
       credit.grantedOffset = credit.requestedOffset;
       setReservedBytes(credit, credit.grantedOffset - credit.receivedOffset);

@@ -11,14 +11,16 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.CoordinatorEvents;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.HostProber;
 
 /** A coordinator's connections from workers. Every method is called on the event thread. */
-public final class WorkerConnections {
+public final class WorkerConnections implements HostProber {
   private final Transport transport;
   private final Executor eventThread;
   private final AtomicLong lastConnectionId = new AtomicLong();
@@ -90,6 +92,11 @@ public final class WorkerConnections {
           InetSocketAddress.createUnresolved(worker.getHost(), worker.getPort()),
           () -> eventThread.execute(onRefused));
     }
+  }
+
+  @Override
+  public void probeHost(WorkerInfo worker, long timeoutMillis, Consumer<Boolean> onResult) {
+    new TcpHostProber(transport, eventThread).probeHost(worker, timeoutMillis, onResult);
   }
 
   private void onAuthenticated(Channel channel) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -21,6 +22,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   private final Executor frameExecutor;
   private final String advertisedHost;
   private final PeerConnections peers;
+  private final InboundLinks inboundLinks;
   private final int port;
   private volatile @Nullable WorkerEvents events;
   private volatile @Nullable CoordinatorConnection coordinator;
@@ -47,8 +49,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
             advertisedHost,
             incarnation ->
                 eventThread.execute(() -> requireNonNull(events).onPeerUnreachable(incarnation)));
-    var inboundLinks =
-        new InboundLinks(() -> LinkProtocol.getTickMillis(transport), System::nanoTime);
+    inboundLinks = new InboundLinks(() -> LinkProtocol.getTickMillis(transport), System::nanoTime);
     port =
         transport.bindPort(
             bindAddress,
@@ -117,6 +118,13 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   @Override
   public void discardFramesBefore(long epoch) {
     peers.discardFramesBefore(epoch);
+    // A sender whose loss started this epoch must not hold a part of the window.
+    inboundLinks.releaseReservations();
+  }
+
+  @Override
+  public void probeHost(WorkerInfo worker, long timeoutMillis, Consumer<Boolean> onResult) {
+    new TcpHostProber(transport, eventThread).probeHost(worker, timeoutMillis, onResult);
   }
 
   @Override

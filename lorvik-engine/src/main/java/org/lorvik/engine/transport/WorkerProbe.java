@@ -35,7 +35,7 @@ final class WorkerProbe extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Netty reports most errors of connect(2) with one type, so only the text tells them apart. */
-  private static boolean isRefusal(Throwable cause) {
+  static boolean isRefusal(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
     return message.contains("Connection refused") || message.contains("Connection reset");
   }

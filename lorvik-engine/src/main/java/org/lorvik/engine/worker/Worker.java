@@ -1,15 +1,18 @@
 package org.lorvik.engine.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerMetrics;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.ReplicatedStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,8 @@ public final class Worker implements WorkerEvents {
   private final WorkerResources resources;
   private final FrameGate gate = new FrameGate();
   private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
+  private long keepaliveIntervalMillis;
+  private boolean isKeepaliveScheduled;
   private long incarnation;
   private boolean isMember;
   private ByteString nonce = ByteString.EMPTY;
@@ -75,7 +80,12 @@ public final class Worker implements WorkerEvents {
     term = message.getTerm();
     unansweredHeartbeatCount = 0;
     switch (message.getTypeCase()) {
-      case HEARTBEAT -> {}
+      case HEARTBEAT -> {
+        if (resources.storage() instanceof ReplicatedStorage storage) {
+          storage.setUnreachableHosts(Set.copyOf(message.getUnreachableHostsList()));
+        }
+      }
+      case PROBE_HOST -> probeHost(message.getProbeHost());
       case NONCE_LOCATION -> readNonce(message.getNonceLocation());
       case REFUSAL -> LOGGER.warn("the coordinator refused this worker: {}", message.getRefusal());
       case FENCED -> {
@@ -87,6 +97,7 @@ public final class Worker implements WorkerEvents {
         isMember = true;
         heartbeatTimeoutMillis = message.getWelcome().getHeartbeatTimeoutMs();
         network.setHeartbeatTimeout(heartbeatTimeoutMillis);
+        keepaliveIntervalMillis = message.getWelcome().getKeepaliveIntervalMs();
         endJobs(message.getWelcome().getLastEndedJobNumber(), message, () -> {});
       }
       case END_JOB -> {
@@ -128,6 +139,7 @@ public final class Worker implements WorkerEvents {
     }
     if (message.hasRunTask() || message.hasConfigure() || message.hasPreload()) {
       jobs.activateJob(message.getJobNumber(), this::createJob);
+      scheduleKeepalive();
     }
     if (message.hasConfigure()) {
       network.discardFramesBefore(message.getEpoch());
@@ -220,9 +232,11 @@ public final class Worker implements WorkerEvents {
       unansweredHeartbeatCount = 0;
       network.reconnectToCoordinator();
     }
+    scheduleKeepalive();
     WorkerJob job = jobs.findActiveJob();
     network.sendToCoordinator(
         WorkerMessage.newBuilder()
+            .setSendsKeepalives(isKeepaliveScheduled)
             .setHeartbeat(
                 WorkerMetrics.newBuilder()
                     .setNativeMemoryBytes(NativeAllocator.getAllocatedBytes())
@@ -232,6 +246,34 @@ public final class Worker implements WorkerEvents {
             .build());
     releaseIdleMemory();
     scheduleHeartbeat();
+  }
+
+  /** While this worker has a job, keepalives let the leader notice its silence early. */
+  private void scheduleKeepalive() {
+    if (!isKeepaliveScheduled && keepaliveIntervalMillis > 0 && jobs.findActiveJob() != null) {
+      isKeepaliveScheduled = true;
+      scheduler.scheduleCallback(keepaliveIntervalMillis, this::sendKeepalive);
+    }
+  }
+
+  private void sendKeepalive() {
+    isKeepaliveScheduled = false;
+    network.sendToCoordinator(WorkerMessage.newBuilder().setKeepalive(true).build());
+    scheduleKeepalive();
+  }
+
+  private void probeHost(HostProbe request) {
+    long requestTerm = term;
+    network.probeHost(
+        request.getTarget(),
+        request.getTimeoutMs(),
+        isReachable -> {
+          // Each leader numbers its own suspicions.
+          if (term == requestTerm) {
+            HostProbe.Builder result = request.toBuilder().setIsReachable(isReachable);
+            network.sendToCoordinator(WorkerMessage.newBuilder().setHostProbed(result).build());
+          }
+        });
   }
 
   private void releaseIdleMemory() {

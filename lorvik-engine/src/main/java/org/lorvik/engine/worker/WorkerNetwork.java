@@ -3,9 +3,10 @@ package org.lorvik.engine.worker;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.HostProber;
 
 /** A worker's connections. No method blocks or calls back into the worker before it returns. */
-public interface WorkerNetwork {
+public interface WorkerNetwork extends HostProber {
   /** Sends in order on the current coordinator connection, or drops the message without one. */
   void sendToCoordinator(WorkerMessage message);
 

@@ -76,7 +76,15 @@ class ProcessTest {
     var addresses = new ClusterAddresses(List.of(address), usesTls, false);
     return CoordinatorProcess.startCoordinator(
         new CoordinatorOptions(
-            "c0", addresses, HOST, root.resolve("c0"), "file:" + root, SECRET, 4000, List.of()));
+            "c0",
+            addresses,
+            HOST,
+            root.resolve("c0"),
+            "file:" + root,
+            SECRET,
+            4000,
+            /* probesHosts= */ true,
+            List.of()));
   }
 
   private WorkerOptions createWorkerOptions(boolean usesTls) {

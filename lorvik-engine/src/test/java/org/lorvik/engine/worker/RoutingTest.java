@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -48,6 +49,9 @@ class RoutingTest {
 
     @Override
     public void discardFramesBefore(long epoch) {}
+
+    @Override
+    public void probeHost(WorkerInfo worker, long timeoutMillis, Consumer<Boolean> onResult) {}
 
     @Override
     public void setHeartbeatTimeout(long timeoutMillis) {}

@@ -7,6 +7,7 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.AtomicOutput;
 import org.lorvik.storage.TemporaryNames;
 
@@ -18,19 +19,31 @@ final class HdfsOutput extends AtomicOutput {
   private final FSDataOutputStream stream;
   private final byte[] buffer = new byte[64 << 10];
 
-  HdfsOutput(String location, DistributedFileSystem fileSystem, Path path, boolean createsParents)
+  HdfsOutput(
+      String location,
+      DistributedFileSystem fileSystem,
+      @Nullable FilteredClient filteredClient,
+      Path path,
+      boolean createsParents)
       throws IOException {
     super(location);
     this.fileSystem = fileSystem;
     this.path = path;
     temporaryPath = new Path(path.getParent(), TemporaryNames.createName());
+    stream =
+        filteredClient == null
+            ? createTemporaryFile(createsParents)
+            : filteredClient.createFile(temporaryPath, createsParents);
+  }
+
+  private FSDataOutputStream createTemporaryFile(boolean createsParents) throws IOException {
     // An erasure-coded file is never synced, so the file is replicated in any directory.
     var builder = fileSystem.createFile(temporaryPath).replicate();
     if (createsParents) {
       builder.recursive();
     }
     // Each DataNode syncs a block before it acknowledges the block's end, so close needs no hsync.
-    stream = builder.syncBlock().build();
+    return builder.syncBlock().build();
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.crypto.CryptoInputStream;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -33,17 +34,19 @@ import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RemoteStorage;
+import org.lorvik.storage.ReplicatedStorage;
 import org.lorvik.storage.Segments;
 import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.TemporaryNames;
 
 /** HDFS, configured by {@code client-defaults.xml} and then by the files in HADOOP_CONF_DIR. */
-public final class HdfsStorage extends RemoteStorage {
+public final class HdfsStorage extends RemoteStorage implements ReplicatedStorage {
   // An open file reads one replica, and each open draws another. Large reads open their file again,
   // which spreads a reload over all replicas (journal/recovery-path.md).
   private static final long MIN_REOPENING_BYTES = 512 << 10;
@@ -52,8 +55,10 @@ public final class HdfsStorage extends RemoteStorage {
 
   private final Configuration configuration = new HdfsConfiguration();
   private final Map<String, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
+  private final Map<String, FilteredClient> filteredClientsByAuthority = new HashMap<>();
 
-  private final OpenFileCache openFiles = new OpenFileCache(this::openFile);
+  private volatile OpenFileCache openFiles = new OpenFileCache(this::openFile);
+  private volatile Set<String> unreachableHosts = Set.of();
 
   public HdfsStorage() throws IOException {
     configuration.addResource(HdfsStorage.class.getResource("client-defaults.xml"));
@@ -142,14 +147,20 @@ public final class HdfsStorage extends RemoteStorage {
     DistributedFileSystem fileSystem = getFileSystem(location);
     Optional<String> fence = FencedDirectories.findFence(location);
     try {
-      return new HdfsOutput(location, fileSystem, toPath(location), fence.isEmpty());
+      return new HdfsOutput(
+          location, fileSystem, findFilteredClient(location), toPath(location), fence.isEmpty());
     } catch (FileNotFoundException exception) {
       for (String parent :
           FencedDirectories.listParents(fence.orElseThrow(() -> exception), location)) {
         // Unlike mkdirs, this requires the parent's parent to exist.
         fileSystem.mkdir(toPath(parent), FsPermission.getDirDefault());
       }
-      return new HdfsOutput(location, fileSystem, toPath(location), /* createsParents= */ false);
+      return new HdfsOutput(
+          location,
+          fileSystem,
+          findFilteredClient(location),
+          toPath(location),
+          /* createsParents= */ false);
     }
   }
 
@@ -205,7 +216,19 @@ public final class HdfsStorage extends RemoteStorage {
   }
 
   @Override
+  public void setUnreachableHosts(Set<String> hosts) {
+    if (!hosts.equals(unreachableHosts)) {
+      unreachableHosts = hosts;
+      // An open file keeps its order of replicas.
+      openFiles = new OpenFileCache(this::openFile);
+    }
+  }
+
+  @Override
   public synchronized void close() throws IOException {
+    for (FilteredClient client : filteredClientsByAuthority.values()) {
+      client.close();
+    }
     for (FileSystem fileSystem : fileSystemsByAuthority.values()) {
       fileSystem.close();
     }
@@ -240,12 +263,33 @@ public final class HdfsStorage extends RemoteStorage {
 
   private FSDataInputStream openFile(String location) throws IOException {
     try {
-      return getFileSystem(location).open(toPath(location));
+      FilteredClient client = findFilteredClient(location);
+      Path path = toPath(location);
+      return client == null ? getFileSystem(location).open(path) : client.openFile(path);
     } catch (FileNotFoundException exception) {
       throw createMissingFileException(location);
     } catch (AccessControlException exception) {
       throw translateDenial(location, exception);
     }
+  }
+
+  /** Returns null unless DataNodes should be avoided. */
+  private synchronized @Nullable FilteredClient findFilteredClient(String location)
+      throws IOException {
+    // A second client would not learn that the first has fallen back to simple authentication.
+    if (unreachableHosts.isEmpty()
+        || configuration.getBoolean("ipc.client.fallback-to-simple-auth-allowed", false)) {
+      return null;
+    }
+    String authority = Locations.getAuthority(location);
+    FilteredClient client = filteredClientsByAuthority.get(authority);
+    if (client == null) {
+      client =
+          new FilteredClient(
+              getFileSystem(location), () -> DataNodeFilter.matchHosts(unreachableHosts));
+      filteredClientsByAuthority.put(authority, client);
+    }
+    return client;
   }
 
   private synchronized DistributedFileSystem getFileSystem(String location) throws IOException {

@@ -17,8 +17,11 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
@@ -137,6 +140,43 @@ class HdfsStorageTest extends StorageContract {
       assertThatThrownBy(() -> storage.writeFile("hdfs://stopped/file", createContent(1)))
           .isExactlyInstanceOf(IOException.class)
           .hasMessageContainingAll("hdfs://stopped/file", "Connection refused");
+    }
+  }
+
+  @Test
+  void filteredClientUsesUnreachableDataNodeOnlyAsLastResort() throws IOException {
+    var fileSystem = cluster.getFileSystem();
+    var path = new org.apache.hadoop.fs.Path(file);
+    int port = cluster.getDataNodes().getFirst().getXferPort();
+    byte[] content = createContent(100);
+    storage.writeFile(file, content);
+    try (var withoutOne = new FilteredClient(fileSystem, () -> node -> node.getXferPort() == port);
+        var withoutTwo = new FilteredClient(fileSystem, () -> node -> node.getXferPort() != port);
+        var withoutAll = new FilteredClient(fileSystem, () -> _ -> true)) {
+      // The NameNode shuffles the replicas for each open.
+      for (int attempt = 0; attempt < 10; attempt++) {
+        try (var input = (HdfsDataInputStream) withoutTwo.openFile(path)) {
+          assertThat(input.readAllBytes()).isEqualTo(content);
+          assertThat(input.getCurrentDatanode().getXferPort()).isEqualTo(port);
+        }
+      }
+      assertThat(writeBlock(withoutOne, path.suffix("1")))
+          .hasSize(2)
+          .doesNotContain("127.0.0.1:" + port);
+      assertThat(writeBlock(withoutTwo, path.suffix("2"))).hasSize(3).contains("127.0.0.1:" + port);
+      assertThat(writeBlock(withoutAll, path.suffix("3"))).hasSize(3);
+    }
+  }
+
+  /** Returns the addresses of the block's pipeline. */
+  private static List<String> writeBlock(FilteredClient client, org.apache.hadoop.fs.Path path)
+      throws IOException {
+    try (var output = client.createFile(path, /* createsParents= */ false)) {
+      output.write(1);
+      output.hflush();
+      return Arrays.stream(((DFSOutputStream) output.getWrappedStream()).getPipeline())
+          .map(DatanodeInfo::getXferAddr)
+          .toList();
     }
   }
 

@@ -2,6 +2,7 @@ package org.lorvik.testing.simulator;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.coordinator.CoordinatorConfig;
 import org.lorvik.engine.coordinator.CoordinatorNetwork;
@@ -16,7 +17,11 @@ final class CoordinatorNode implements CoordinatorNetwork {
   // Segments are short, so that most jobs archive events, and many redos read archived records.
   static final CoordinatorConfig CONFIG =
       new CoordinatorConfig(
-          "mem:/cluster", 4000, InProcessMaster::new, /* historySegmentLength= */ 3);
+          "mem:/cluster",
+          4000,
+          /* probesHosts= */ true,
+          InProcessMaster::new,
+          /* historySegmentLength= */ 3);
 
   final int host;
   final SimulatedProcess process;
@@ -42,7 +47,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
 
   void receiveMessage(long connectionId, WorkerMessage message) {
     if (connections.containsKey(connectionId)) {
-      if (!message.hasHeartbeat()) {
+      if (!message.hasHeartbeat() && !message.hasKeepalive()) {
         cluster.queue.printTrace(
             () -> "c" + host + " <- connection " + connectionId + " " + message);
       }
@@ -87,6 +92,16 @@ final class CoordinatorNode implements CoordinatorNetwork {
     if (connection != null) {
       connection.closeConnection();
     }
+  }
+
+  @Override
+  public void probeHost(WorkerInfo target, long timeoutMillis, Consumer<Boolean> onResult) {
+    cluster.links.probeHost(
+        host,
+        cluster.getWorker(target).host,
+        timeoutMillis * EventQueue.MILLISECOND,
+        process,
+        onResult);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.lorvik.testing.simulator;
 
+import java.util.function.Consumer;
+
 /** The directed links between hosts. A blocked link delays its packets, as TCP retransmits them. */
 final class Links {
   static final int HOST_COUNT = 16;
@@ -24,6 +26,14 @@ final class Links {
 
   boolean canConnect(int source, int target) {
     return getBlockedDuration(source, target) + getBlockedDuration(target, source) == 0;
+  }
+
+  /** Tells {@code process} whether the target's kernel answers, which no process there affects. */
+  void probeHost(
+      int source, int target, long timeout, SimulatedProcess process, Consumer<Boolean> onResult) {
+    boolean isReachable = canConnect(source, target);
+    process.scheduleAction(
+        isReachable ? drawLatency() + drawLatency() : timeout, () -> onResult.accept(isReachable));
   }
 
   void blockLink(int source, int target, long duration) {

@@ -4,6 +4,7 @@ import static org.lorvik.testing.simulator.Violation.checkThat;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
@@ -195,6 +196,16 @@ final class WorkerNode implements WorkerNetwork {
   @Override
   public void discardFramesBefore(long epoch) {
     // Stale frames are delivered, which is the harder case.
+  }
+
+  @Override
+  public void probeHost(WorkerInfo target, long timeoutMillis, Consumer<Boolean> onResult) {
+    cluster.links.probeHost(
+        host,
+        cluster.getWorker(target).host,
+        timeoutMillis * EventQueue.MILLISECOND,
+        process,
+        onResult);
   }
 
   @Override

@@ -1,0 +1,57 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.storage.ReplicatedStorage;
+
+/**
+ * The hosts that were found dead. Their storage servers are dead too, so all clients avoid them.
+ */
+final class UnreachableHosts {
+  // With Hadoop's defaults, a NameNode offers a dead DataNode for 630 s.
+  private static final long EXPIRY_MILLIS = 660_000;
+
+  private final LeaderContext context;
+  private final Map<String, Long> expiryMillisByHost = new LinkedHashMap<>();
+
+  UnreachableHosts(LeaderContext context) {
+    this.context = context;
+    updateStorage();
+  }
+
+  /** Returns whether {@code host} is new. */
+  boolean addHost(String host) {
+    boolean isNew = expiryMillisByHost.put(host, context.getNowMillis() + EXPIRY_MILLIS) == null;
+    updateStorage();
+    return isNew;
+  }
+
+  void removeHost(String host) {
+    if (expiryMillisByHost.remove(host) != null) {
+      updateStorage();
+    }
+  }
+
+  void removeExpiredHosts() {
+    if (expiryMillisByHost.values().removeIf(expiry -> expiry <= context.getNowMillis())) {
+      updateStorage();
+    }
+  }
+
+  /** Returns the leader's heartbeat, which lists the hosts for the workers. */
+  CoordinatorMessage createHeartbeat() {
+    return CoordinatorMessage.newBuilder()
+        .setTerm(context.term)
+        .setHeartbeat(true)
+        .addAllUnreachableHosts(expiryMillisByHost.keySet())
+        .build();
+  }
+
+  private void updateStorage() {
+    if (context.storage instanceof ReplicatedStorage storage) {
+      storage.setUnreachableHosts(Set.copyOf(expiryMillisByHost.keySet()));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.proto.JobState;
+
+/** Which faults evict a worker before the heartbeat timeout of 4 s. */
+@ParameterizedClass
+@ValueSource(longs = {0, 1, 2})
+class DeadHostTest {
+  private static final int WORKER_COUNT = 11;
+
+  @Parameter long seed;
+
+  @Test
+  void evictsThreeDeadHostsEarly() {
+    // A worker without partitions sends no keepalives, so its probes start up to 700 ms later.
+    assertThat(
+            countEvictions(
+                1200 * MILLISECOND, cluster -> isolateWorkers(cluster, 3, 10 * SECOND, 0)))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void keepsHostAfterShortOutage() {
+    assertThat(countEvictions(SECOND, cluster -> isolateWorkers(cluster, 1, 300 * MILLISECOND, 0)))
+        .isZero();
+  }
+
+  @Test
+  void keepsManySilentHostsThatReturnOneByOne() {
+    assertThat(
+            countEvictions(
+                3 * SECOND, cluster -> isolateWorkers(cluster, 5, SECOND, 60 * MILLISECOND)))
+        .isZero();
+  }
+
+  @Test
+  void keepsPausedProcess() {
+    assertThat(
+            countEvictions(
+                4 * SECOND, cluster -> cluster.workers.getFirst().process.pauseProcess(3 * SECOND)))
+        .isZero();
+  }
+
+  @Test
+  void keepsHostThatOnlyLeaderAndOneWitnessCannotReach() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          int host = cluster.workers.getFirst().host;
+          cluster.links.blockLink(host, cluster.coordinators.getFirst().host, 1500 * MILLISECOND);
+          cluster.links.blockLink(host, cluster.workers.getLast().host, 1500 * MILLISECOND);
+        };
+    assertThat(countEvictions(3 * SECOND, fault)).isZero();
+  }
+
+  @Test
+  void isolatedLeaderEvictsNoWorker() {
+    Consumer<Cluster> fault = cluster -> cluster.links.isolateHost(0, SECOND, true, true);
+    assertThat(countEvictions(3 * SECOND, fault)).isZero();
+    assertThat(countEvictions(/* workerCount= */ 3, 3 * SECOND, fault)).isZero();
+  }
+
+  /** Isolates one worker of each of {@code count} hosts, each for {@code step} longer. */
+  private static void isolateWorkers(Cluster cluster, int count, long duration, long step) {
+    for (int index = 0; index < count; index++) {
+      cluster.countEvent(Fault.ISOLATE_WORKER.name());
+      int host = cluster.workers.get(2 * index).host;
+      cluster.links.isolateHost(host, duration + index * step, true, true);
+    }
+  }
+
+  private long countEvictions(long duration, Consumer<Cluster> fault) {
+    return countEvictions(WORKER_COUNT, duration, fault);
+  }
+
+  /** Returns the number of workers that are evicted within {@code duration} of the fault. */
+  private long countEvictions(int workerCount, long duration, Consumer<Cluster> fault) {
+    var job = Scenario.JobPlan.createDefault(new Workload(Workload.Program.PAGERANK, 3), 3);
+    Scenario scenario =
+        Scenario.createWithoutFaults(
+            workerCount, /* maxWorkDuration= */ SECOND, Scenario.AMPLE_LOG_BYTES, job);
+    List<Long> counts = new ArrayList<>();
+    Consumer<Cluster> script =
+        cluster -> {
+          Set<Long> members = Set.copyOf(cluster.members);
+          assertThat(members).hasSize(workerCount);
+          fault.accept(cluster);
+          cluster.queue.scheduleEvent(
+              duration,
+              () ->
+                  counts.add(members.stream().filter(id -> !cluster.members.contains(id)).count()));
+        };
+    Simulation.runScenario(
+        new EventQueue(seed, false), scenario, cluster -> runOnceJobIsRunning(cluster, script));
+    return counts.getFirst();
+  }
+
+  private static void runOnceJobIsRunning(Cluster cluster, Consumer<Cluster> script) {
+    CoordinatorNode leader = cluster.log.findLeader();
+    if (leader != null
+        && leader.coordinator.listJobs().stream()
+            .anyMatch(job -> job.getState() == JobState.RUNNING)) {
+      script.accept(cluster);
+    } else {
+      cluster.queue.scheduleEvent(10 * MILLISECOND, () -> runOnceJobIsRunning(cluster, script));
+    }
+  }
+}
