@@ -1,6 +1,5 @@
 package org.lorvik.engine.coordinator;
 
-import org.lorvik.engine.proto.PeerCheckpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -12,6 +11,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CommitCheckpoint;
 import org.lorvik.engine.proto.EventTotals;
 import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.StartEpoch;
 
 class ClusterStateTest {
