@@ -22,7 +22,9 @@ final class SimulatedShuffleDisk implements ShuffleDisk {
     this.cluster = cluster;
     this.host = host;
     this.remainingReadCount =
-        cluster.queue.drawBoolean(0.2) ? cluster.queue.random.nextInt(24) : Integer.MAX_VALUE;
+        cluster.scenario.maxFaultCount() > 0 && cluster.queue.drawBoolean(0.2)
+            ? cluster.queue.random.nextInt(24)
+            : Integer.MAX_VALUE;
   }
 
   @Override
