@@ -30,17 +30,18 @@ import org.lorvik.testing.simulator.ApiProgram;
  * Graphs, jobs of the five algorithms on them, and the jobs' failure-free results. PageRank and
  * label propagation run on a skewed R-MAT graph and send export vectors. The others run on a
  * layered graph, whose long diameter keeps the frontier small, and send point-to-point messages.
- * {@link ApiProgram} runs from an uploaded jar, on a graph with the ids that it addresses.
+ * {@link #USER_PROGRAMS} run from an uploaded jar, on a graph with the ids that they address.
  */
 public final class Workload {
   /** Without a model, every job has at least this many supersteps. */
   public static final int SUPERSTEP_COUNT = 30;
 
-  private static final String USER_PROGRAM = "jar";
+  private static final List<String> USER_PROGRAMS =
+      List.of(ApiProgram.class.getName(), RandomWalkProgram.class.getName());
 
-  /** The built-in algorithms, and the name of the program from a jar. */
+  /** The built-in algorithms, and the classes of the programs from a jar. */
   private static final List<String> PROGRAMS =
-      Stream.concat(Algorithms.getNames().stream(), Stream.of(USER_PROGRAM)).toList();
+      Stream.concat(Algorithms.getNames().stream(), USER_PROGRAMS.stream()).toList();
 
   private static final int EDGES_PER_VERTEX = 8;
   private static final int GRID_EDGES_PER_VERTEX = 4;
@@ -96,14 +97,14 @@ public final class Workload {
     URL jar = ApiProgram.class.getProtectionDomain().getCodeSource().getLocation();
     jarLocation = client.uploadJar(Path.of(URI.create(jar.toString())));
     writeStridedGraph(vertexCount / 10);
-    importGraph(client, getGraphLocation(USER_PROGRAM));
+    importGraph(client, getGraphLocation(USER_PROGRAMS.getFirst()));
     for (String program : PROGRAMS) {
       getExpectation(client, program);
     }
   }
 
   public String getGraphLocation(String algorithm) {
-    if (algorithm.equals(USER_PROGRAM)) {
+    if (USER_PROGRAMS.contains(algorithm)) {
       return location + "/strided";
     }
     return location + (model != null || isIterative(algorithm) ? "/generated" : "/layered");
@@ -121,8 +122,8 @@ public final class Workload {
   public JobRequest createRequest(String algorithm) {
     String input = getGraphLocation(algorithm);
     String output = location + "/outputs/" + algorithm + "-" + UUID.randomUUID();
-    if (algorithm.equals(USER_PROGRAM)) {
-      return JobRequest.createRun(ApiProgram.class.getName(), input, output)
+    if (USER_PROGRAMS.contains(algorithm)) {
+      return JobRequest.createRun(algorithm, input, output)
           .setJarLocation(Objects.requireNonNull(jarLocation));
     }
     return JobRequest.createRun(
@@ -137,7 +138,7 @@ public final class Workload {
         .setField("run.input.partition_count", partitionCount);
   }
 
-  /** Submits the program that {@code index} selects, with random options. */
+  /** Submits the program that {@code index} selects. Half of the jobs get random options. */
   JobRecorder startRandomJob(
       LorvikClient client, long index, RandomGenerator random, int minJobMillis)
       throws InterruptedException {
@@ -145,11 +146,10 @@ public final class Workload {
     int lastSuperstep = getExpectation(client, algorithm).getLastSuperstep();
     JobRequest request =
         createRequest(algorithm)
-            .setField("run.checkpoint_interval", random.nextInt(1, 16))
-            .setField("run.min_superstep_ms", minJobMillis / Math.max(1, lastSuperstep))
-            .setField("run.routing", random.nextBoolean() ? "GRID" : "DIRECT")
-            .setField("run.delivery", random.nextBoolean() ? "DELIVERY_EARLY" : "DELIVERY_LATE")
-            .setField("run.recovery_strategy", random.nextInt(4) == 0 ? "STANDBY" : "PLANNED");
+            .setField("run.min_superstep_ms", minJobMillis / Math.max(1, lastSuperstep));
+    if (random.nextBoolean()) {
+      setRandomOptions(request, random);
+    }
     return startJob(
         client, algorithm, random.nextInt(4) == 0 ? useTextInput(request, algorithm) : request);
   }
@@ -174,6 +174,19 @@ public final class Workload {
     JobRecorder recorder = new JobRecorder(client, storage, request);
     recorder.getHistory().addEntry(History.Kind.EXPECTATION, expectation);
     return recorder;
+  }
+
+  private static void setRandomOptions(JobRequest request, RandomGenerator random) {
+    request
+        .setField("run.routing", random.nextBoolean() ? "GRID" : "DIRECT")
+        .setField("run.delivery", random.nextBoolean() ? "DELIVERY_EARLY" : "DELIVERY_LATE")
+        .setField("run.recovery_strategy", random.nextInt(4) == 0 ? "STANDBY" : "PLANNED");
+    if (random.nextBoolean()) {
+      request.setField("run.checkpoint_interval", random.nextInt(1, 16));
+    }
+    if (random.nextInt(4) > 0) {
+      request.setField("run.peer_checkpoint_interval", random.nextInt(1, 8));
+    }
   }
 
   private static boolean isIterative(String algorithm) {
@@ -205,7 +218,7 @@ public final class Workload {
       lines.append(source + " " + target + " " + random.nextDouble() + "\n");
     }
     storage.writeFile(
-        getGraphLocation(USER_PROGRAM) + "-text/edges",
+        getGraphLocation(USER_PROGRAMS.getFirst()) + "-text/edges",
         lines.toString().getBytes(StandardCharsets.UTF_8));
   }
 

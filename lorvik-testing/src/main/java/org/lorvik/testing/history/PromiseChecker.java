@@ -51,6 +51,7 @@ public final class PromiseChecker {
     PromiseChecker checker = new PromiseChecker(history);
     checker.checkExactResult();
     checker.checkConfinedRecovery();
+    checker.checkPeerCheckpoints();
     checker.checkFencing();
     checker.checkWholeOutput();
     checker.checkJobProgress();
@@ -130,6 +131,25 @@ public final class PromiseChecker {
               expected.computeCounts().get(partition.id()),
               partition.computeCount());
         }
+      }
+    }
+  }
+
+  /** A recovery may use only the last peer checkpoint, and none before the storage checkpoint. */
+  private void checkPeerCheckpoints() {
+    long peerSuperstep = -1;
+    for (JobEvent event : history.getEvents()) {
+      if (event.getType().equals("peer_checkpoint_committed")) {
+        peerSuperstep = event.getLong("superstep");
+      } else if (event.getType().equals("checkpoint_committed")
+          && event.getLong("superstep") > peerSuperstep) {
+        peerSuperstep = -1;
+      } else if (event.hasField("peer_checkpoint_superstep")) {
+        checkEqual(
+            Violation.Claim.CONFINED_RECOVERY,
+            "the restored peer checkpoint",
+            peerSuperstep,
+            event.getLong("peer_checkpoint_superstep"));
       }
     }
   }

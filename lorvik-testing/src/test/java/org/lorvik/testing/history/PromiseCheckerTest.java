@@ -51,6 +51,7 @@ final class PromiseCheckerTest {
           CONFINED_RECOVERY  | compute_count       | COMPLETED    | "compute_count":3      | "compute_count":4
           CONFINED_RECOVERY  | partition 0 was     | "EVENT       | "w0":[1]               | "w0":[0,1]
           CONFINED_RECOVERY  | restored checkpoint | "EVENT       | point_superstep":0     | point_superstep":null
+          CONFINED_RECOVERY  | restored peer       | "EVENT       | "checkpoint_superstep" | "peer_checkpoint_superstep"
           FENCING            | follows the evict   | "EVENT       | "w0":[1]               | "w0":[]
           FENCING            | after the job's end | "time_ms":99 | "b"                    | "c"
           WHOLE_OUTPUT       | _SUCCESS            | "OUTPUT"     | true                   | false
