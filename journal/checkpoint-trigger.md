@@ -45,7 +45,8 @@ The machines are noisy: a later `bfs` without a log took 27.5 s.
 The checkpoints themselves are near their shares. The 12 supersteps after each one exceeded the median by 6.2% of `bfs` and 6.6% of `sssp` in all. PageRank's three cost 0.3 to 0.5 s each, or about 4.5%.
 The remainder is spread over all supersteps, and was not divided among the log, the standby copies and noise.
 
-With `--peer-checkpoint-interval 0`, `bfs` took 31.4 s beside that 27.5 s (+14%), and wrote 59 MB in 34 checkpoints. Before, it wrote 5,398 MB in 200.
+With `--peer-checkpoint-interval 0`, in two pairs with jobs without a log, `bfs` took 31.4 and 26.2 s against 27.5 and 19.3 (+14 and +36%). It wrote 59 and 42 MB in 34 and 14 checkpoints,
+against 5,398 MB in 200 before. PageRank took 26.9 and 24.1 s against 23.7 and 21.8 (+13 and +10%), with one checkpoint each.
 
 ## What does not work
 
