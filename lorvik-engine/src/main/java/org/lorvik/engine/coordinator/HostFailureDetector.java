@@ -34,7 +34,8 @@ final class HostFailureDetector {
   private static final class Target {
     final WorkerInfo worker;
     final int timeoutFactor;
-    long overdueMillis;
+    long lastAnswerMillis;
+    long overdueDelayMillis;
     @Nullable Suspicion suspicion;
 
     Target(WorkerInfo worker, int timeoutFactor) {
@@ -74,7 +75,7 @@ final class HostFailureDetector {
   void addWorker(WorkerInfo worker, int timeoutFactor) {
     if (context.config.probesHosts()) {
       Target target = new Target(worker, timeoutFactor);
-      target.overdueMillis = context.getNowMillis();
+      target.lastAnswerMillis = context.getNowMillis();
       targets.putIfAbsent(worker.getIncarnation(), target);
     }
   }
@@ -113,9 +114,9 @@ final class HostFailureDetector {
       targets.values().forEach(target -> target.suspicion = null);
       return;
     }
-    long now = context.getNowMillis();
+    boolean hasSuspicion = targets.values().stream().anyMatch(target -> target.suspicion != null);
     List<Target> overdueTargets =
-        targets.values().stream().filter(target -> target.overdueMillis < now).toList();
+        targets.values().stream().filter(target -> isOverdue(target, hasSuspicion)).toList();
     boolean isNetworkFault = overdueTargets.size() > MAX_SILENT_HOST_COUNT && areManyHostsSilent();
     overdueTargets.forEach(target -> advanceSuspicion(target, isNetworkFault));
   }
@@ -146,8 +147,15 @@ final class HostFailureDetector {
 
   private void clearSuspicion(Target target, long overdueDelayMillis) {
     target.suspicion = null;
+    target.lastAnswerMillis = context.getNowMillis();
+    target.overdueDelayMillis = overdueDelayMillis;
+  }
+
+  private boolean isOverdue(Target target, boolean hasSuspicion) {
+    // Workers without keepalives must count as silent before the first suspect is evicted.
+    long delayMillis = hasSuspicion ? KEEPALIVE_OVERDUE_MILLIS : target.overdueDelayMillis;
     // The factor also limits the probes that wait in a paused process's accept queue.
-    target.overdueMillis = context.getNowMillis() + overdueDelayMillis * target.timeoutFactor;
+    return context.getNowMillis() - target.lastAnswerMillis > delayMillis * target.timeoutFactor;
   }
 
   private void probeHost(Target target) {
