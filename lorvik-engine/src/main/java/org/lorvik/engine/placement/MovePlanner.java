@@ -17,8 +17,8 @@ public final class MovePlanner {
   private static final double OVERHEAD_PER_HALVING = 0.08;
   // The time to build a partition's inbox, relative to its whole load.
   private static final double INBOX_LOAD_FRACTION = 0.2;
-  // A joining worker's preload and JIT compilation cost about as much again as the barrier.
-  private static final double COLD_STALL_FACTOR = 2;
+  // A move's checkpoint, new standby copies and cold code cost about as much again as the barrier.
+  private static final double STALL_FACTOR = 2;
 
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
@@ -89,13 +89,14 @@ public final class MovePlanner {
     if (utilizesMoreWorkers(plan)) {
       if (Double.isFinite(model.joinPaybackSuperstepCount())) {
         return model.joinPaybackSuperstepCount() * (oldMillis - newMillis)
-            > COLD_STALL_FACTOR * model.stallMillis();
+            > STALL_FACTOR * model.stallMillis();
       }
       return isFaster || (plan.size() <= current.size() && newMillis < oldMillis * MIN_GAIN_FACTOR);
     }
     // A straggler hides the noise of the other workers, which remains after the move.
     double noiseMillis = model.paybackSuperstepCount() * newMillis * (model.noiseFactor() - 1);
-    return isFaster && predictNetGainMillis(plan) > model.stallMillis() + noiseMillis;
+    return isFaster
+        && predictNetGainMillis(plan) > STALL_FACTOR * model.stallMillis() + noiseMillis;
   }
 
   private boolean needsDraining(List<Placement> runs) {
