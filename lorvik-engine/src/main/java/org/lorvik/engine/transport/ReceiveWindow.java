@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * Thread-safe.
  */
 final class ReceiveWindow {
-  /** Above what arrives within the target latency at 210 MB/s, since busy senders idle a grant. */
-  static final long MAX_CAPACITY_BYTES = 64 << 20;
+  /** 20 times the bandwidth-delay product at 210 MB/s and 2 ms, to cover busy senders. */
+  static final long MAX_CAPACITY_BYTES = 8 << 20;
 
   static final long MIN_CAPACITY_BYTES = 1 << 20;
 

@@ -75,16 +75,16 @@ class FlowControlTest {
   @Test
   void adaptsCapacityToGrantLatency() {
     int requestBytes = MEBIBYTE / 8;
-    List<TestConnection> senders = createRequests(2400, requestBytes);
-    senders.subList(0, 800).forEach(sender -> sender.connection.addReceivedBytes(requestBytes));
-    assertThat(senders.stream().skip(800).filter(TestConnection::hasGrant).count())
+    List<TestConnection> senders = createRequests(300, requestBytes);
+    senders.subList(0, 100).forEach(sender -> sender.connection.addReceivedBytes(requestBytes));
+    assertThat(senders.stream().skip(100).filter(TestConnection::hasGrant).count())
         .isEqualTo(ReceiveWindow.MAX_CAPACITY_BYTES / requestBytes);
 
-    for (TestConnection sender : senders.subList(800, 1600)) {
+    for (TestConnection sender : senders.subList(100, 200)) {
       nowNanos += 2 * ReceiveWindow.TARGET_LATENCY_NANOS;
       sender.connection.addReceivedBytes(requestBytes);
     }
-    assertThat(senders.stream().skip(1600).filter(TestConnection::hasGrant).count())
+    assertThat(senders.stream().skip(200).filter(TestConnection::hasGrant).count())
         .isEqualTo(ReceiveWindow.MIN_CAPACITY_BYTES / requestBytes);
   }
 
