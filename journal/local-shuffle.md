@@ -48,7 +48,7 @@ One run had two machines cut off. The first, during "read input", cost about 3 s
 - **Shrinking tasks,** in waves of 40, 30, 20 and 10%, gained nothing measurable and were removed. Each further task pays for its reads and its final sync.
 - **More tasks than cores** did not hide those syncs.
 - **One batch of requests per peer** serialized hundreds of small reads. Together with the other changes of its row, allowing 24 took "collect vertices" from 8.2 to 3.6 s.
-- In the profiled run, JIT compilation took 22 of a worker's 80 CPU seconds, and the longest compilations were Netty's. Its pipeline and allocator, and the HDFS client, are no longer inlined. That was not timed apart.
+- In the profiled run, JIT compilation took 22 of a worker's 80 CPU seconds, and the longest compilations were Netty's. The HDFS client is no longer inlined. The table's last row did the same for Netty, which was not timed apart and was reverted (`goodput.md`).
 
 ## What remains
 
