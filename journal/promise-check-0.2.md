@@ -45,7 +45,9 @@ A script matched each `worker_lost` to a logged fault of that machine, and every
 | From a cut without SIGKILL to `worker_lost`: median and maximum | 0.6 s, 1.2 s | 0.6 s, 2.3 s | 0.6 s, 1.1 s |
 | The same with SIGKILL; the longest were not traced | 1.0 s, 1.1 s | 1.1 s, 2.3 s | 2.2 s, 5.1 s |
 | Violations; evictions without a fault; exits without a fault | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
-| Simulator seeds | | 20,000 from 20000000 pass | 20,000 from 21000000 pass |
+| Simulator seeds | | 20,000 from 20000000 pass | 50,000 from 21000000 pass |
+
+The maximum receive window was 64 MiB at dab395e. It has since returned to the 8 MiB of the first two runs.
 
 Not checked on separate machines: four or more simultaneous losses, a power loss, a failover between coordinators, drains, S3, TLS, full disks, an upgrade of a running 0.1.0 job,
 and resource leaks. The histories do not show which restored checkpoints were differential. `PromiseChecker` would report the documented rollback beyond the parity as a violation.
@@ -60,4 +62,3 @@ and resource leaks. The histories do not show which restored checkpoints were di
 | Two refusals in `TextFormatsTest` became accepted inputs | As strict: each asserts its edges, and an ambiguous input replaces it |
 | `StandbyCopiesTest` is rewritten | Stricter: both damage cases remain, and the placement property moved to `AdopterMapTest` |
 | Two cases of `GraphPreparationTest` have more input, or more threads and less memory | As strict: the same comparisons, and one more required merge stage |
-| `FlowControlTest` has 8 times the senders for 8 times the window | The same bounds. It now allows 800 slow grants instead of 100 until the window is minimal |
