@@ -1,0 +1,31 @@
+# Goodput on 30 machines
+
+## Problem
+
+With a machine cut off every 60 s, release 0.1.0 kept 68% of its unlogged speed. `docs/benchmarks.md` has the setting and the result. The times below are the supersteps of single
+jobs on the same 30 machines, in the order in which they ran. Other clusters were started beside them over the two hours, so the machines' speed may have drifted.
+
+| Build | 60 iterations without logs, s | 200 without logs | 200 with default options |
+|---|---|---|---|
+| 0.1.0 | | 100 | 123 in new JVMs, 129, 123 |
+| `3e88fb2`: flow control, automatic checkpoints, standby copies | 43.2, 44.2 | | 136 in new JVMs |
+| 0.1.0, five minutes later | 44.0 in new JVMs, 39.1 | | |
+| `54f540e`: also peer and differential checkpoints | | | 150 in new JVMs, with two straggler moves |
+| Also fast detection, a receive window of 64 MiB, and stricter straggler moves | 53.7 in new JVMs, 48.5 | 125 | 139, with one move |
+| `35cf0c2`: a window of 8 MiB again, and Netty inlined again | | 120 | |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Move to a replacement only if the remaining supersteps repay it | Kept, but not timed apart. Two faulted jobs made two moves each instead of three. `time_breakdown_ms` still gives moves 11 to 12 s of such a job, against 5 s for recovery and 4 to 7 s for checkpoints. |
+| Charge a straggler's move twice its estimated barrier | Kept, because such moves cost about 4 s. Not timed apart. |
+| Take the job's length from the parameter `iterations` | Kept. A declaration in the API would also serve programs with other parameter names. |
+| A receive window of 64 MiB | **Wrong guess.** Flow control was the suspect for the slower unlogged supersteps, but the larger window gained nothing. Reverted. The acknowledgements themselves are still a suspect. |
+| No inlining of Netty, for faster imports | Reverted together with the window |
+| Move at a peer checkpoint, and read the state from the holders | Not built. It is the next step, since moves are now the largest cost. |
+
+## Method
+
+A lost machine dropped all its packets to the others through a routing rule, and its worker was then killed, so no peer saw a connection close. Release 0.1.0 needed its whole heartbeat timeout
+to notice that. The nearly full disks paused the output of the two later jobs on raw files, for 11 and 3 s, and release 0.1.0 could not import the crawl with URLs in 13 GB per machine. With hashed ids it took 885 s.
