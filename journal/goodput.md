@@ -13,6 +13,10 @@ jobs on the same 30 machines, in the order in which they ran. Other clusters wer
 | `54f540e`: also peer and differential checkpoints | | | 150 in new JVMs, with two straggler moves |
 | Also fast detection, a receive window of 64 MiB, and stricter straggler moves | 53.7 in new JVMs, 48.5 | 125 | 139, with one move |
 | `35cf0c2`: a window of 8 MiB again, and Netty inlined again | | 120 | |
+| 0.1.0, directly afterwards | | 108 in new JVMs | |
+
+**The supersteps have regressed.** Supersteps 41 to 200 took 88.9 s at `35cf0c2`, against 76.0 s for 0.1.0 directly afterwards and 72.3 s at first. So drift explains 5%, and the code 17%. The cause
+is not known. About 11% was there at `3e88fb2`, where flow control was the only change to an unlogged exchange. Keepalives every 100 ms came later.
 
 ## Options
 
