@@ -36,7 +36,7 @@ public final class ExchangeContext implements AutoCloseable {
             .limit(threadCount)
             .toArray(MessageSorter[]::new);
     this.firstVertexIndexes = graph.getFirstVertexIndexes();
-    this.firstVertexIds = graph.getFirstVertexIds();
+    this.firstVertexIds = graph.getIdMap().getFirstIds();
   }
 
   /** Returns whether some channel sends to neighbors, and every such channel is always dense. */

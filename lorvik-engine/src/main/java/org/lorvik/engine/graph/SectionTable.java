@@ -56,10 +56,32 @@ public final class SectionTable {
     return sums;
   }
 
+  public int getVertexCount(int partition) {
+    return getElementCount(getPartitionIdKind(), partition);
+  }
+
+  /** Returns each partition's first dense index, followed by the vertex count. */
+  public long[] getFirstVertexIndexes() {
+    return getFirstElementIndexes(getPartitionIdKind());
+  }
+
   /** Returns a partition's vertex ids as ascending int64. */
   public NativeBuffer loadVertexIds(int partition) throws IOException {
-    try (NativeBuffer section = loadSection(SectionKind.VERTEX_IDS, partition)) {
-      return DeltaCoding.decodeValues(section, getElementCount(SectionKind.VERTEX_IDS, partition));
+    return loadIds(getPartitionIdKind(), partition);
+  }
+
+  /** Returns the column that holds each partition's ids. */
+  public SectionKind getPartitionIdKind() {
+    return isClustered() ? SectionKind.PARTITION_IDS : SectionKind.VERTEX_IDS;
+  }
+
+  boolean isClustered() {
+    return columnsByKind.containsKey(SectionKind.PARTITION_IDS);
+  }
+
+  NativeBuffer loadIds(SectionKind kind, int index) throws IOException {
+    try (NativeBuffer section = loadSection(kind, index)) {
+      return DeltaCoding.decodeValues(section, getElementCount(kind, index));
     }
   }
 

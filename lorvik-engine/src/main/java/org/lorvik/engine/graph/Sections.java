@@ -26,6 +26,9 @@ import org.lorvik.storage.StorageOutput;
 public final class Sections {
   static final int HEADER_BYTES = 16;
 
+  /** The version of the manifest of a clustered graph, or of one with unsigned ids. */
+  static final int MAX_MANIFEST_VERSION = 2;
+
   private static final int MAGIC = 0x474b564c; // "LVKG"
   private static final int VERSION = 1;
   private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
@@ -72,10 +75,11 @@ public final class Sections {
     if (section.getAtIndex(INT, 0) != MAGIC) {
       throw new CorruptFileException(location, "wrong magic number");
     }
-    if (section.getAtIndex(INT, 1) != VERSION) {
+    int version = section.getAtIndex(INT, 1);
+    int maxVersion = kind == SectionKind.MANIFEST ? MAX_MANIFEST_VERSION : VERSION;
+    if (version < VERSION || version > maxVersion) {
       throw new CorruptFileException(
-          location,
-          "format version is %d, expected %d".formatted(section.getAtIndex(INT, 1), VERSION));
+          location, "format version is %d, expected at most %d".formatted(version, maxVersion));
     }
     if (section.getAtIndex(INT, 2) != kind.getNumber() || section.getAtIndex(INT, 3) != index) {
       throw new CorruptFileException(location, "expected section %s %d".formatted(kind, index));
@@ -99,11 +103,15 @@ public final class Sections {
       SectionKind kind,
       MessageLite message)
       throws IOException {
+    writeSectionFile(storage, location, durability, createMessageSection(kind, message));
+  }
+
+  static MemorySegment createMessageSection(SectionKind kind, MessageLite message) {
     byte[] payload = message.toByteArray();
     MemorySegment section = MemorySegment.ofArray(new byte[HEADER_BYTES + payload.length]);
     writeHeader(section, kind, 0);
     section.asSlice(HEADER_BYTES).copyFrom(MemorySegment.ofArray(payload));
-    writeSectionFile(storage, location, durability, section);
+    return section;
   }
 
   /** Reads and verifies a message file. */
@@ -157,9 +165,13 @@ public final class Sections {
 
   static void writeHeader(MemorySegment section, SectionKind kind, int index) {
     section.setAtIndex(INT, 0, MAGIC);
-    section.setAtIndex(INT, 1, VERSION);
+    setVersion(section, VERSION);
     section.setAtIndex(INT, 2, kind.getNumber());
     section.setAtIndex(INT, 3, index);
+  }
+
+  static void setVersion(MemorySegment section, int version) {
+    section.setAtIndex(INT, 1, version);
   }
 
   /** Rounds the size of an array up, so that the next array of its section is aligned. */

@@ -2,7 +2,7 @@ package org.lorvik.engine.graph;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.Arrays;
+import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +20,7 @@ import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.Durability;
 import org.lorvik.storage.Storage;
 
 /** A prepared graph with its layouts. Thread-safe. The returned arrays are shared and read-only. */
@@ -29,7 +30,7 @@ public final class StoredGraph {
 
   private final GraphProperties properties;
   private final Map<String, SectionTable> tablesByName;
-  private final long[] firstVertexIds;
+  private final IdMap idMap;
   private final long[] firstVertexIndexes;
   private final long edgeCount;
   private final @Nullable StringDictionary dictionary;
@@ -37,11 +38,13 @@ public final class StoredGraph {
   private StoredGraph(GraphProperties properties, Map<String, SectionTable> tablesByName) {
     this.properties = properties;
     this.tablesByName = tablesByName;
-    firstVertexIds = new long[properties.getFirstVertexIdsCount()];
-    Arrays.setAll(firstVertexIds, properties::getFirstVertexIds);
     SectionTable table = getTable(GRAPH_NAME);
-    firstVertexIndexes = table.getFirstElementIndexes(SectionKind.VERTEX_IDS);
-    edgeCount = table.getFirstElementIndexes(SectionKind.TARGETS)[firstVertexIds.length];
+    idMap =
+        new IdMap(
+            table,
+            properties.getFirstVertexIdsList().stream().mapToLong(Long::longValue).toArray());
+    firstVertexIndexes = table.getFirstVertexIndexes();
+    edgeCount = table.getFirstElementIndexes(SectionKind.TARGETS)[getPartitionCount()];
     dictionary =
         properties.getDictionaryFilesCount() == 0
             ? null
@@ -86,6 +89,20 @@ public final class StoredGraph {
   public static GraphManifest readManifest(Storage storage, String location) throws IOException {
     return Sections.readMessageFile(
         storage, location, SectionKind.MANIFEST, GraphManifest.parser());
+  }
+
+  /** Writes a manifest, with a version that 0.1.0 refuses if it would misread the graph's ids. */
+  public static void writeManifest(Storage storage, String location, GraphManifest manifest)
+      throws IOException {
+    boolean hasNewIds =
+        manifest.getProperties().getUnsignedIds()
+            || manifest.getColumnsList().stream()
+                .anyMatch(column -> column.getKind() == SectionKind.PARTITION_IDS);
+    MemorySegment section = Sections.createMessageSection(SectionKind.MANIFEST, manifest);
+    if (hasNewIds) {
+      Sections.setVersion(section, Sections.MAX_MANIFEST_VERSION);
+    }
+    Sections.writeSectionFile(storage, location, Durability.DURABLE, section);
   }
 
   /** Returns the names of the data files that {@code manifest} describes. */
@@ -143,7 +160,7 @@ public final class StoredGraph {
   }
 
   public int getPartitionCount() {
-    return firstVertexIds.length;
+    return properties.getFirstVertexIdsCount();
   }
 
   public long getVertexCount() {
@@ -169,9 +186,8 @@ public final class StoredGraph {
     return firstVertexIndexes;
   }
 
-  /** Returns the lower bounds. An id belongs to the last partition whose bound is at most id. */
-  public long[] getFirstVertexIds() {
-    return firstVertexIds;
+  public IdMap getIdMap() {
+    return idMap;
   }
 
   /** Returns each partition's first global export slot, followed by the slot count. */

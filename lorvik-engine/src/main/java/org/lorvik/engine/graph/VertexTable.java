@@ -12,7 +12,7 @@ public final class VertexTable implements AutoCloseable {
 
   VertexTable(OwnedBuffers buffers, SectionTable table, int partition) throws IOException {
     this.buffers = buffers;
-    vertexCount = table.getElementCount(SectionKind.VERTEX_IDS, partition);
+    vertexCount = table.getVertexCount(partition);
     idsAddress = buffers.addBuffer(table.loadVertexIds(partition)).getAddress();
     outDegreesAddress = buffers.loadPayload(table, SectionKind.DEGREES, partition);
   }

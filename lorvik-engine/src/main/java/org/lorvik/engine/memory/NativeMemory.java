@@ -29,6 +29,19 @@ public final class NativeMemory {
 
   private NativeMemory() {}
 
+  /**
+   * Returns the index of the first of {@code count} ascending int64 that is at least {@code key}.
+   */
+  public static int findLowerBound(long address, int count, long key) {
+    int low = 0;
+    for (int length = count; length > 0; ) {
+      int half = length >>> 1;
+      low += getLong(address, low + half) < key ? length - half : 0;
+      length = half;
+    }
+    return low;
+  }
+
   public static long getLong(long address, long index) {
     return ALL.get(JAVA_LONG_UNALIGNED, getOffset(address) + index * Long.BYTES);
   }

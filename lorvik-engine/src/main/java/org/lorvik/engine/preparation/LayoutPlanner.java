@@ -105,15 +105,7 @@ final class LayoutPlanner {
     } catch (NumberFormatException _) {
       return OptionalLong.empty();
     }
-    long[] firstIds = graph.getFirstVertexIds();
-    int partition = firstIds.length - 1;
-    while (firstIds[partition] > id) {
-      partition--;
-    }
-    try (VertexFinder finder =
-        new VertexFinder(graph.getAdjacencyTable(EdgeDirection.OUT), partition)) {
-      return finder.findVertex(id) < 0 ? OptionalLong.empty() : OptionalLong.of(id);
-    }
+    return graph.getIdMap().containsId(id) ? OptionalLong.of(id) : OptionalLong.empty();
   }
 
   /** Returns whether a manifest exists, adding one that an earlier job stored to the descriptor. */

@@ -7,7 +7,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
@@ -20,7 +19,6 @@ import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SectionColumn;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.StagePlan;
-import org.lorvik.storage.Durability;
 import org.lorvik.storage.Storage;
 
 /** Assembles, locates and writes the manifests of a graph and its layouts. */
@@ -103,12 +101,7 @@ final class Manifests {
     String attemptDirectory = reference.getDataDirectory() + "/" + context.attemptName();
     String fileName = getFileName(manifest.getName());
     Storage storage = context.storage();
-    Sections.writeMessageFile(
-        storage,
-        attemptDirectory + "/" + fileName,
-        Durability.DURABLE,
-        SectionKind.MANIFEST,
-        manifest.build());
+    StoredGraph.writeManifest(storage, attemptDirectory + "/" + fileName, manifest.build());
     if (reference.getLocation().isEmpty()) {
       reference.setLocation(attemptDirectory + "/" + fileName);
     } else {

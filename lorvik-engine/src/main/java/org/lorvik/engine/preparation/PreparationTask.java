@@ -12,7 +12,6 @@ import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationState;
-import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.storage.Storage;
@@ -142,7 +141,7 @@ final class PreparationTask implements SortContext {
     long stringCount = getStringIdCount();
     return stringCount > 0
         ? getFirstDenseIds(stringCount)
-        : getUnfinishedTable().getFirstElementIndexes(SectionKind.VERTEX_IDS);
+        : getUnfinishedTable().getFirstVertexIndexes();
   }
 
   /**

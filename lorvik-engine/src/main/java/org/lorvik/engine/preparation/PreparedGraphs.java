@@ -66,7 +66,7 @@ final class PreparedGraphs {
       int partition) {
     SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
     long bytes =
-        bytesPerVertex * vertices.getElementCount(SectionKind.VERTEX_IDS, partition)
+        bytesPerVertex * vertices.getVertexCount(partition)
             + vertices.getSectionBytes(SectionKind.DEGREES, partition);
     for (LayoutKey key : edgeLists) {
       SectionTable table = graph.getAdjacencyTable(key.getDirection());
@@ -95,10 +95,7 @@ final class PreparedGraphs {
     if (layoutKeys.isEmpty()) {
       return countEdgesAndVertices(graph, partition);
     }
-    long valueCount =
-        graph
-            .getAdjacencyTable(EdgeDirection.OUT)
-            .getElementCount(SectionKind.VERTEX_IDS, partition);
+    long valueCount = graph.getAdjacencyTable(EdgeDirection.OUT).getVertexCount(partition);
     long entryCount = 0;
     for (LayoutKey key : layoutKeys) {
       SectionTable table = graph.getLayoutTable(key);
@@ -118,6 +115,6 @@ final class PreparedGraphs {
   static long countEdgesAndVertices(StoredGraph graph, int partition) {
     SectionTable table = graph.getAdjacencyTable(EdgeDirection.OUT);
     return (long) table.getElementCount(SectionKind.TARGETS, partition)
-        + table.getElementCount(SectionKind.VERTEX_IDS, partition);
+        + table.getVertexCount(partition);
   }
 }

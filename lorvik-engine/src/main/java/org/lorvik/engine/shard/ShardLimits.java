@@ -16,8 +16,8 @@ final class ShardLimits {
   private ShardLimits() {}
 
   static void checkShard(StoredGraph graph, List<BoundChannel> channels, ShardAssignment shard) {
-    checkCount(
-        graph.getAdjacencyTable(EdgeDirection.OUT), SectionKind.VERTEX_IDS, "vertices", shard);
+    SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
+    checkCount(vertices, vertices.getPartitionIdKind(), "vertices", shard);
     for (BoundChannel channel : channels) {
       LayoutKey key = channel.layoutKey();
       if (key != null) {

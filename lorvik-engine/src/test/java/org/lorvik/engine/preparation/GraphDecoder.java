@@ -51,7 +51,7 @@ final class GraphDecoder {
   private long[] decodeIds(List<Edge> outEdges) throws IOException {
     long[] ids = new long[(int) graph.getVertexCount()];
     int[] degrees = new int[ids.length];
-    long[] bounds = graph.getFirstVertexIds();
+    long[] bounds = graph.getIdMap().getFirstIds();
     assertThat(bounds).isSorted().startsWith(Long.MIN_VALUE);
     for (int partition = 0; partition < bounds.length; partition++) {
       try (VertexTable table = graph.loadVertices(partition)) {

@@ -255,11 +255,11 @@ class GraphPreparationTest {
     cluster.generateGraph(spec.build(), "mem:/text");
     InputSpec input = TestCluster.createInput("mem:/text").setPartitionCount(50).build();
     GraphRequirements none = GraphRequirements.getDefaultInstance();
-    long[] expected = cluster.openGraph(cluster.prepareGraph(input, none)).getFirstVertexIds();
+    long[] expected = cluster.openGraph(cluster.prepareGraph(input, none)).getIdMap().getFirstIds();
     cluster.threadCount = 32;
     cluster.taskMemoryBytes = 32 << 10;
 
-    assertThat(cluster.openGraph(cluster.prepareGraph(input, none)).getFirstVertexIds())
+    assertThat(cluster.openGraph(cluster.prepareGraph(input, none)).getIdMap().getFirstIds())
         .isEqualTo(expected);
   }
 

@@ -184,8 +184,8 @@ class StoredGraphTest {
     PreparedGraph actual =
         cluster.prepareGraph(model.writeText(cluster.files, random), requirements);
 
-    assertThat(cluster.openGraph(actual).getFirstVertexIds())
-        .isEqualTo(reference.openGraph(expected).getFirstVertexIds());
+    assertThat(cluster.openGraph(actual).getIdMap().getFirstIds())
+        .isEqualTo(reference.openGraph(expected).getIdMap().getFirstIds());
     assertThat(cluster.readSections(actual)).isEqualTo(reference.readSections(expected));
     return actual;
   }

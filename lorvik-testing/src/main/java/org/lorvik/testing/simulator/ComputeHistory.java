@@ -241,7 +241,7 @@ final class ComputeHistory {
   private void readFirstVertexIds(PreparedGraph graph) {
     try {
       StoredGraph stored = StoredGraph.open(cluster.storage.files, graph.getGraphDescriptor());
-      firstVertexIds = Arrays.copyOf(stored.getFirstVertexIds(), stored.getPartitionCount());
+      firstVertexIds = Arrays.copyOf(stored.getIdMap().getFirstIds(), stored.getPartitionCount());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
