@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.lorvik.cli.cluster.ClusterDirectory;
-import org.lorvik.cli.cluster.ProcessIdentity;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobEvent;
+import org.lorvik.engine.process.ProcessIdentity;
 import org.lorvik.testing.cluster.Signal;
 import org.lorvik.testing.cluster.TestCluster;
 

@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.cli.cluster.LoopbackPorts;
-import org.lorvik.cli.cluster.ProcessIdentity;
 import org.lorvik.cli.cluster.WorkerResources;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.engine.process.ProcessIdentity;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.RoutingStorage;
 

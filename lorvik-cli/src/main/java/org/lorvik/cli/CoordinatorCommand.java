@@ -67,6 +67,10 @@ final class CoordinatorCommand implements Callable<Integer> {
     ClusterFile.Coordinator address = addresses.getCoordinator(id);
     String host = Objects.requireNonNullElse(bindHost, address.host());
     String storage = Locations.normalizeLocation(file.storage());
+    Long localTimeoutMillis = Long.getLong(JavaCommands.LOCAL_TIMEOUT_PROPERTY);
+    long defaultTimeoutMillis =
+        Objects.requireNonNullElse(
+            localTimeoutMillis, CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS);
     var options =
         new CoordinatorOptions(
             id,
@@ -75,9 +79,9 @@ final class CoordinatorCommand implements Callable<Integer> {
             dataDirectory.toAbsolutePath(),
             storage,
             file.secret(),
-            Objects.requireNonNullElse(
-                heartbeatTimeoutMillis, CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS),
-            /* probesHosts= */ heartbeatTimeoutMillis == null,
+            Objects.requireNonNullElse(heartbeatTimeoutMillis, defaultTimeoutMillis),
+            /* probesHosts= */ heartbeatTimeoutMillis == null && localTimeoutMillis == null,
+            /* probesProcesses= */ heartbeatTimeoutMillis == null,
             JavaCommands.createMasterCommand());
     try (CoordinatorProcess process = CoordinatorProcess.startCoordinator(options);
         var _ =

@@ -11,13 +11,13 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.cli.cluster.ClusterDirectory;
-import org.lorvik.cli.cluster.ProcessIdentity;
 import org.lorvik.cli.cluster.TemporaryCluster;
 import org.lorvik.cli.cluster.WorkerResources;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.process.ProcessIdentity;
 import picocli.CommandLine.Command;
 
 @Command(

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.process.ProcessIdentity;
 
 /** The files of a local cluster. Records of processes lie outside their data directories. */
 public record ClusterDirectory(Path root) {
@@ -47,7 +48,7 @@ public record ClusterDirectory(Path root) {
     return root.resolve("run");
   }
 
-  Path getLogFile(String id) {
+  public Path getLogFile(String id) {
     return root.resolve("logs").resolve(id + ".log");
   }
 

@@ -18,6 +18,7 @@ import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.ClusterAddresses;
+import org.lorvik.engine.process.ProcessIdentity;
 import org.lorvik.engine.process.WorkerOptions;
 import org.lorvik.engine.protocol.ProductVersion;
 
@@ -51,8 +52,8 @@ final class ClusterLaunch implements AutoCloseable {
             List.of(
                 "--cluster=" + directory.getClusterFile(),
                 "--id=" + id,
-                "--data-directory=" + directory.getDataDirectory(id),
-                "--heartbeat-timeout-ms=" + settings.heartbeatTimeoutMillis())));
+                "--data-directory=" + directory.getDataDirectory(id)),
+            settings));
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.lorvik.cli.cluster;
 
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.process.CoordinatorOptions;
 
 /**
  * The options of {@code cluster start}. A 0, null or false keeps an existing cluster's value, and
@@ -21,6 +22,11 @@ public record ClusterSettings(
   /** Returns the number of workers per core in multiples of four, rounded down. */
   int getOversubscription() {
     return workerCount / (4 * Runtime.getRuntime().availableProcessors());
+  }
+
+  /** A worker's pauses, such as garbage collections, lengthen with the workers per core. */
+  long getDefaultHeartbeatTimeoutMillis() {
+    return CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS * Math.max(1, getOversubscription());
   }
 
   ClusterSettings withFallback(ClusterSettings fallback) {

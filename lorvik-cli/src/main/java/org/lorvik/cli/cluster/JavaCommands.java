@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Builds the command lines of a local cluster's JVMs, from the same option files as bin/lorvik. */
 public final class JavaCommands {
+  /** The system property that gives a local cluster's coordinator its default heartbeat timeout. */
+  public static final String LOCAL_TIMEOUT_PROPERTY = "lorvik.local.heartbeatTimeoutMillis";
+
   private static final String MAIN_CLASS = "org.lorvik.cli.Main";
   private static final String WORKER_MAIN_CLASS = "org.lorvik.engine.process.WorkerMain";
 
@@ -65,12 +68,16 @@ public final class JavaCommands {
     return command;
   }
 
-  static ProcessBuilder createCoordinatorProcess(List<String> arguments) {
+  static ProcessBuilder createCoordinatorProcess(List<String> arguments, ClusterSettings settings) {
     List<String> command = createBaseCommand();
     command.add("-Xms64m");
+    command.add("-D" + LOCAL_TIMEOUT_PROPERTY + "=" + settings.getDefaultHeartbeatTimeoutMillis());
     command.addAll(getExtraOptions("LORVIK_COORDINATOR_JAVA_OPTIONS"));
     command.addAll(List.of(MAIN_CLASS, "coordinator"));
     command.addAll(arguments);
+    if (settings.heartbeatTimeoutMillis() > 0) {
+      command.add("--heartbeat-timeout-ms=" + settings.heartbeatTimeoutMillis());
+    }
     return createDetachedProcess(command);
   }
 

@@ -14,7 +14,7 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
-import org.lorvik.engine.process.CoordinatorOptions;
+import org.lorvik.engine.process.ProcessIdentity;
 import org.lorvik.storage.Locations;
 
 /** A cluster whose processes run on this machine, with all its files in one directory. */
@@ -120,11 +120,7 @@ public final class LocalCluster {
 
   private ClusterSettings resolveResources(ClusterSettings settings) throws IOException {
     WorkerResources share = WorkerResources.computeShare(settings.workerCount(), directory.root());
-    // A worker's pauses, such as garbage collections, lengthen with the workers per core.
-    long timeoutMillis =
-        CoordinatorOptions.DEFAULT_HEARTBEAT_TIMEOUT_MILLIS
-            * Math.max(1, settings.getOversubscription());
-    return settings.withFallback(new ClusterSettings(0, 0, null, share, timeoutMillis, false));
+    return settings.withFallback(new ClusterSettings(0, 0, null, share, 0, false));
   }
 
   private String getStorage(ClusterSettings settings) throws IOException {

@@ -8,6 +8,7 @@ import org.lorvik.engine.program.JobMaster;
  * @param storageLocation holds the cluster's checkpoints and temporary files
  * @param heartbeatTimeoutMillis the silence after which a worker is evicted
  * @param probesHosts whether a worker is evicted sooner if its host does not answer
+ * @param probesProcesses whether a silent worker is evicted later if its process is busy
  * @param masterFactory decides where a job's program runs
  * @param historySegmentLength the events or records per archived file
  */
@@ -15,6 +16,7 @@ public record CoordinatorConfig(
     String storageLocation,
     long heartbeatTimeoutMillis,
     boolean probesHosts,
+    boolean probesProcesses,
     JobMaster.Factory masterFactory,
     int historySegmentLength) {
   /** Part of the stored format. Only simulations use another length. */

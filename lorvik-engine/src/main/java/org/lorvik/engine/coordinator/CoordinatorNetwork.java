@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.function.Consumer;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -25,4 +26,10 @@ public interface CoordinatorNetwork extends HostProber {
    * worker's host refuses or resets it. A timeout or an unreachable host is not a refusal.
    */
   void probeWorker(WorkerInfo worker, Runnable onRefused);
+
+  /**
+   * Runs {@code onResult} on the event thread, with true if the worker's process is on this host,
+   * is not stopped, and has a thread that runs or waits for a core or the disk.
+   */
+  void probeProcess(WorkerInfo worker, Consumer<Boolean> onResult);
 }

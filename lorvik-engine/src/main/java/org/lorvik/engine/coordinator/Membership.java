@@ -34,12 +34,14 @@ final class Membership {
 
   private static final class Member {
     final WorkerInfo info;
+    final BusyProcessDetector busyDetector;
     long connectionId = NO_CONNECTION;
     long lastHeardMillis;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
-    Member(WorkerInfo info, long lastHeardMillis) {
+    Member(LeaderContext context, WorkerInfo info, long lastHeardMillis) {
       this.info = info;
+      this.busyDetector = new BusyProcessDetector(context, info);
       this.lastHeardMillis = lastHeardMillis;
     }
   }
@@ -65,7 +67,8 @@ final class Membership {
     this.lastTickMillis = context.getNowMillis();
     for (WorkerInfo worker : context.state.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
-      Member member = new Member(worker, lastTickMillis + context.config.heartbeatTimeoutMillis());
+      Member member =
+          new Member(context, worker, lastTickMillis + context.config.heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
       probeMember(member);
@@ -161,7 +164,7 @@ final class Membership {
 
   void addMember(WorkerInfo worker) {
     lastJoinMillis = context.getNowMillis();
-    members.putIfAbsent(worker.getIncarnation(), new Member(worker, lastJoinMillis));
+    members.putIfAbsent(worker.getIncarnation(), new Member(context, worker, lastJoinMillis));
     hostDetector.addWorker(worker, backoff.getTimeoutFactor(worker, lastJoinMillis));
     unreachableHosts.removeHost(worker.getHost());
     version++;
@@ -295,7 +298,10 @@ final class Membership {
     long limit = areAllSilent ? TOTAL_SILENCE_FACTOR * timeout : timeout;
     for (Member member : List.copyOf(members.values())) {
       long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
-      if (now - member.lastHeardMillis > memberLimit) {
+      long silenceMillis = now - member.lastHeardMillis;
+      if (silenceMillis <= memberLimit || member.busyDetector.shouldDelayEviction(silenceMillis)) {
+        member.busyDetector.probeIfSilent(silenceMillis);
+      } else {
         backoff.recordEviction(member.info, now);
         evictWorker(
             member.info.getIncarnation(),

@@ -10,6 +10,7 @@ import java.util.List;
  * @param dataDirectory a local directory for the Raft log and snapshots
  * @param storageLocation the cluster's durable storage, which every process can reach
  * @param probesHosts whether a worker on a dead host is evicted before the heartbeat timeout
+ * @param probesProcesses whether a silent worker is evicted later if its process is busy
  * @param masterJavaCommand starts the JVM of a jar's master computation, given a main class
  */
 public record CoordinatorOptions(
@@ -21,6 +22,7 @@ public record CoordinatorOptions(
     String secret,
     long heartbeatTimeoutMillis,
     boolean probesHosts,
+    boolean probesProcesses,
     List<String> masterJavaCommand) {
   public static final long DEFAULT_HEARTBEAT_TIMEOUT_MILLIS = 4000;
 

@@ -7,6 +7,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.lorvik.client.ClusterFile;
@@ -54,6 +57,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     try {
       resources.lockDirectory(options.dataDirectory());
       Storage storage = resources.addResource(new RoutingStorage());
+      // Storage calls may occupy all background threads.
+      ExecutorService probeThread =
+          resources.addResource(
+              Executors.newSingleThreadExecutor(
+                  Thread.ofPlatform().name("process-probe").daemon().factory()));
       EventThread eventThread = resources.addResource(new EventThread(BACKGROUND_THREAD_COUNT));
       Transport transport = resources.addResource(new Transport(secret, NETWORK_THREAD_COUNT));
       transport.setHeartbeatTimeout(options.heartbeatTimeoutMillis());
@@ -77,10 +85,11 @@ public final class CoordinatorProcess implements AutoCloseable {
                   options.storageLocation(),
                   options.heartbeatTimeoutMillis(),
                   options.probesHosts(),
+                  options.probesProcesses(),
                   createMasterFactory(options),
                   CoordinatorConfig.HISTORY_SEGMENT_LENGTH),
               eventThread,
-              new Network(log, workers),
+              new Network(log, workers, probeThread, eventThread),
               storage);
       log.joinCluster(
           stateMachine,
@@ -137,7 +146,8 @@ public final class CoordinatorProcess implements AutoCloseable {
         ConsensusOptions.DEFAULT_SNAPSHOT_INTERVAL);
   }
 
-  private record Network(ReplicatedLog log, WorkerConnections workers)
+  private record Network(
+      ReplicatedLog log, WorkerConnections workers, Executor probeThread, Executor eventThread)
       implements CoordinatorNetwork {
     @Override
     public void proposeCommand(Command command, Runnable onApplied) {
@@ -157,6 +167,20 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public void probeWorker(WorkerInfo worker, Runnable onRefused) {
       workers.probeWorker(worker, onRefused);
+    }
+
+    @Override
+    public void probeProcess(WorkerInfo worker, Consumer<Boolean> onResult) {
+      probeThread.execute(
+          () -> {
+            boolean isBusy =
+                ProcessIdentity.findProcess(worker.getPid())
+                    .filter(
+                        process ->
+                            process.startTicks() == worker.getStartTicks() && process.isBusy())
+                    .isPresent();
+            eventThread.execute(() -> onResult.accept(isBusy));
+          });
     }
 
     @Override

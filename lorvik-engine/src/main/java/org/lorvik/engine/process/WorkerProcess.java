@@ -71,12 +71,15 @@ public final class WorkerProcess implements AutoCloseable {
                 bufferPool,
                 eventThread,
                 eventThread::executeOnCaller));
+    long pid = ProcessHandle.current().pid();
     WorkerInfo info =
         WorkerInfo.newBuilder()
             .setId(options.id())
             .setHost(options.advertisedHost())
             .setPort(network.getPort())
-            .setPid(ProcessHandle.current().pid())
+            .setPid(pid)
+            .setStartTicks(
+                ProcessIdentity.findProcess(pid).map(ProcessIdentity::startTicks).orElse(0L))
             .setDataDirectory(directory.toString())
             .setThreadCount(threadCount)
             .setCoreCount(Runtime.getRuntime().availableProcessors())

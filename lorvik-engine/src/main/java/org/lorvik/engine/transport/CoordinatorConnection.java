@@ -3,6 +3,7 @@ package org.lorvik.engine.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.worker.WorkerEvents;
+import org.slf4j.LoggerFactory;
 
 /** A worker's connection to the leader, which it finds by trying the members in turn. */
 final class CoordinatorConnection {
@@ -100,15 +102,28 @@ final class CoordinatorConnection {
     MessageCodec.receiveMessages(
         channel,
         bytes -> {
-          CoordinatorMessage message = CoordinatorMessage.parseFrom(bytes);
           attemptsSinceMessage = 0;
           eventThread.execute(
               () -> {
                 if (currentChannel == channel) {
-                  events.onCoordinatorMessage(message);
+                  deliverMessage(bytes);
                 }
               });
         });
+  }
+
+  /**
+   * Parses on the event thread, because a process's first job loads hundreds of protobuf classes,
+   * during which the I/O thread could send no heartbeat (journal/overloaded-workers.md).
+   */
+  private void deliverMessage(byte[] bytes) {
+    try {
+      events.onCoordinatorMessage(CoordinatorMessage.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException exception) {
+      LoggerFactory.getLogger(CoordinatorConnection.class)
+          .warn("closing the connection to the coordinator: {}", exception.toString());
+      closeConnection();
+    }
   }
 
   /** Tries every member at once, then waits for a tenth of the time that the search has taken. */

@@ -84,6 +84,7 @@ class ProcessTest {
             SECRET,
             4000,
             /* probesHosts= */ true,
+            /* probesProcesses= */ true,
             List.of()));
   }
 

@@ -17,12 +17,12 @@ import java.util.function.Predicate;
 import org.lorvik.cli.cluster.ClusterDirectory;
 import org.lorvik.cli.cluster.ClusterSettings;
 import org.lorvik.cli.cluster.LocalCluster;
-import org.lorvik.cli.cluster.ProcessIdentity;
 import org.lorvik.cli.cluster.WorkerResources;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikClient;
+import org.lorvik.engine.process.ProcessIdentity;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.RoutingStorage;
 

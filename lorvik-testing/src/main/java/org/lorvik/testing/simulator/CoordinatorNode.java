@@ -20,6 +20,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
           "mem:/cluster",
           4000,
           /* probesHosts= */ true,
+          /* probesProcesses= */ true,
           InProcessMaster::new,
           /* historySegmentLength= */ 3);
 
@@ -102,6 +103,12 @@ final class CoordinatorNode implements CoordinatorNetwork {
         timeoutMillis * EventQueue.MILLISECOND,
         process,
         onResult);
+  }
+
+  @Override
+  public void probeProcess(WorkerInfo worker, Consumer<Boolean> onResult) {
+    boolean isBusy = cluster.getWorker(worker).process.isStarved();
+    process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(isBusy));
   }
 
   @Override

@@ -28,6 +28,7 @@ final class SimulatedProcess implements Scheduler {
   // Simulated processes share the JVM, so each enables its own during its work.
   private @Nullable MemoryOverdraft overdraft;
   private long pauseEndTime;
+  private long starvationEndTime;
   private boolean isAlive = true;
 
   /** The epoch that the process was last configured with. */
@@ -76,6 +77,16 @@ final class SimulatedProcess implements Scheduler {
   void pauseProcess(long duration) {
     pauseEndTime = Math.max(pauseEndTime, queue.getTime() + duration);
     queue.scheduleEvent(duration, this::runSuspendedAction);
+  }
+
+  /** Like {@link #pauseProcess}, but a coordinator sees the process's threads wait for a core. */
+  void starveProcess(long duration) {
+    starvationEndTime = queue.getTime() + duration;
+    pauseProcess(duration);
+  }
+
+  boolean isStarved() {
+    return isAlive && queue.getTime() < starvationEndTime;
   }
 
   void slowLane(Lane lane, long duration) {

@@ -17,11 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.cli.cluster.ClusterDirectory;
-import org.lorvik.cli.cluster.ProcessIdentity;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
+import org.lorvik.engine.process.ProcessIdentity;
 
 /** Starting, stopping and restarting local clusters. */
 final class ClusterLifecycleTest {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lorvik.cli.cluster.ClusterDirectory;
-import org.lorvik.cli.cluster.ProcessIdentity;
+import org.lorvik.engine.process.ProcessIdentity;
 
 /** A command without {@code --cluster} leaves no process or file behind, however it ends. */
 final class TemporaryClusterTest {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lorvik.cli.cluster.ProcessIdentity;
+import org.lorvik.engine.process.ProcessIdentity;
 
 /** Ships a program that is not on the cluster's class path. */
 final class UserJarTest {

@@ -47,6 +47,13 @@ final class Gate {
     Files.createFile(getFile("skip", superstep));
   }
 
+  /** Stalls a worker's JVM once it passes the gate, until the result's lock is released. */
+  SafepointStall stallWorker(int superstep, long pid) {
+    SafepointStall stall = new SafepointStall(getFile("stall-" + pid, superstep));
+    stall.holdLock();
+    return stall;
+  }
+
   boolean hasArrived(int superstep, long pid) {
     return Files.exists(getFile("arrived-" + pid, superstep));
   }
@@ -67,6 +74,9 @@ final class Gate {
         throw new UncheckedIOException(exception);
       }
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+    if (Files.exists(getFile("stall-" + pid, superstep))) {
+      new SafepointStall(getFile("stall-" + pid, superstep)).stallJvm();
     }
   }
 

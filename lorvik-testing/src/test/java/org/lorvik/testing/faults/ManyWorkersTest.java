@@ -2,11 +2,14 @@ package org.lorvik.testing.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.cli.cluster.ClusterDirectory;
 import org.lorvik.client.JobRequest;
 import org.lorvik.testing.cluster.Signal;
 
@@ -49,6 +52,27 @@ final class ManyWorkersTest extends FaultTestBase {
     cluster.sendSignal(job, pausedWorker, Signal.CONT);
     checkCompletion();
     assertThat(listLostWorkers()).containsExactly(pausedWorker);
+  }
+
+  @Test
+  void keepsSilentRelayWhoseProcessIsBusy() throws Exception {
+    String worker = runUntil("pagerank", REDO_SUPERSTEP);
+    Path logFile = new ClusterDirectory(cluster.getProcesses().getDirectory()).getLogFile("c0");
+    int logOffset = Files.readString(logFile).length();
+    Pattern warning = Pattern.compile("worker " + worker + " sent no heartbeat .* is busy");
+    SafepointStall stall = gate.stallWorker(REDO_SUPERSTEP, getPid(worker));
+    try {
+      gate.releaseSuperstep(REDO_SUPERSTEP);
+      waitUntil(
+          "the heartbeat timeout has passed",
+          () ->
+              warning.matcher(Files.readString(logFile)).find(logOffset)
+                  || !listLostWorkers().isEmpty());
+    } finally {
+      stall.releaseLock();
+    }
+    checkCompletion();
+    assertThat(listLostWorkers()).isEmpty();
   }
 
   private List<String> listLostWorkers() {

@@ -11,10 +11,12 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.proto.JobState;
 
-/** Which faults evict a worker before the heartbeat timeout of 4 s. */
+/** Which faults evict a worker before or after the heartbeat timeout of 4 s. */
 @ParameterizedClass
 @ValueSource(longs = {0, 1, 2})
 class DeadHostTest {
@@ -51,6 +53,27 @@ class DeadHostTest {
             countEvictions(
                 4 * SECOND, cluster -> cluster.workers.getFirst().process.pauseProcess(3 * SECOND)))
         .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // A starved process stays a member.
+    "25, 25, 27, 0",
+    // A stopped process is evicted one timeout after it has stopped.
+    "0, 40, 5, 1",
+    "6, 40, 11, 1",
+    // A process that stays busy and silent is evicted after 8 timeouts.
+    "40, 40, 33, 1"
+  })
+  void extendsTimeoutOnlyWhileProcessIsBusy(
+      int busySeconds, int silentSeconds, int observedSeconds, int expectedEvictionCount) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.countEvent(Fault.PAUSE_WORKER.name());
+          cluster.workers.getFirst().process.starveProcess(busySeconds * SECOND);
+          cluster.workers.getFirst().process.pauseProcess(silentSeconds * SECOND);
+        };
+    assertThat(countEvictions(observedSeconds * SECOND, fault)).isEqualTo(expectedEvictionCount);
   }
 
   @Test

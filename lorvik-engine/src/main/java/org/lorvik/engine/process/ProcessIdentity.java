@@ -1,4 +1,4 @@
-package org.lorvik.cli.cluster;
+package org.lorvik.engine.process;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lorvik.client.LorvikException;
 
 /**
@@ -24,7 +26,7 @@ public record ProcessIdentity(long pid, long startTicks, String bootId) {
 
   /** Returns the identity of the process that has {@code pid} now, if there is one. */
   public static Optional<ProcessIdentity> findProcess(long pid) {
-    return readStat(pid)
+    return readStat(getDirectory(pid))
         .map(
             stat -> new ProcessIdentity(pid, Long.parseLong(stat[START_TIME_INDEX]), readBootId()));
   }
@@ -42,6 +44,26 @@ public record ProcessIdentity(long pid, long startTicks, String bootId) {
   /** Returns whether a signal such as SIGSTOP has suspended the process. */
   public boolean isStopped() {
     return readOwnStat().filter(stat -> stat[STATE_INDEX].equals("T")).isPresent();
+  }
+
+  /**
+   * Returns whether a thread is running, waits for a core or is in disk wait, and none is stopped.
+   */
+  public boolean isBusy() {
+    if (readOwnStat().isEmpty()) {
+      return false;
+    }
+    try (Stream<Path> threadDirectories = Files.list(getDirectory(pid).resolve("task"))) {
+      String states =
+          threadDirectories
+              .flatMap(directory -> readStat(directory).stream())
+              .map(stat -> stat[STATE_INDEX])
+              .collect(Collectors.joining());
+      return states.matches("[^Tt]*[RD][^Tt]*");
+    } catch (IOException | UncheckedIOException exception) {
+      // The process has exited.
+      return false;
+    }
   }
 
   /** Sends SIGKILL, unless the process has exited. */
@@ -65,17 +87,20 @@ public record ProcessIdentity(long pid, long startTicks, String bootId) {
   }
 
   private Optional<String[]> readOwnStat() {
-    return readStat(pid)
+    return readStat(getDirectory(pid))
         .filter(
             stat ->
                 Long.parseLong(stat[START_TIME_INDEX]) == startTicks
                     && bootId.equals(readBootId()));
   }
 
-  private static Optional<String[]> readStat(long pid) {
+  private static Path getDirectory(long pid) {
+    return Path.of("/proc", Long.toString(pid));
+  }
+
+  private static Optional<String[]> readStat(Path directory) {
     try {
-      String text =
-          Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+      String text = Files.readString(directory.resolve("stat"), StandardCharsets.ISO_8859_1);
       return Optional.of(text.substring(text.lastIndexOf(')') + 2).split(" ", -1));
     } catch (IOException exception) {
       return Optional.empty();
