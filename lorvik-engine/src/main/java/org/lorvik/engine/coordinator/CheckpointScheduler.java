@@ -40,7 +40,7 @@ final class CheckpointScheduler {
   private int lastStartedSuperstep;
   private double logPressure;
   private TimeCategory delayCause = TimeCategory.TIME_NONE;
-  private boolean isMoveReady;
+  private List<ShardAssignment> readyMove = List.of();
 
   CheckpointScheduler(ActiveJob job, EpochOwners owners, MoveScheduler moves) {
     this.job = job;
@@ -74,7 +74,7 @@ final class CheckpointScheduler {
 
   /** Returns the shards of a move whose checkpoint has committed at this barrier, or none. */
   List<ShardAssignment> getReadyMove() {
-    return isMoveReady ? moves.getPreparedMove() : List.of();
+    return readyMove;
   }
 
   /** Called with the last record before {@link #passBarrier}. Ignores a repeated call. */
@@ -96,10 +96,15 @@ final class CheckpointScheduler {
         CheckpointIntervals.hasMultipleBetween(
             job.getRun(), Math.max(0, lastStartedSuperstep), superstep);
     moves.updatePlan(isDue && pending == null);
+    readyMove = List.of();
+    if (pending == null && superstep > lastStartedSuperstep && awaitMoveFromPeers(superstep)) {
+      delayCause = TimeCategory.TIME_MOVES;
+      return false;
+    }
     if (pending == null
         && superstep > lastStartedSuperstep
         && (isDue
-            || (isAutomatic && (isAutomaticCheckpointDue() || !moves.getPreparedMove().isEmpty()))
+            || (isAutomatic && isAutomaticCheckpointDue())
             || hasPartialLog
             || moves.needsCheckpoint()
             || job.revocations.needsCheckpoint()
@@ -127,7 +132,7 @@ final class CheckpointScheduler {
     // Moving at any other barrier would leave the logs of the moved partitions on the old owner.
     boolean canMove = lastStartedSuperstep == superstep && !moves.getPreparedMove().isEmpty();
     if (pending == null) {
-      isMoveReady = canMove;
+      readyMove = canMove ? moves.getPreparedMove() : List.of();
       return !canMove;
     }
     return logPressure <= WAITING_PRESSURE && (isOverdue() || !(isDue || canMove));
@@ -176,6 +181,21 @@ final class CheckpointScheduler {
             job.redo.forgetCheckpointsBefore(manifest.getSuperstep());
           }
         });
+  }
+
+  /** Starts the peer checkpoint of a due move, and returns whether the barrier waits for them. */
+  private boolean awaitMoveFromPeers(int superstep) {
+    if (!moves.needsCheckpoint()
+        || job.revocations.needsCheckpoint()
+        || !peers.requestCheckpoint(superstep)) {
+      return false;
+    }
+    if (!peers.isPending()
+        && job.replicated.getRestoreSuperstep() == superstep
+        && PeerCheckpoints.survivesOneLoss(job.data.getPeerCheckpoint(), moves.getPreparedMove())) {
+      readyMove = moves.getPreparedMove();
+    }
+    return peers.isPending() || !readyMove.isEmpty();
   }
 
   private boolean isAutomaticCheckpointDue() {

@@ -125,7 +125,8 @@ final class MoveScheduler {
 
   /** Returns whether a prepared move should not wait for the next regular checkpoint. */
   boolean needsCheckpoint() {
-    return isDraining && !getPreparedMove().isEmpty();
+    return (isDraining || CheckpointIntervals.isAutomatic(job.getRun()))
+        && !getPreparedMove().isEmpty();
   }
 
   private void planMove() {

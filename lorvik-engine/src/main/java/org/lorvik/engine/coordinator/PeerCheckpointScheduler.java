@@ -50,17 +50,19 @@ final class PeerCheckpointScheduler {
    */
   void startIfDue(int superstep, boolean isUploading) {
     if (pending == null && superstep > lastStartedSuperstep && isDue(superstep)) {
-      pending = PeerCheckpoint.newBuilder().setSuperstep(superstep).setEpoch(owners.getEpoch());
-      pendingStartMillis = job.context.getNowMillis();
-      lastStartedSuperstep = superstep;
-      needsRenewal = false;
-      job.redo.markCheckpoint();
-      job.peerTrigger.startMeasurement();
-      owners.broadcastMessage(job.createMessage().setTakePeerCheckpoint(superstep));
+      startCheckpoint(superstep);
     }
     if (isUploading) {
       job.peerTrigger.cancelMeasurement();
     }
+  }
+
+  /** Starts a checkpoint at this barrier if it can, and returns whether the barrier has one. */
+  boolean requestCheckpoint(int superstep) {
+    if (interval != 0 && pending == null && superstep > lastStartedSuperstep) {
+      startCheckpoint(superstep);
+    }
+    return superstep == lastStartedSuperstep;
   }
 
   void addCopy(PeerCopy copy) {
@@ -77,6 +79,16 @@ final class PeerCheckpointScheduler {
       job.proposeCommand(
           Command.newBuilder().setCommitPeerCheckpoint(checkpoint), this::endCheckpoint);
     }
+  }
+
+  private void startCheckpoint(int superstep) {
+    pending = PeerCheckpoint.newBuilder().setSuperstep(superstep).setEpoch(owners.getEpoch());
+    pendingStartMillis = job.context.getNowMillis();
+    lastStartedSuperstep = superstep;
+    needsRenewal = false;
+    job.redo.markCheckpoint();
+    job.peerTrigger.startMeasurement();
+    owners.broadcastMessage(job.createMessage().setTakePeerCheckpoint(superstep));
   }
 
   private boolean isDue(int superstep) {

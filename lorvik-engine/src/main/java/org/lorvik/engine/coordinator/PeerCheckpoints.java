@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.lorvik.engine.checkpoint.PeerCopyReader;
 import org.lorvik.engine.checkpoint.StripeLayout;
 import org.lorvik.engine.graph.PartitionRange;
@@ -40,10 +42,39 @@ final class PeerCheckpoints {
     }
     BitSet partitions = collectPartitions(newShards);
     for (PeerCopy copy : selectCopies(job.getPeerCheckpoint(), partitions)) {
-      List<PeerSlice> lostSlices = new ArrayList<>(copy.getSlicesList());
-      lostSlices.removeIf(slice -> owners.contains(slice.getHolder()));
+      List<PeerSlice> lostSlices = listLostSlices(copy, owners);
       if (lostSlices.size() > StripeLayout.getParityCount(copy)
           && hasPartition(lostSlices, partitions)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether a move to {@code shards} can restore from {@code checkpoint} even if one more
+   * holder is lost. A holder without a shard serves no blocks.
+   */
+  static boolean survivesOneLoss(PeerCheckpoint checkpoint, List<ShardAssignment> shards) {
+    Set<Long> owners = groupPartitions(shards).keySet();
+    return checkpoint.getCopiesList().stream()
+        .allMatch(copy -> listLostSlices(copy, owners).size() < StripeLayout.getParityCount(copy));
+  }
+
+  /**
+   * Returns whether the peer checkpoint survives as many losses as when it was taken: every holder
+   * is an owner, but not of a partition that its blocks protect.
+   */
+  static boolean isIntact(JobDataOrBuilder job) {
+    Map<Long, BitSet> partitionsByOwner = groupPartitions(job.getShardsList());
+    return job.getPeerCheckpoint().getCopiesList().stream()
+        .allMatch(copy -> isIntact(copy, partitionsByOwner));
+  }
+
+  private static boolean isIntact(PeerCopy copy, Map<Long, BitSet> partitionsByOwner) {
+    for (PeerSlice slice : copy.getSlicesList()) {
+      BitSet partitions = partitionsByOwner.get(slice.getHolder());
+      if (partitions == null || hasPartition(copy.getSlicesList(), partitions)) {
         return false;
       }
     }
@@ -68,14 +99,8 @@ final class PeerCheckpoints {
   /** Returns the peer checkpoint with only the copies that a shard may have yet to restore. */
   static PeerCheckpoint describeForWorkers(ReplicatedJob job) {
     PeerCheckpoint checkpoint = job.getData().getPeerCheckpoint();
-    // A move keeps most states in memory, and reads only the others from storage.
-    boolean usesStorage =
-        checkpoint.getSuperstep() == job.getCheckpointSuperstep()
-            && job.getData().getRecoveringShardsCount() == 0;
     List<ShardAssignment> shards =
-        usesStorage
-            ? List.of()
-            : listShardsRestoredAfter(job.getData(), checkpoint.getSuperstep() - 1);
+        listShardsRestoredAfter(job.getData(), checkpoint.getSuperstep() - 1);
     return checkpoint.toBuilder()
         .clearCopies()
         .addAllCopies(selectCopies(checkpoint, collectPartitions(shards)))
@@ -109,6 +134,21 @@ final class PeerCheckpoints {
 
   private static boolean hasPartition(List<PeerSlice> slices, BitSet partitions) {
     return slices.stream().anyMatch(slice -> PeerCopyReader.hasPartition(slice, partitions));
+  }
+
+  private static List<PeerSlice> listLostSlices(PeerCopy copy, Set<Long> owners) {
+    return copy.getSlicesList().stream()
+        .filter(slice -> !owners.contains(slice.getHolder()))
+        .toList();
+  }
+
+  private static Map<Long, BitSet> groupPartitions(List<ShardAssignment> shards) {
+    return shards.stream()
+        .collect(
+            Collectors.groupingBy(
+                ShardAssignment::getIncarnation,
+                Collectors.collectingAndThen(
+                    Collectors.toList(), PeerCheckpoints::collectPartitions)));
   }
 
   private static BitSet collectPartitions(List<ShardAssignment> shards) {

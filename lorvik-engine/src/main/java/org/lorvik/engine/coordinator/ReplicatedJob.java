@@ -255,6 +255,10 @@ final class ReplicatedJob {
       }
       addEvent(timeMs, JobEvent.newBuilder().setRecoveryStarted(recovery));
     } else if (!isFirstPlacement && !newShards.isEmpty()) {
+      // A move from storage may give a partition to the holder of its only copy.
+      if (getRestoreSuperstep() == getCheckpointSuperstep()) {
+        data.clearPeerCheckpoint();
+      }
       addEvent(
           timeMs,
           JobEvent.newBuilder()
@@ -279,8 +283,10 @@ final class ReplicatedJob {
     }
     CheckpointManifest manifest = commit.getManifest();
     CheckpointRetention.addCheckpoint(data, commit);
-    // The logs that an older peer checkpoint needs are released now.
-    if (getRestoreSuperstep() < manifest.getSuperstep()) {
+    // An older peer checkpoint loses its logs now. One of this superstep stays only if it is
+    // intact.
+    if (getRestoreSuperstep() < manifest.getSuperstep()
+        || (getRestoreSuperstep() == manifest.getSuperstep() && !PeerCheckpoints.isIntact(data))) {
       data.clearPeerCheckpoint();
     }
     long bytes = manifest.getBlocksList().stream().mapToLong(CheckpointBlock::getSize).sum();

@@ -78,9 +78,13 @@ final class Shard implements AutoCloseable {
 
   /** Closes this shard, but leaves its partitions to {@code retired}. */
   void retireShard(RetiredPartitions retired) {
-    // The states of a suspended shard match no checkpoint.
-    contents.retirePartitions(retired, started == null ? completedSuperstep : Integer.MIN_VALUE);
+    contents.retirePartitions(retired, getStateSuperstep());
     close();
+  }
+
+  /** Returns the superstep of the states. Those of a suspended shard match no checkpoint. */
+  int getStateSuperstep() {
+    return started == null ? completedSuperstep : Integer.MIN_VALUE;
   }
 
   Partition[] getPartitions() {

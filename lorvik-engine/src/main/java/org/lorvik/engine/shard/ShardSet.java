@@ -1,6 +1,7 @@
 package org.lorvik.engine.shard;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,26 @@ public final class ShardSet implements AutoCloseable {
   /** Returns whether a shard has its states. Thread-safe. */
   public boolean isLoaded(int shardId) {
     return loadedShardIds.contains(shardId);
+  }
+
+  /** Returns whether a loaded shard is not among {@code shardIds}. Thread-safe. */
+  public boolean dropsShard(BitSet shardIds) {
+    return !loadedShardIds.stream().allMatch(shardIds::get);
+  }
+
+  /**
+   * Returns the partitions that dropped shards will pass to {@code ownShards} with the state of
+   * {@code superstep}.
+   */
+  public BitSet findReusableStates(List<ShardAssignment> ownShards, int superstep) {
+    List<PartitionRange> ownRanges = ownShards.stream().map(PartitionRange::of).toList();
+    BitSet partitions = new BitSet();
+    for (Shard shard : shards.values()) {
+      if (shard.getStateSuperstep() == superstep && !ownRanges.contains(shard.getRange())) {
+        partitions.set(shard.getRange().first(), shard.getRange().end());
+      }
+    }
+    return partitions;
   }
 
   /** Returns a new load, or null before the first configuration or preload. Thread-safe. */
@@ -140,18 +161,23 @@ public final class ShardSet implements AutoCloseable {
     if (configuration.hasCheckpoint()) {
       releaseLog(configuration.getCheckpoint().getSuperstep());
     }
+    // The loads take all retired states before any can fail, since a retry has no other source.
     for (ShardAssignment assignment : ownShards) {
       int id = assignment.getId();
-      if (backgroundLoads.containsKey(id)) {
-        getBackgroundLoad(id).buildExchange();
-      } else if (!shards.containsKey(id)) {
-        try (ShardLoad load =
-            Objects.requireNonNullElseGet(
-                preloads.remove(assignment),
-                () -> new ShardLoad(current, assignment, () -> !isAnnounced.test(id)))) {
-          load.takePartitions(retired, checkpoint);
-          shards.put(id, load.finishShard(checkpoint));
-        }
+      if (!backgroundLoads.containsKey(id) && !shards.containsKey(id)) {
+        preloads
+            .computeIfAbsent(
+                assignment, _ -> new ShardLoad(current, assignment, () -> !isAnnounced.test(id)))
+            .takePartitions(retired, checkpoint);
+      }
+    }
+    for (ShardAssignment assignment : ownShards) {
+      ShardLoad load = preloads.get(assignment);
+      if (backgroundLoads.containsKey(assignment.getId())) {
+        getBackgroundLoad(assignment.getId()).buildExchange();
+      } else if (load != null) {
+        shards.put(assignment.getId(), load.finishShard(checkpoint));
+        preloads.remove(assignment);
       }
     }
   }

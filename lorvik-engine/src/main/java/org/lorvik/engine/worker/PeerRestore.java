@@ -52,12 +52,17 @@ final class PeerRestore {
       }
     }
     isReady = partitions.isEmpty() || checkpoint.getCopiesCount() == 0;
-    if (!isReady) {
-      for (PeerCopy copy : checkpoint.getCopiesList()) {
-        readersByCopyId.put(copy.getId(), new PeerCopyReader(copy, partitions));
-      }
-      readersByCopyId.values().forEach(this::sendRequests);
-      decodeIfAnswered();
+    if (!isReady && job.shards.dropsShard(peers.getShardIds())) {
+      steps.runStep(
+          () -> job.shards.findReusableStates(peers.getOwnShards(), checkpoint.getSuperstep()),
+          reusablePartitions -> {
+            partitions.andNot(reusablePartitions);
+            if (!steps.isClosed()) {
+              requestStates(partitions);
+            }
+          });
+    } else if (!isReady) {
+      requestStates(partitions);
     }
     return isReady;
   }
@@ -89,6 +94,14 @@ final class PeerRestore {
       job.runCleanup(states::close);
       states = null;
     }
+  }
+
+  private void requestStates(BitSet partitions) {
+    for (PeerCopy copy : checkpoint.getCopiesList()) {
+      readersByCopyId.put(copy.getId(), new PeerCopyReader(copy, partitions));
+    }
+    readersByCopyId.values().forEach(this::sendRequests);
+    decodeIfAnswered();
   }
 
   private void sendRequests(PeerCopyReader reader) {

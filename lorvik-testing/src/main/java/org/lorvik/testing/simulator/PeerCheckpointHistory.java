@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -20,7 +21,10 @@ final class PeerCheckpointHistory {
   // The shards that were restored from peers since the last storage checkpoint.
   private final Set<ShardAssignment> restoredShards = new HashSet<>();
   private Set<Long> holders = Set.of();
+  // The workers that partitions have moved to since the peer checkpoint.
+  private final Set<Long> receivers = new HashSet<>();
   private int superstep = -1;
+  private int storageSuperstep = -1;
   private long epoch;
 
   PeerCheckpointHistory(Cluster cluster) {
@@ -33,9 +37,11 @@ final class PeerCheckpointHistory {
       cluster.countEvent("peer checkpoint");
       superstep = command.getCommitPeerCheckpoint().getSuperstep();
       holders = collectOwners(shards);
+      receivers.clear();
     } else if (command.hasCommitCheckpoint() && command.getCommitCheckpoint().getEpoch() == epoch) {
       restoredShards.clear();
-      if (superstep < command.getCommitCheckpoint().getManifest().getSuperstep()) {
+      storageSuperstep = command.getCommitCheckpoint().getManifest().getSuperstep();
+      if (superstep < storageSuperstep) {
         superstep = -1;
       }
     }
@@ -53,18 +59,36 @@ final class PeerCheckpointHistory {
     if (start.getDiscardsPeerCheckpoint() || start.getDiscardsCheckpoint()) {
       superstep = -1;
       restoredShards.clear();
-    } else if (superstep >= 0 && start.getIsRecovery()) {
-      cluster.countEvent("recovery from peers");
-      start.getShardsList().stream()
-          .filter(shard -> !shards.contains(shard))
-          .forEach(restoredShards::add);
+    } else if (superstep >= 0) {
+      List<ShardAssignment> newShards =
+          start.getShardsList().stream().filter(shard -> !shards.contains(shard)).toList();
+      if (start.getIsRecovery()) {
+        cluster.countEvent("recovery from peers");
+        restoredShards.addAll(newShards);
+      } else if (!newShards.isEmpty()) {
+        receivers.addAll(collectOwners(newShards));
+        if (superstep > storageSuperstep) {
+          cluster.countEvent("move from peers");
+          restoredShards.addAll(newShards);
+        }
+      }
+    }
+    if (start.getDiscardsCheckpoint()) {
+      storageSuperstep = -1;
     }
     return resettableShards;
   }
 
   private void checkLosses(Set<Long> owners) {
     cluster.countEvent("discarded peer checkpoint");
-    long lossCount = holders.stream().filter(holder -> !owners.contains(holder)).count();
+    // Until its storage checkpoint commits, a move counts as the loss of the old owner.
+    boolean isMoving = superstep > storageSuperstep && !receivers.isEmpty();
+    long lossCount =
+        Stream.concat(holders.stream(), receivers.stream())
+                .distinct()
+                .filter(worker -> !owners.contains(worker))
+                .count()
+            + (isMoving ? 1 : 0);
     checkThat(
         lossCount > Math.min(TOLERATED_LOSS_COUNT, holders.size() - 1)
             // That strategy also restores the live owners, whose own states the parity omits.

@@ -2,6 +2,8 @@ package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.FaultScripts.killWorkers;
+import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
 import java.util.Comparator;
 import java.util.Map;
@@ -120,26 +122,5 @@ class PeerCheckpointTest {
       worker.process.slowLane(Scheduler.Lane.COMPUTE, 150 * EventQueue.SECOND);
     }
     killWorkers(cluster, 3);
-  }
-
-  private static void killWorkers(Cluster cluster, int count) {
-    for (int index = 0; index < count; index++) {
-      cluster
-          .queue
-          .drawElement(cluster.workers.stream().filter(worker -> worker.process.isAlive()).toList())
-          .killProcess();
-    }
-  }
-
-  private static void runAfterEvent(Cluster cluster, String name, Runnable action) {
-    awaitCount(cluster, name, cluster.getEventCount(name) + 1, action);
-  }
-
-  private static void awaitCount(Cluster cluster, String name, int count, Runnable action) {
-    if (cluster.getEventCount(name) >= count) {
-      action.run();
-    } else {
-      cluster.queue.scheduleEvent(MILLISECOND, () -> awaitCount(cluster, name, count, action));
-    }
   }
 }
