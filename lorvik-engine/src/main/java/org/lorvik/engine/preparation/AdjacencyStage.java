@@ -2,8 +2,6 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.preparation.sort.BatchSink;
-import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
@@ -16,43 +14,22 @@ final class AdjacencyStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     PreparationState state = task.getState();
-    boolean hasSmallIds = state.getSmallIdLimit() > 0;
+
     boolean weighted =
         state.hasGraph()
             ? task.openGraph().isWeighted()
             : state.getManifest().getProperties().getWeighted();
     long[] firstIndexes = task.getFirstVertexIndexes();
-    int targetBitCount = Adjacency.getTargetBitCount(firstIndexes[firstIndexes.length - 1]);
-    try (ShuffleReader reader =
-            task.openRuns(
-                state.getEdgeRunsList(), hasSmallIds ? task.getFirstVertexIds() : firstIndexes);
-        RecordSorter edges = new RecordSorter(task, 10);
-        IdBitmap smallIds = new IdBitmap();
-        SectionWriter writer = new SectionWriter(task, "edges");
-        AdjacencyWriter adjacency = new AdjacencyWriter(writer, targetBitCount, weighted)) {
+    try (SectionWriter writer = new SectionWriter(task, "edges");
+        AdjacencySorter sorter = new AdjacencySorter(task, firstIndexes, writer, weighted)) {
       if (task.getStringIdCount() > 0) {
         GeneratedAdjacencyStage.writeIds(task, firstIndexes, writer);
       }
-      smallIds.readWords(task, 0, state.getSmallIdLimit());
-      smallIds.numberIds();
-      BatchSink sink =
-          batch -> {
-            smallIds.convertIdsToIndexes(batch.keys, batch.count);
-            smallIds.convertIdsToIndexes(batch.values, batch.count);
-            edges.addBatch(batch);
-          };
-      task.forEachItem(
-          partition -> {
-            reader.readBatches(partition, sink);
-            SectionWriter.checkElementCount(edges.getRecordCount());
-            long firstIndex = firstIndexes[partition];
-            adjacency.startPartition((int) (firstIndexes[partition + 1] - firstIndex));
-            edges.scanBatches(
-                batch ->
-                    adjacency.addEdges(batch, 0, batch.count, index -> (int) (index - firstIndex)));
-            edges.clearRecords();
-            adjacency.finishPartition(partition);
-          });
+      if (state.getInputChunksCount() > 0) {
+        readChunks(task, firstIndexes, sorter);
+      } else {
+        readRuns(task, firstIndexes, sorter);
+      }
       return writer.commitFile().build();
     }
   }
@@ -61,5 +38,46 @@ final class AdjacencyStage implements PreparationStage {
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
     return Manifests.publishManifest(planner, results.getColumnsList());
+  }
+
+  /** Reads the chunks that the {@link ChunkStage} task with the same partitions wrote. */
+  private static void readChunks(PreparationTask task, long[] firstIndexes, AdjacencySorter sorter)
+      throws IOException {
+    PartitionSplitter splitter = new PartitionSplitter(task, firstIndexes, sorter);
+    ChunkReader.scanChunks(
+        task,
+        countChunksBefore(task.getState(), task.getTaskIndex()),
+        countChunksBefore(task.getState(), task.getTaskIndex() + 1),
+        splitter);
+    splitter.finishPartitions(Long.MAX_VALUE);
+  }
+
+  private static int countChunksBefore(PreparationState state, int taskIndex) {
+    return (int)
+        state.getInputChunksList().stream()
+            .filter(chunk -> chunk.getTaskIndex() < taskIndex)
+            .count();
+  }
+
+  private static void readRuns(PreparationTask task, long[] firstIndexes, AdjacencySorter sorter)
+      throws IOException {
+    PreparationState state = task.getState();
+    long[] firstKeys = state.getSmallIdLimit() > 0 ? task.getFirstVertexIds() : firstIndexes;
+    try (ShuffleReader reader = task.openRuns(state.getEdgeRunsList(), firstKeys);
+        IdBitmap smallIds = new IdBitmap()) {
+      smallIds.readWords(task, 0, state.getSmallIdLimit());
+      smallIds.numberIds();
+      task.forEachItem(
+          partition -> {
+            reader.readBatches(
+                partition,
+                batch -> {
+                  smallIds.convertIdsToIndexes(batch.keys, batch.count);
+                  smallIds.convertIdsToIndexes(batch.values, batch.count);
+                  sorter.addRange(partition, batch, 0, batch.count);
+                });
+            sorter.finishPartition(partition);
+          });
+    }
   }
 }

@@ -1,11 +1,10 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSource;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.proto.InputChunk;
 import org.lorvik.engine.proto.PreparationResult;
@@ -26,10 +25,6 @@ final class ChunkWriter implements BatchSink, AutoCloseable {
     this.result = result;
   }
 
-  long getEdgeCount() {
-    return edgeCount;
-  }
-
   /** Returns whether the chunk, which has {@code idCount} ids, cannot take another batch. */
   boolean isFull(int idCount) {
     return edgeCount >= MAX_EDGE_COUNT
@@ -47,15 +42,17 @@ final class ChunkWriter implements BatchSink, AutoCloseable {
     edgeCount += batch.count;
   }
 
-  /** Adds the chunk to the task's result, and returns it. */
-  InputChunk.Builder finishChunk(int idCount, IntToLongFunction numberOfRank) throws IOException {
+  /** Adds the chunk to the task's result, given its ascending records (rank, number). */
+  InputChunk.Builder finishChunk(int numberCount, RecordSource numbers) throws IOException {
+    SortedRun numberRun = RunWriter.writeRun(task, getRunMemoryBytes(numberCount), numbers);
     InputChunk.Builder chunk =
         result
             .addInputChunksBuilder()
             .setTaskIndex(task.getTaskIndex())
-            .setIdCount(idCount)
+            .setIdCount((int) numberRun.getMaxKey() + 1)
+            .setNumberCount(numberCount)
             .setEdgeCount(edgeCount)
-            .setNumberRun(writeRun(idCount, rank -> rank, numberOfRank));
+            .setNumberRun(numberRun);
     try (RunWriter finishedEdges = edges) {
       edges = null;
       edgeCount = 0;
@@ -67,23 +64,9 @@ final class ChunkWriter implements BatchSink, AutoCloseable {
     return chunk;
   }
 
-  /** Writes one record per id. The keys must ascend with the rank. */
-  SortedRun writeRun(int idCount, IntToLongFunction keyOfRank, IntToLongFunction valueOfRank)
-      throws IOException {
-    RecordBatch batch = new RecordBatch();
-    return RunWriter.writeRun(
-        task,
-        Math.min(task.getMemoryBytes(16), 32L * idCount),
-        sink -> {
-          for (int rank = 0; rank < idCount; rank++) {
-            batch.addRecord(
-                keyOfRank.applyAsLong(rank),
-                valueOfRank.applyAsLong(rank),
-                RecordSink.UNIT_WEIGHT,
-                sink);
-          }
-          batch.flushRecords(sink);
-        });
+  /** Returns the sort memory whose block size suits a run of {@code recordCount} records. */
+  long getRunMemoryBytes(int recordCount) {
+    return Math.min(task.getMemoryBytes(16), 32L * recordCount);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
-import java.util.stream.LongStream;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
@@ -42,12 +41,7 @@ final class EdgeSampleStage implements PreparationStage {
                 });
           });
       unsampled.flushRecords(sample);
-      long vertexCount = generator.getDenseVertexCount();
-      long idsPerChunk = Math.ceilDiv(vertexCount, generator.getChunkCount());
-      LongStream.range(
-              idsPerChunk * task.getFirstItem(),
-              Math.min(vertexCount, idsPerChunk * task.getEndItem()))
-          .forEach(sampler::addVertex);
+      sampler.addDenseVertices(generator.getDenseVertexCount());
       sampler.finishSamples(result);
       return result.addAllEdgeRuns(edges.finishRuns()).build();
     }

@@ -46,6 +46,7 @@ final class GenerateStage implements PreparationStage {
           getIdKind(spec).equals("dense") && spec.getVertexCount() <= smallIdLimit
               ? smallIdLimit
               : 0);
+      state.setShufflesSources(getIdKind(spec).equals("prefixed"));
       return TaskBounds.assignTasks(context, state, chunkCount, _ -> 1);
     }
     int fileCount =

@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.SectionBuilder;
-import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
@@ -41,7 +40,8 @@ final class GeneratedAdjacencyStage implements PreparationStage {
         AdjacencyWriter adjacency =
             new AdjacencyWriter(writer, Adjacency.getTargetBitCount(vertexCount), weighted)) {
       writeIds(task, firstIds, writer);
-      PartitionSplitter splitter = new PartitionSplitter(task, firstIds, adjacency);
+      PartitionSplitter splitter =
+          new PartitionSplitter(task, firstIds, new SortedSink(firstIds, adjacency));
       for (int range = 0; range < bounds.length - 1; range++) {
         task.checkCancellation();
         long firstSource = bounds[range];
@@ -84,44 +84,34 @@ final class GeneratedAdjacencyStage implements PreparationStage {
     }
   }
 
-  /** Divides sorted records (source, target) among a task's partitions. */
-  private static final class PartitionSplitter implements BatchSink {
+  /** Writes records that are already sorted. */
+  private static final class SortedSink implements PartitionSplitter.Sink {
     private final long[] firstIds;
-    private final int endPartition;
     private final AdjacencyWriter adjacency;
-    private int partition;
+    private int startedPartition = -1;
 
-    PartitionSplitter(PreparationTask task, long[] firstIds, AdjacencyWriter adjacency) {
+    SortedSink(long[] firstIds, AdjacencyWriter adjacency) {
       this.firstIds = firstIds;
       this.adjacency = adjacency;
-      partition = task.getFirstItem();
-      endPartition = task.getEndItem();
-      startPartition();
     }
 
     @Override
-    public void addBatch(RecordBatch edges) throws IOException {
-      for (int start = 0, end = 0; start < edges.count; start = end) {
-        finishPartitions(edges.keys[start]);
-        while (end < edges.count && edges.keys[end] < firstIds[partition + 1]) {
-          end++;
-        }
-        adjacency.addEdges(edges, start, end, source -> (int) (source - firstIds[partition]));
-      }
+    public void addRange(int partition, RecordBatch edges, int start, int end) {
+      startPartition(partition);
+      adjacency.addEdges(edges, start, end, source -> (int) (source - firstIds[partition]));
     }
 
-    /** Finishes the partitions whose ids are all below {@code endId}. */
-    void finishPartitions(long endId) throws IOException {
-      while (partition < endPartition && firstIds[partition + 1] <= endId) {
-        adjacency.finishPartition(partition++);
-        if (partition < endPartition) {
-          startPartition();
-        }
-      }
+    @Override
+    public void finishPartition(int partition) throws IOException {
+      startPartition(partition);
+      adjacency.finishPartition(partition);
     }
 
-    private void startPartition() {
-      adjacency.startPartition((int) (firstIds[partition + 1] - firstIds[partition]));
+    private void startPartition(int partition) {
+      if (partition != startedPartition) {
+        startedPartition = partition;
+        adjacency.startPartition((int) (firstIds[partition + 1] - firstIds[partition]));
+      }
     }
   }
 }

@@ -141,11 +141,19 @@ public final class GraphPreparation implements StageRunner {
     IntStream tasks = IntStream.range(0, state.getTaskBoundsCount() - 1);
     IntStream keys =
         switch (state.getPhase()) {
-          case READ_INPUT, READ_STRING_INPUT -> tasks;
           case NUMBER_EDGES ->
               tasks.map(task -> state.getInputChunks(state.getTaskBounds(task)).getTaskIndex());
-          case WRITE_ADJACENCY, TRANSPOSE_EDGES, BUILD_EXPORTS, BUILD_ROWS ->
-              tasks.map(task -> ~task);
+          case READ_INPUT,
+              READ_STRING_INPUT,
+              BUILD_CHUNKS,
+              BUILD_STRING_CHUNKS,
+              COLLECT_VERTICES,
+              SORT_STRING_IDS,
+              WRITE_ADJACENCY,
+              TRANSPOSE_EDGES,
+              BUILD_EXPORTS,
+              BUILD_ROWS ->
+              tasks;
           default -> IntStream.empty();
         };
     return keys.boxed().toList();
@@ -168,8 +176,11 @@ public final class GraphPreparation implements StageRunner {
       case READ_INPUT -> new InputStage();
       case SAMPLE_EDGES -> new EdgeSampleStage();
       case GENERATE_ADJACENCY -> new GeneratedAdjacencyStage();
+      case BUILD_CHUNKS -> new ChunkStage();
       case MERGE_RUNS -> new MergeStage();
-      case READ_STRING_INPUT -> new StringInputStage();
+      case READ_STRING_INPUT ->
+          state.getShufflesSources() ? new StringRowStage() : new StringInputStage();
+      case BUILD_STRING_CHUNKS -> new StringInputStage();
       case MERGE_STRING_IDS -> new StringMergeStage();
       case SORT_STRING_IDS -> new StringSortStage();
       case COLLECT_VERTICES -> new VertexStage();

@@ -66,6 +66,9 @@ final class InputSplits {
               .setFormat(split.format())
               .addAllFileVersions(snapshot.getVersions(split)));
     }
+    if (taskCount > 1) {
+      InputSample.selectMethod(context, state);
+    }
     return TaskBounds.assignTasks(
         context, state, splits.size(), index -> state.getSplits(index).getLength());
   }
@@ -94,17 +97,14 @@ final class InputSplits {
   static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
       throws IOException {
     InputReadings readings = new InputReadings();
-    for (PreparationSplit planned : joinAdjacentSplits(task)) {
-      InputSplit split =
-          new InputSplit(
-              planned.getLocation(), planned.getOffset(), planned.getLength(), planned.getFormat());
-      InputSnapshot snapshot = new InputSnapshot(task.getStorage());
-      snapshot.pinVersions(split, planned.getFileVersionsList());
-      SplitSummary summary = snapshot.readFiles(storage -> reader.readSplit(storage, split));
+    for (PreparationSplit planned :
+        joinAdjacentSplits(
+            task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem()))) {
+      SplitSummary summary = readSplit(task.getStorage(), planned, reader);
       if (summary.declaredEdgeCount() >= 0) {
         result
             .addDeclaredSplitsBuilder()
-            .setLocation(split.location())
+            .setLocation(planned.getLocation())
             .setDeclaredEdgeCount(summary.declaredEdgeCount())
             .setEdgeLineCount(summary.edgeLineCount());
       }
@@ -125,6 +125,17 @@ final class InputSplits {
     }
   }
 
+  /** Reads the version of a split that was planned. */
+  static SplitSummary readSplit(Storage storage, PreparationSplit planned, SplitReader reader)
+      throws IOException {
+    InputSplit split =
+        new InputSplit(
+            planned.getLocation(), planned.getOffset(), planned.getLength(), planned.getFormat());
+    InputSnapshot snapshot = new InputSnapshot(storage);
+    snapshot.pinVersions(split, planned.getFileVersionsList());
+    return snapshot.readFiles(pinned -> reader.readSplit(pinned, split));
+  }
+
   /** Returns how the files of all tasks were read, and refuses files that disagree. */
   static Map<String, String> summarizeReadings(PreparationResult results) {
     InputReadings readings = new InputReadings();
@@ -138,13 +149,10 @@ final class InputSplits {
     return readings.createSummary();
   }
 
-  /**
-   * Returns the task's input as few splits, since each one opens its file and detects its format.
-   */
-  private static List<PreparationSplit> joinAdjacentSplits(PreparationTask task) {
+  /** Returns the same input as few splits, since each one opens its file and detects its format. */
+  static List<PreparationSplit> joinAdjacentSplits(List<PreparationSplit> plannedSplits) {
     List<PreparationSplit> splits = new ArrayList<>();
-    for (PreparationSplit split :
-        task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem())) {
+    for (PreparationSplit split : plannedSplits) {
       // A split that does not start its file follows the file's previous split.
       long offset =
           split.getOffset() > 0 && !splits.isEmpty()

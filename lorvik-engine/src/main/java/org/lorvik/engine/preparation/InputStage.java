@@ -36,10 +36,7 @@ final class InputStage implements PreparationStage {
     InputSpec input = getInput(spec);
     PreparationResult.Builder result = PreparationResult.newBuilder();
     try (PartitionSampler sampler = new PartitionSampler(task, input.getPartitionCount());
-        ShuffleSink sink =
-            task.getState().getSmallIdLimit() > 0
-                ? new SmallIdSink(task, sampler, result)
-                : new LargeIdSink(task, sampler, result)) {
+        ShuffleSink sink = createSink(task, sampler, result)) {
       if (spec.hasGenerate()) {
         GenerateStage.generateChunks(task, sink);
 
@@ -65,22 +62,39 @@ final class InputStage implements PreparationStage {
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
     if (results.getUnsignedIdMessagesCount() > 0) {
-      return planUnsignedInput(planner.getState(), results.getUnsignedIdMessages(0));
+      return planUnsignedInput(planner, results.getUnsignedIdMessages(0));
     }
     if (results.getHasLargeId()) {
       return new NextStep.RunStage(planner.getState().toBuilder().clearSmallIdLimit());
     }
     InputSplits.checkDeclaredCounts(results);
-    return planPartitions(planner, results, PreparationPhase.COLLECT_VERTICES);
+    return planPartitions(
+        planner,
+        results,
+        planner.getState().getShufflesSources()
+            ? PreparationPhase.BUILD_CHUNKS
+            : PreparationPhase.COLLECT_VERTICES);
+  }
+
+  private static ShuffleSink createSink(
+      PreparationTask task, PartitionSampler sampler, PreparationResult.Builder result) {
+    if (task.getState().getSmallIdLimit() > 0) {
+      return new SmallIdSink(task, sampler, result);
+    }
+    return task.getState().getShufflesSources()
+        ? new SourceShuffleSink(task, sampler, result)
+        : new LargeIdSink(task, sampler, result);
   }
 
   /** Repeats this stage with unsigned ids in every split. */
-  private static NextStep planUnsignedInput(PreparationState previous, String unsignedIdMessage) {
-    PreparationState.Builder state = previous.toBuilder().clearSmallIdLimit();
+  private static NextStep planUnsignedInput(PreparationTask planner, String unsignedIdMessage)
+      throws IOException {
+    PreparationState.Builder state = planner.getState().toBuilder().clearSmallIdLimit();
     state.getManifestBuilder().getPropertiesBuilder().setUnsignedIds(true);
     for (PreparationSplit.Builder split : state.getSplitsBuilderList()) {
       split.setFormat(IntegerIds.selectUnsignedIds(split.getFormat(), unsignedIdMessage));
     }
+    InputSample.selectMethod(planner.getContext(), state);
     return new NextStep.RunStage(state);
   }
 
@@ -102,14 +116,8 @@ final class InputStage implements PreparationStage {
       properties.addAllFirstVertexIds(sampler.chooseBounds(results, edgeCount));
     }
     PreparationState.Builder state =
-        planner
-            .createNextState(phase, results.getEdgeRunsList())
-            .addAllIdRuns(results.getIdRunsList())
-            .addAllInputChunks(results.getInputChunksList())
-            .setEdgeCount(edgeCount);
-    for (int chunk = 0; chunk < state.getInputChunksCount(); chunk++) {
-      state.getIdRunsBuilder(chunk).setValueBase(IdPositions.getFirstOrigin(chunk));
-    }
+        planner.createNextState(phase, results.getEdgeRunsList()).setEdgeCount(edgeCount);
+    VertexStage.addIds(state, results);
     Manifests.startManifest(context, state, properties);
     return TaskBounds.assignTasks(context, state, properties.getFirstVertexIdsCount(), _ -> 1);
   }

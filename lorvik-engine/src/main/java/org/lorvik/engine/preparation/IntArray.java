@@ -1,9 +1,12 @@
 package org.lorvik.engine.preparation;
 
+import java.io.IOException;
 import java.util.Objects;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
 
 /** An off-heap array of int32, initially zero. */
 final class IntArray implements AutoCloseable {
@@ -40,6 +43,15 @@ final class IntArray implements AutoCloseable {
       int index = (int) (batch.keys[position] - firstKey);
       setValue(index, getValue(index) + 1);
     }
+  }
+
+  /** Passes a record (index, value) for each element to {@code sink}. */
+  void scanEntries(BatchSink sink) throws IOException {
+    RecordBatch batch = new RecordBatch();
+    for (int index = 0; index < length; index++) {
+      batch.addRecord(index, getValue(index), RecordSink.UNIT_WEIGHT, sink);
+    }
+    batch.flushRecords(sink);
   }
 
   @Override

@@ -24,14 +24,14 @@ final class MergeStage implements PreparationStage {
 
   // The estimated bytes that can be merged in the time that a reader needs to open a run.
   private static final long LOCAL_BYTES_PER_READ = 8 << 10;
-  private static final long REMOTE_BYTES_PER_READ = 256 << 10;
+  private static final long REMOTE_BYTES_PER_READ = 32 << 10;
 
   /** Returns a stage that merges the runs of {@code reader} if that pays, or else the reader. */
   static PreparationState.Builder insertMerge(TaskContext context, PreparationState.Builder reader)
       throws IOException {
     int readerCount = reader.getTaskBoundsCount() - 1;
-    boolean readsPositions = reader.getPhase() == PreparationPhase.NUMBER_EDGES;
     boolean readsChunks = reader.getInputChunksCount() > 0;
+    boolean readsPositions = reader.getFirstRangeIndexesCount() > 0;
     int runCount = readsChunks ? reader.getIdRunsCount() : reader.getEdgeRunsCount();
     long totalBytes =
         Stream.concat(reader.getEdgeRunsList().stream(), reader.getIdRunsList().stream())
@@ -61,7 +61,11 @@ final class MergeStage implements PreparationStage {
     }
     state.setReaderState(reader.clearEdgeRuns().clearIdRuns());
     for (int range = 0; range < rangeCount; range++) {
-      state.addFirstMergeKeys(firstKeys[reader.getTaskBounds(range * readerCount / rangeCount)]);
+      int firstItem =
+          readsPositions
+              ? range * firstKeys.length / rangeCount
+              : reader.getTaskBounds(range * readerCount / rangeCount);
+      state.addFirstMergeKeys(firstKeys[firstItem]);
     }
     return assignTasks(state, readerCount, rangeCount);
   }

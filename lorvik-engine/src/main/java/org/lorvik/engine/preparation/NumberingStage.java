@@ -4,12 +4,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
-import org.lorvik.engine.preparation.sort.ShuffleReader;
-import org.lorvik.engine.proto.InputChunk;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
@@ -43,10 +39,7 @@ final class NumberingStage implements PreparationStage {
     PreparationResult.Builder result = PreparationResult.newBuilder();
     long stringCount = task.getStringIdCount();
     int partitionCount = InputStage.getInput(task.getContext().spec()).getPartitionCount();
-    try (ShuffleReader positions =
-            task.openRuns(
-                state.getIdRunsList(), IdPositions.getFirstKeys(state.getInputChunksCount()));
-        RecordSorter edges = RecordSorter.createForShuffle(task, 9);
+    try (RecordSorter edges = RecordSorter.createForShuffle(task, 9);
         PartitionSampler sampler = new PartitionSampler(task, partitionCount)) {
       BatchSink sink =
           batch -> {
@@ -55,12 +48,9 @@ final class NumberingStage implements PreparationStage {
             }
             ShuffleSink.addDirections(task, batch, edges);
           };
-      task.forEachItem(chunk -> readChunk(task, chunk, positions, sink));
+      ChunkReader.scanChunks(task, task.getFirstItem(), task.getEndItem(), sink);
       if (stringCount > 0) {
-        long share = Math.ceilDiv(stringCount, task.getTaskCount());
-        long firstId = share * task.getTaskIndex();
-        LongStream.range(firstId, Math.min(stringCount, firstId + share))
-            .forEach(sampler::addVertex);
+        sampler.addDenseVertices(stringCount);
         sampler.finishSamples(result);
       }
       return result.addAllEdgeRuns(edges.finishRuns()).build();
@@ -78,53 +68,5 @@ final class NumberingStage implements PreparationStage {
         planner.createNextState(PreparationPhase.WRITE_ADJACENCY, results.getEdgeRunsList()),
         planner.getFirstVertexIds().length,
         _ -> 1);
-  }
-
-  private static void readChunk(
-      PreparationTask task, int chunkIndex, ShuffleReader positions, BatchSink sink)
-      throws IOException {
-    InputChunk chunk = task.getState().getInputChunks(chunkIndex);
-    long[] firstRangeIndexes =
-        task.getState().getFirstRangeIndexesList().stream().mapToLong(Long::longValue).toArray();
-    try (NativeBuffer indexesByNumber =
-        NativeBuffer.allocate((long) chunk.getIdCount() * Long.BYTES)) {
-      long address = indexesByNumber.getAddress();
-      try (IntArray numbersByRank = new IntArray(chunk.getIdCount());
-          ShuffleReader numbers = new ShuffleReader(task, List.of(chunk.getNumberRun()))) {
-        numbers.readBatches(
-            0,
-            batch -> {
-              for (int index = 0; index < batch.count; index++) {
-                numbersByRank.setValue((int) batch.keys[index], (int) batch.values[index]);
-              }
-            });
-        positions.readBatches(
-            chunkIndex,
-            batch -> {
-              IdPositions.decodeRecords(batch, firstRangeIndexes);
-              for (int index = 0; index < batch.count; index++) {
-                NativeMemory.setLong(
-                    address, numbersByRank.getValue((int) batch.keys[index]), batch.values[index]);
-              }
-            });
-      }
-      try (ShuffleReader edges = new ShuffleReader(task, chunk.getEdgeRunsList())) {
-        edges.readBatches(
-            0,
-            batch -> {
-              convertNumbersToIndexes(address, batch.keys, batch.count);
-              convertNumbersToIndexes(address, batch.values, batch.count);
-              sink.addBatch(batch);
-            });
-      }
-    }
-  }
-
-  private static void convertNumbersToIndexes(long indexesAddress, long[] column, int count) {
-    for (int index = 0; index < count; index++) {
-      // An int index needs no bounds check.
-      int number = (int) column[index];
-      column[index] = NativeMemory.getLong(indexesAddress, number);
-    }
   }
 }

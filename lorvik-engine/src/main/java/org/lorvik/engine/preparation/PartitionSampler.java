@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
 import org.lorvik.engine.preparation.sort.RecordSink;
@@ -66,6 +67,21 @@ final class PartitionSampler implements AutoCloseable {
         index = findSample(edges, index + 1, hashLimit)) {
       edgeSample.addRecord(hashEdge(edges, index), edges.keys[index], RecordSink.UNIT_WEIGHT);
     }
+  }
+
+  void addVertices(long[] ids, int count) {
+    for (int index = findVertex(ids, 0, count);
+        index < count;
+        index = findVertex(ids, index + 1, count)) {
+      addVertex(ids[index]);
+    }
+  }
+
+  /** Adds the task's share of the ids from 0 up to {@code vertexCount}. */
+  void addDenseVertices(long vertexCount) {
+    long share = Math.ceilDiv(vertexCount, task.getTaskCount());
+    long firstId = share * task.getTaskIndex();
+    LongStream.range(firstId, Math.min(vertexCount, firstId + share)).forEach(this::addVertex);
   }
 
   void addVertex(long id) {
@@ -142,6 +158,14 @@ final class PartitionSampler implements AutoCloseable {
       }
       compactVertexSample();
     }
+  }
+
+  private int findVertex(long[] ids, int start, int end) {
+    int index = start;
+    while (index < end && mixBits(ids[index]) > maxVertexHash) {
+      index++;
+    }
+    return index;
   }
 
   private static int findSample(RecordBatch edges, int start, long hashLimit) {

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.formats.EdgeSink;
 
 /** Collects the edges of an input with integer ids into batches of records (source, target). */
 abstract class ShuffleSink implements EdgeSink, BatchSink, AutoCloseable {
   private final RecordBatch pending = new RecordBatch();
+  private final RecordBatch pendingVertices = new RecordBatch();
+  private final BatchSink vertexSink = this::addVertexBatch;
 
   /**
    * Passes {@code edges} to {@code sink}, which must not change them, and if the input is
@@ -34,8 +37,21 @@ abstract class ShuffleSink implements EdgeSink, BatchSink, AutoCloseable {
     }
   }
 
+  @Override
+  public final void addVertex(long id) {
+    try {
+      pendingVertices.addRecord(id, 0, RecordSink.UNIT_WEIGHT, vertexSink);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Adds the keys as vertices. */
+  abstract void addVertexBatch(RecordBatch batch) throws IOException;
+
   final void finishInput() throws IOException {
     pending.flushRecords(this);
+    pendingVertices.flushRecords(vertexSink);
     finishRuns();
   }
 

@@ -34,8 +34,8 @@ final class SmallIdSink extends ShuffleSink {
   }
 
   @Override
-  public void addVertex(long id) {
-    addIds(new long[] {id}, 1);
+  void addVertexBatch(RecordBatch batch) {
+    addIds(batch.keys, batch.count);
   }
 
   @Override

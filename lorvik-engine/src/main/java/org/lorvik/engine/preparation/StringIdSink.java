@@ -2,17 +2,14 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.PreparationResult;
-import org.lorvik.formats.input.StringEdgeSink;
-import org.lorvik.formats.input.StringId;
 import org.lorvik.storage.Durability;
 
 /** Divides edges between string ids into chunks. */
-final class StringIdSink implements StringEdgeSink, AutoCloseable {
+final class StringIdSink extends StringRowSink {
   private final PreparationTask task;
   private final ChunkWriter chunks;
   private final StringTable ids;
@@ -20,33 +17,28 @@ final class StringIdSink implements StringEdgeSink, AutoCloseable {
   /** Edges between the indexes of the table's staged strings. */
   private final RecordBatch pending = new RecordBatch();
 
-  // The previous edge's source, which most edges repeat. Its length is -1 if it is not staged.
-  private byte[] sourceBytes = new byte[0];
-  private int sourceLength = -1;
-  private int stagedSource;
+  /** The index of the source among the staged strings, or -1. */
+  private int stagedSource = -1;
 
   StringIdSink(PreparationTask task, PreparationResult.Builder result) {
     this.task = task;
     chunks = new ChunkWriter(task, result);
-    ids = new StringTable(task.getMemoryBytes(14));
+    ids = new StringTable(task.getMemoryBytes(12));
   }
 
   @Override
-  public void addEdge(StringId source, StringId target, double weight) {
-    int start = source.getOffset();
-    if (source.getLength() != sourceLength
-        || !Arrays.equals(
-            sourceBytes, 0, sourceLength, source.getBytes(), start, start + sourceLength)) {
-      stageSource(source);
-    }
-    pending.setRecord(
-        pending.count++, stagedSource, ids.stageString(target), Double.doubleToLongBits(weight));
+  void startRow() {
+    stagedSource = ids.stageString(source, 0, sourceLength);
     flushIfFull();
   }
 
   @Override
-  public void addVertex(StringId id) {
-    stageSource(id);
+  void addTarget(byte[] bytes, int start, int length, long weightBits) {
+    if (stagedSource < 0) {
+      stagedSource = ids.stageString(source, 0, sourceLength);
+    }
+    pending.setRecord(
+        pending.count++, stagedSource, ids.stageString(bytes, start, length), weightBits);
     flushIfFull();
   }
 
@@ -64,7 +56,7 @@ final class StringIdSink implements StringEdgeSink, AutoCloseable {
         IntArray numbersByRank = new IntArray(idCount)) {
       ids.transferStrings(writer, numbersByRank);
       chunks
-          .finishChunk(idCount, numbersByRank::getValue)
+          .finishChunk(idCount, numbersByRank::scanEntries)
           .getStringsBuilder()
           .setSortedIds(writer.commitFile(location));
     }
@@ -74,15 +66,6 @@ final class StringIdSink implements StringEdgeSink, AutoCloseable {
   public void close() throws IOException {
     ids.close();
     chunks.close();
-  }
-
-  private void stageSource(StringId source) {
-    stagedSource = ids.stageString(source);
-    sourceLength = source.getLength();
-    if (sourceLength > sourceBytes.length) {
-      sourceBytes = new byte[2 * sourceLength];
-    }
-    System.arraycopy(source.getBytes(), source.getOffset(), sourceBytes, 0, sourceLength);
   }
 
   private void flushIfFull() {
@@ -101,7 +84,7 @@ final class StringIdSink implements StringEdgeSink, AutoCloseable {
 
   private void flushRecords() throws IOException {
     int[] numbers = ids.numberStagedStrings();
-    sourceLength = -1;
+    stagedSource = -1;
     for (int index = 0; index < pending.count; index++) {
       pending.keys[index] = numbers[(int) pending.keys[index]];
       pending.values[index] = numbers[(int) pending.values[index]];

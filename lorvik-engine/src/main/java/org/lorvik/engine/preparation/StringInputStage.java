@@ -17,7 +17,7 @@ import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
 import org.lorvik.formats.input.GraphInput;
 
-/** Parses an input with string ids into chunks: sorted distinct ids, and edges between numbers. */
+/** Builds chunks with string ids, from the input or from the rows of {@link StringRowStage}. */
 final class StringInputStage implements PreparationStage {
   private static final int SAMPLES_PER_RANGE = 64;
 
@@ -25,8 +25,14 @@ final class StringInputStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     PreparationResult.Builder result = PreparationResult.newBuilder();
     try (StringIdSink sink = new StringIdSink(task, result)) {
-      InputSplits.readSplits(
-          task, (storage, split) -> GraphInput.readSplit(storage, split, sink), result);
+      if (task.getState().getShufflesSources()) {
+        try (StringRowReader reader = new StringRowReader(task, sink)) {
+          reader.readRows();
+        }
+      } else {
+        InputSplits.readSplits(
+            task, (storage, split) -> GraphInput.readSplit(storage, split, sink), result);
+      }
       sink.finishChunk();
     }
     return result.build();
@@ -42,10 +48,14 @@ final class StringInputStage implements PreparationStage {
     PreparationState.Builder state =
         planner
             .createNextState(PreparationPhase.SORT_STRING_IDS, List.of())
+            .clearStringRowRuns()
             .setEdgeCount(recordCount)
             .addAllInputChunks(chunks)
             .addAllFirstStrings(
-                chooseBounds(planner, chunks, TaskBounds.chooseTaskCount(context, recordCount)));
+                chooseBounds(
+                    planner,
+                    chunks.stream().map(chunk -> chunk.getStrings().getSortedIds()).toList(),
+                    TaskBounds.chooseTaskCount(context, recordCount)));
     Manifests.startManifest(context, state, properties);
     return StringMergeStage.planSort(context, state);
   }
@@ -55,19 +65,18 @@ final class StringInputStage implements PreparationStage {
   }
 
   /** Returns the lower bounds of at most {@code rangeCount} ranges with similar block counts. */
-  private static List<ByteString> chooseBounds(
-      PreparationTask planner, List<InputChunk> chunks, int rangeCount) {
-    long blockCount =
-        chunks.stream().mapToLong(chunk -> chunk.getStrings().getSortedIds().getBlockCount()).sum();
+  static List<ByteString> chooseBounds(
+      PreparationTask planner, List<StringFile> files, int rangeCount) {
+    long blockCount = files.stream().mapToLong(StringFile::getBlockCount).sum();
     long stride = 1 + blockCount / ((long) rangeCount * SAMPLES_PER_RANGE);
     List<ByteString> samples = Collections.synchronizedList(new ArrayList<>());
     planner.runRequests(
-        chunks.size(),
-        (_, chunk) -> {
+        files.size(),
+        (_, fileIndex) -> {
           planner.checkCancellation();
-          StringFile file = chunks.get(chunk).getStrings().getSortedIds();
+          StringFile file = files.get(fileIndex);
           StringIndex index = StringCursor.readIndex(planner.getStorage(), file.getName(), file);
-          for (long block = chunk % stride; block < file.getBlockCount(); block += stride) {
+          for (long block = fileIndex % stride; block < file.getBlockCount(); block += stride) {
             samples.add(index.getFirstStrings((int) block));
           }
         });

@@ -12,7 +12,7 @@ import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
 
-/** Merges a range of the string ids in a task's chunks, or in the files merged from them. */
+/** Merges one range of sorted string files. */
 final class StringMerger {
   private static final long MAX_WINDOW_BYTES = 1 << 20;
   private static final long STORED_ORIGINS = -1;
@@ -24,12 +24,17 @@ final class StringMerger {
     void addString(byte[] bytes, int length, long origin) throws IOException;
   }
 
-  private record Source(long originBase, StringCursor cursor) {}
+  /** Receives the cursors of the merged files, each at the next string. */
+  interface CursorSink {
+    void addString(int fileIndex, StringCursor cursor) throws IOException;
+  }
+
+  private record Source(int fileIndex, StringCursor cursor) {}
 
   private final PreparationTask task;
   private final ByteString firstString;
   private final byte @Nullable [] endString;
-  private final List<StringFile> files = new ArrayList<>();
+  private final List<StringFile> idFiles = new ArrayList<>();
   private final List<Long> originBases = new ArrayList<>();
 
   /** Selects the dictionary's ranges from {@code firstRange} up to {@code endRange}. */
@@ -43,7 +48,7 @@ final class StringMerger {
   /** Adds every {@code step}-th chunk from {@code first} on. */
   void addChunks(int first, int step) {
     for (int chunk = first; chunk < task.getState().getInputChunksCount(); chunk += step) {
-      files.add(task.getState().getInputChunks(chunk).getStrings().getSortedIds());
+      idFiles.add(task.getState().getInputChunks(chunk).getStrings().getSortedIds());
       originBases.add(IdPositions.getFirstOrigin(chunk));
     }
   }
@@ -51,13 +56,26 @@ final class StringMerger {
   /** Adds every {@code step}-th merged file from {@code first} on. Their numbers are origins. */
   void addMergedFiles(int first, int step) {
     for (int file = first; file < task.getState().getMergedStringsCount(); file += step) {
-      files.add(task.getState().getMergedStrings(file));
+      idFiles.add(task.getState().getMergedStrings(file));
       originBases.add(STORED_ORIGINS);
     }
   }
 
   void mergeStrings(Sink sink) throws IOException {
-    List<Source> sources = openSources();
+    long[] bases = originBases.stream().mapToLong(Long::longValue).toArray();
+    mergeFiles(
+        idFiles,
+        (file, cursor) ->
+            sink.addString(
+                cursor.getBytes(),
+                cursor.getLength(),
+                bases[file] == STORED_ORIGINS
+                    ? cursor.getNumber()
+                    : bases[file] + cursor.getPosition()));
+  }
+
+  void mergeFiles(List<StringFile> files, CursorSink sink) throws IOException {
+    List<Source> sources = openSources(files);
     StringLoserTree tree =
         new StringLoserTree(sources.stream().map(Source::cursor).toArray(StringCursor[]::new));
     for (long count = 0; tree.hasString(); tree.advanceWinner()) {
@@ -69,16 +87,11 @@ final class StringMerger {
       if (count++ % RecordBatch.CAPACITY == 0) {
         task.checkCancellation();
       }
-      sink.addString(
-          cursor.getBytes(),
-          cursor.getLength(),
-          source.originBase() == STORED_ORIGINS
-              ? cursor.getNumber()
-              : source.originBase() + cursor.getPosition());
+      sink.addString(source.fileIndex(), cursor);
     }
   }
 
-  private List<Source> openSources() {
+  private List<Source> openSources(List<StringFile> files) {
     long windowBytes =
         Math.min(MAX_WINDOW_BYTES, task.getMemoryBytes(1) / Math.max(1, files.size()));
     @Nullable Source[] sources = new Source[files.size()];
@@ -92,7 +105,7 @@ final class StringMerger {
             cursor.enableReadAhead(endString == null ? null : ByteString.copyFrom(endString));
           }
           if (cursor.seekString(firstString)) {
-            sources[position] = new Source(originBases.get(position), cursor);
+            sources[position] = new Source(position, cursor);
           }
         });
     return Arrays.stream(sources).filter(Objects::nonNull).toList();

@@ -20,6 +20,14 @@ import org.lorvik.engine.proto.SortedRun;
  * own.
  */
 final class VertexStage implements PreparationStage {
+  /** Adds the id runs and the chunks of {@code results} to the state of their reader. */
+  static void addIds(PreparationState.Builder state, PreparationResult results) {
+    state.addAllIdRuns(results.getIdRunsList()).addAllInputChunks(results.getInputChunksList());
+    for (int chunk = 0; chunk < state.getInputChunksCount(); chunk++) {
+      state.getIdRunsBuilder(chunk).setValueBase(IdPositions.getFirstOrigin(chunk));
+    }
+  }
+
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     try (SectionBuilder section = new SectionBuilder();
@@ -43,6 +51,13 @@ final class VertexStage implements PreparationStage {
                 planner,
                 results,
                 results.getColumnsList().stream().mapToLong(VertexStage::countIds));
+    if (previous.getShufflesSources()) {
+      // The chunks are already divided by source.
+      state
+          .setPhase(PreparationPhase.WRITE_ADJACENCY)
+          .clearTaskBounds()
+          .addAllTaskBounds(previous.getTaskBoundsList());
+    }
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
     return new NextStep.RunStage(state);
   }

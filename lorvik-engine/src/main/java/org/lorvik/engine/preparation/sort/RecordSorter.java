@@ -56,15 +56,20 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
   /** Leaves {@code batch} unchanged. */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
+    addRecords(batch, 0, batch.count);
+  }
+
+  /** Adds the records of {@code batch} from {@code firstIndex} up to {@code endIndex}. */
+  public void addRecords(RecordBatch batch, int firstIndex, int endIndex) throws IOException {
     if (!isBufferChosen && !sortsValues && GroupedRecords.isSuitable(batch)) {
       replaceBuffer(new GroupedRecords(batch.isWeighted(), memoryBytes));
     }
     isBufferChosen = true;
-    for (int start = 0; start < batch.count; ) {
+    for (int start = firstIndex; start < endIndex; ) {
       if (records.getCount() == records.getMaxCount()) {
         spillRecords();
       }
-      int end = start + Math.min(batch.count - start, records.getMaxCount() - records.getCount());
+      int end = start + Math.min(endIndex - start, records.getMaxCount() - records.getCount());
       if (records.tryAddRecords(batch, start, end)) {
         sorted = false;
         start = end;

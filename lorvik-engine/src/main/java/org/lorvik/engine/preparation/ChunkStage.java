@@ -1,0 +1,39 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+
+/**
+ * Builds chunks from the edges of consecutive partitions, in partition order. Most targets of such
+ * edges are in the same partitions, so the chunks have few distinct ids.
+ */
+final class ChunkStage implements PreparationStage {
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    PreparationResult.Builder result = PreparationResult.newBuilder();
+    long[] firstIds = task.getFirstVertexIds();
+    try (ShuffleReader edges = task.openRuns(task.getState().getEdgeRunsList(), firstIds);
+        ShuffleReader vertices = task.openRuns(task.getState().getIdRunsList(), firstIds);
+        IdChunkBuilder chunks = new IdChunkBuilder(task, result, _ -> {})) {
+      task.forEachItem(
+          partition -> {
+            edges.readBatches(partition, chunks);
+            vertices.readBatches(partition, chunks::addVertexBatch);
+          });
+      chunks.finishChunk();
+    }
+    return result.build();
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results) {
+    PreparationState.Builder state =
+        planner.createNextState(PreparationPhase.COLLECT_VERTICES, List.of());
+    VertexStage.addIds(state, results);
+    return new NextStep.RunStage(state);
+  }
+}
