@@ -42,8 +42,10 @@ public final class SectionTable {
     return range.streamPartitions().mapToLong(getColumn(kind)::getElementCounts).sum();
   }
 
+  /** Returns the size of a loaded section. */
   public long getSectionBytes(SectionKind kind, int partition) {
-    return getColumn(kind).getLengths(partition);
+    SectionColumn column = getColumn(kind);
+    return isPacked(kind) ? column.getUnpackedLengths(partition) : column.getLengths(partition);
   }
 
   /** Returns the prefix sums of the element counts, with the total as the last entry. */
@@ -103,8 +105,22 @@ public final class SectionTable {
   }
 
   NativeBuffer loadSection(SectionKind kind, int partition) throws IOException {
-    SectionRange range = getRange(kind, partition);
     loadedKinds.add(kind);
+    if (!isPacked(kind)) {
+      return readSection(getRange(kind, partition), kind, partition);
+    }
+    try (NativeBuffer packed =
+        readSection(getRange(kind, partition), SectionKind.PACKED, partition)) {
+      return SectionPacker.unpackSection(packed, getSectionBytes(kind, partition));
+    }
+  }
+
+  private boolean isPacked(SectionKind kind) {
+    return getColumn(kind).getUnpackedLengthsCount() > 0;
+  }
+
+  private NativeBuffer readSection(SectionRange range, SectionKind kind, int partition)
+      throws IOException {
     return Sections.readSection(
         sections,
         range.location(),

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.EdgeDirection;
 
@@ -32,6 +33,13 @@ final class EdgePrefetcher implements AutoCloseable {
     this.withWeights = withWeights;
     prefetchCount = Math.min(MAX_PREFETCH_COUNT, task.getRequestConcurrency() - 1);
     nextPartition = task.getFirstItem();
+  }
+
+  /** Returns the number of edges in all of the task's partitions. */
+  long countEdges() {
+    return IntStream.range(task.getFirstItem(), task.getEndItem())
+        .mapToLong(partition -> PartitionEdges.countEdges(graph, partition, direction))
+        .sum();
   }
 
   /** Returns the next partition's edges, which the caller closes. */

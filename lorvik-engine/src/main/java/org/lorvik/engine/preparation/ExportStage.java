@@ -2,10 +2,8 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.List;
-import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.preparation.sort.RecordSorter;
-import org.lorvik.engine.preparation.sort.RecordSource;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
@@ -43,23 +41,18 @@ final class ExportStage implements PreparationStage {
     HubTargets hubs = key.getCounted() ? new HubTargets(graph, key.getDirection()) : null;
     try (EdgePrefetcher prefetcher =
             new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
-        RecordSorter sortedEdges = new RecordSorter(task, 4);
-        RecordSorter references = RecordSorter.createForShuffle(task, 8);
-        SectionBuilder section = new SectionBuilder();
+        PartitionShuffle references =
+            new PartitionShuffle(
+                task, graph.getFirstVertexIndexes(), key.getWeighted(), prefetcher.countEdges());
+        ExportBuilder builder = new ExportBuilder(key, hubs);
+        SectionPacker section = new SectionPacker();
         SectionWriter writer = new SectionWriter(task, "exports")) {
       task.forEachItem(
           partition -> {
-            try (PartitionEdges edges = prefetcher.takeEdges();
-                ExportBuilder builder = new ExportBuilder(key, hubs, edges.getVertexCount())) {
-              RecordSource remoteEdges = sink -> edges.scanEdges(PartitionEdges.Scope.REMOTE, sink);
-              if (ExportBuilder.hasPartials(key)) {
-                remoteEdges.scanBatches(sortedEdges);
-                remoteEdges = sortedEdges;
-              }
+            try (PartitionEdges edges = prefetcher.takeEdges()) {
               long slotCount =
-                  builder.buildExports(remoteEdges, section, firstSlots[partition], references);
-              sortedEdges.clearRecords();
-              writer.writeSection(section, SectionKind.EXPORTS, partition, slotCount);
+                  builder.buildExports(edges, section, firstSlots[partition], references);
+              writer.writePackedSection(section, SectionKind.EXPORTS, partition, slotCount);
             }
           });
       List<SortedRun> runs = references.finishRuns();

@@ -17,6 +17,7 @@ final class HubTargets {
   private final long[] firstIndexes;
   private final long[] messageCounts;
   private final long maxDirectMessageCount;
+  private final boolean isEmpty;
 
   HubTargets(StoredGraph graph, EdgeDirection direction) {
     EdgeDirection reverse =
@@ -32,13 +33,20 @@ final class HubTargets {
             .toArray();
     maxDirectMessageCount =
         MAX_DIRECT_LOAD_FACTOR * Arrays.stream(messageCounts).sum() / messageCounts.length;
+    isEmpty = Arrays.stream(messageCounts).max().orElseThrow() <= maxDirectMessageCount;
   }
 
-  /** Returns whether {@code sourceCount} of a partition's vertices share one partial. */
-  boolean isCounted(long target, long sourceCount, int vertexCount) {
-    if (sourceCount < Math.clamp(vertexCount / MIN_SOURCE_COUNT, 2, MIN_SOURCE_COUNT)) {
-      return false;
-    }
+  /** Returns how many of a partition's {@code vertexCount} vertices must share a partial. */
+  static int getMinSourceCount(int vertexCount) {
+    return Math.clamp(vertexCount / MIN_SOURCE_COUNT, 2, MIN_SOURCE_COUNT);
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
+  /** Returns whether the partition of {@code target} receives partials. */
+  boolean containsIndex(long target) {
     int position = Arrays.binarySearch(firstIndexes, target);
     int partition = position < 0 ? -position - 2 : position;
     // Empty partitions repeat a bound.

@@ -2,16 +2,14 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.preparation.sort.BatchSink;
-import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.SectionKind;
 
-/** The edges along which one partition's vertices send, as (target index, local source, weight). */
+/** The edges along which one partition's vertices send. */
 final class PartitionEdges implements AutoCloseable {
   /** Selects the edges whose targets are in this partition, in other partitions, or in any. */
   enum Scope {
@@ -21,9 +19,12 @@ final class PartitionEdges implements AutoCloseable {
   }
 
   private final List<Adjacency> adjacencies = new ArrayList<>();
-  private final RecordBatch batch = new RecordBatch();
   private final long firstIndex;
   private final int vertexCount;
+
+  // 1 if the current scope includes local or remote edges, and else 0.
+  private int localStep;
+  private int remoteStep;
 
   PartitionEdges(StoredGraph graph, int partition, EdgeDirection direction, boolean withWeights)
       throws IOException {
@@ -55,26 +56,20 @@ final class PartitionEdges implements AutoCloseable {
     return vertexCount;
   }
 
-  /** Scans the edges in {@code scope}, ordered by source, then target, then weight bits. */
-  void scanEdges(Scope scope, BatchSink sink) throws IOException {
-    BatchSink filter =
-        edges -> {
-          selectEdges(scope == Scope.REMOTE ? 0 : 1, scope == Scope.LOCAL ? 0 : 1);
-          edges.flushRecords(sink);
-        };
-    if (adjacencies.size() > 1) {
-      mergeEdges(adjacencies.getFirst(), adjacencies.getLast(), filter);
-      return;
-    }
-    Adjacency adjacency = adjacencies.getFirst();
-    int edgeCount = adjacency.getFirstEdge(vertexCount);
-    for (int edge = 0, vertex = 0; edge < edgeCount; ) {
-      batch.count = Math.min(RecordBatch.CAPACITY, edgeCount - edge);
-      adjacency.getEdges(edge, batch.count, batch.keys, batch.weights);
-      vertex = setSources(adjacency, edge, vertex);
-      edge += batch.count;
-      batch.flushRecords(filter);
-    }
+  /**
+   * Replaces the contents of {@code edges} by (source, target) for the edges in {@code scope}. They
+   * are ordered by source, and parallel edges by weight bits.
+   */
+  void listEdges(Scope scope, EntryList edges) {
+    edges.setCount(adjacencies.stream().mapToLong(each -> each.getFirstEdge(vertexCount)).sum());
+    localStep = scope == Scope.REMOTE ? 0 : 1;
+    remoteStep = scope == Scope.LOCAL ? 0 : 1;
+    Adjacency first = adjacencies.getFirst();
+    Adjacency second = adjacencies.size() > 1 ? adjacencies.getLast() : null;
+    edges.setCount(
+        second != null && edges.isWeighted()
+            ? mergeEdges(first, second, edges)
+            : copyEdges(first, second, edges));
   }
 
   @Override
@@ -82,47 +77,38 @@ final class PartitionEdges implements AutoCloseable {
     adjacencies.forEach(Adjacency::close);
   }
 
-  /**
-   * Sets the sources of the batch, which are at least {@code firstVertex}, and returns the last.
-   */
-  private int setSources(Adjacency adjacency, int firstEdge, int firstVertex) {
-    // Marking each row's start and then filling the gaps has no branch that depends on a degree.
-    long[] sources = batch.values;
-    Arrays.fill(sources, firstVertex);
-    int vertex = firstVertex;
-    for (int start; (start = adjacency.getFirstEdge(vertex + 1) - firstEdge) < batch.count; ) {
-      sources[start] = ++vertex;
-    }
-    computePrefixMaxima(sources);
-    return vertex;
-  }
-
-  private static void computePrefixMaxima(long[] values) {
-    for (int index = 0, max = 0; index < values.length; index++) {
-      max = Math.max(max, (int) values[index]);
-      values[index] = max;
-    }
-  }
-
-  /** Keeps the batch's local edges if {@code localStep} is 1, and likewise its remote edges. */
-  private void selectEdges(int localStep, int remoteStep) {
-    long[] targets = batch.keys;
-    long[] sources = batch.values;
-    long[] weights = batch.weights;
-    long lastIndex = firstIndex + vertexCount - 1;
+  private int copyEdges(Adjacency first, @Nullable Adjacency second, EntryList edges) {
     int count = 0;
-    for (int index = 0; index < batch.count; index++) {
-      long target = targets[index];
-      targets[count] = target;
-      sources[count] = sources[index];
-      weights[count] = weights[index];
-      int remoteMask = (int) (((target - firstIndex) | (lastIndex - target)) >> 63);
-      count += localStep + (remoteMask & (remoteStep - localStep));
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      count = copyRow(first, vertex, edges, count);
+      if (second != null) {
+        count = copyRow(second, vertex, edges, count);
+      }
     }
-    batch.count = count;
+    return count;
   }
 
-  private void mergeEdges(Adjacency first, Adjacency second, BatchSink sink) throws IOException {
+  private int copyRow(Adjacency adjacency, int vertex, EntryList edges, int oldCount) {
+    int count = oldCount;
+    long end = adjacency.getFirstEdge(vertex + 1);
+    // Most rows are short, and a loop that the compiler cannot count has no set-up cost.
+    for (int edge = adjacency.getFirstEdge(vertex); edge != end; edge++) {
+      count = copyEdge(adjacency, vertex, edge, edges, count);
+    }
+    return count;
+  }
+
+  /** Returns the new number of edges, which is {@code count} if the edge is out of scope. */
+  private int copyEdge(Adjacency adjacency, int vertex, int edge, EntryList edges, int count) {
+    long target = adjacency.getTarget(edge);
+    edges.setEntry(count, vertex, target, getWeightBits(adjacency, edge));
+    long offset = target - firstIndex;
+    int remoteMask = (int) ((offset | (vertexCount - 1 - offset)) >> 63);
+    return count + (localStep + (remoteMask & (remoteStep - localStep)));
+  }
+
+  private int mergeEdges(Adjacency first, Adjacency second, EntryList edges) {
+    int count = 0;
     for (int vertex = 0, firstEdge = 0, secondEdge = 0; vertex < vertexCount; vertex++) {
       int firstEnd = first.getFirstEdge(vertex + 1);
       int secondEnd = second.getFirstEdge(vertex + 1);
@@ -130,12 +116,11 @@ final class PartitionEdges implements AutoCloseable {
         boolean isFirst =
             secondEdge == secondEnd
                 || (firstEdge < firstEnd && precedesEdge(first, firstEdge, second, secondEdge));
-        Adjacency adjacency = isFirst ? first : second;
         int edge = isFirst ? firstEdge++ : secondEdge++;
-        batch.addRecord(adjacency.getTarget(edge), vertex, getWeightBits(adjacency, edge), sink);
+        count = copyEdge(isFirst ? first : second, vertex, edge, edges, count);
       }
     }
-    batch.flushRecords(sink);
+    return count;
   }
 
   private static boolean precedesEdge(

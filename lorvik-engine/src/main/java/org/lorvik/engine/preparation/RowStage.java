@@ -1,8 +1,11 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import org.lorvik.engine.graph.DeltaCoding;
 import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.LayoutKey;
@@ -35,14 +38,10 @@ final class RowStage implements PreparationStage {
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
     private final EdgePrefetcher prefetcher;
-    private final RecordSorter rowsBySlot;
-
-    private final SectionBuilder section;
-    private int exportingPartition;
-    private long entryCount;
-    private long maxEntry;
-    private long previousSlot;
-    private int importEntry;
+    private final EntryList entries;
+    private final RecordSorter sorter;
+    private final SectionBuilder imports = new SectionBuilder();
+    private final SectionPacker rows = new SectionPacker();
 
     RowBuilder(PreparationTask task, StoredGraph graph, SectionWriter writer) {
       this.writer = writer;
@@ -50,106 +49,109 @@ final class RowStage implements PreparationStage {
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
       firstSlots = task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
       prefetcher = new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
+      entries = new EntryList(key.getWeighted());
       // Only weights distinguish the entries of parallel edges, and so need an order.
-      rowsBySlot =
-          key.getWeighted() ? new RecordSorter(task, 10) : RecordSorter.createForShuffle(task, 10);
-
-      section = new SectionBuilder();
+      sorter =
+          key.getWeighted() ? new RecordSorter(task, 6) : RecordSorter.createForShuffle(task, 6);
     }
 
     void writePartition(int partition, ShuffleReader reader) throws IOException {
-      reader.readBatches(
-          partition,
-          batch -> {
-            batch.swapKeysAndValues();
-            rowsBySlot.addBatch(batch);
-          });
-      // Entries ascend in both scans, so one counts each row's entries and the other stores them.
-      try (PartitionEdges edges = prefetcher.takeEdges();
-          IntArray lengths = new IntArray(edges.getVertexCount())) {
-        long importCount = countEntriesAndAppendImports(edges, lengths);
-        writer.writeSection(section, SectionKind.IMPORTS, partition, importCount);
-        appendRows(edges, lengths);
-        rowsBySlot.clearRecords();
-        writer.writeSection(section, SectionKind.ROWS, partition, entryCount);
+      long firstIndex;
+      int vertexCount;
+      try (PartitionEdges edges = prefetcher.takeEdges()) {
+        firstIndex = edges.getFirstIndex();
+        vertexCount = edges.getVertexCount();
+        edges.listEdges(PartitionEdges.Scope.LOCAL, entries);
       }
+      transposeLocalEdges(firstIndex);
+      int localCount = entries.getCount();
+      reader.readBatches(partition, batch -> addBatch(batch.keys, firstIndex, batch.values, batch));
+      // The runs are in slot order, unless a stage has merged them.
+      if (!isAscending(localCount)) {
+        sortReferences(localCount);
+      }
+      int importCount = convertSlotsToEntries(localCount, vertexCount);
+      writer.writeSection(imports, SectionKind.IMPORTS, partition, importCount);
+      RowWriter.appendRows(rows, key, entries, vertexCount);
+      writer.writePackedSection(rows, SectionKind.ROWS, partition, entries.getCount());
     }
 
     @Override
     public void close() {
       prefetcher.close();
-      rowsBySlot.close();
-      section.close();
+      entries.close();
+      sorter.close();
+      imports.close();
+      rows.close();
     }
 
-    /** Adds each row's entry count to {@code lengths}, and returns the import count. */
-    private long countEntriesAndAppendImports(PartitionEdges edges, IntArray lengths)
-        throws IOException {
-      long firstIndex = edges.getFirstIndex();
-      int vertexCount = edges.getVertexCount();
-      exportingPartition = 0;
-      maxEntry = 0;
-      entryCount = rowsBySlot.getRecordCount();
-      SectionWriter.checkElementCount(entryCount + vertexCount);
-      edges.scanEdges(
-          PartitionEdges.Scope.LOCAL,
-          batch -> {
-            lengths.countKeys(batch, firstIndex);
-            maxEntry = batch.values[batch.count - 1] + 1;
-            entryCount += batch.count;
-          });
-      SectionWriter.checkElementCount(entryCount);
-      AscendingListWriter imports = new AscendingListWriter(section);
-      rowsBySlot.scanBatches(
-          batch -> {
-            convertToGlobalSlots(batch.keys, batch.count);
-            imports.addValues(batch.keys, batch.count);
-            batch.swapKeysAndValues();
-            lengths.countKeys(batch, firstIndex);
-            maxEntry = vertexCount + imports.getCount();
-          });
-      return imports.getCount();
-    }
-
-    private void appendRows(PartitionEdges edges, IntArray lengths) throws IOException {
-      long firstIndex = edges.getFirstIndex();
-      try (RowWriter rows = new RowWriter(section, key, lengths, maxEntry)) {
-        edges.scanEdges(
-            PartitionEdges.Scope.LOCAL,
-            batch -> {
-              batch.addToColumn(batch.values, 1);
-              rows.addEntries(batch, firstIndex);
-            });
-        previousSlot = -1;
-        importEntry = edges.getVertexCount();
-        rowsBySlot.scanBatches(
-            batch -> {
-              convertSlotsToEntries(batch.keys, batch.count);
-              batch.swapKeysAndValues();
-              rows.addEntries(batch, firstIndex);
-            });
+    private void transposeLocalEdges(long firstIndex) {
+      for (int index = 0, end = entries.getCount(); index < end; index++) {
+        int source = entries.getRow(index);
+        entries.setRow(index, (int) (entries.getValue(index) - firstIndex));
+        entries.setValue(index, source + 1L);
       }
     }
 
-    /** Converts ascending provisional slots. */
-    private void convertToGlobalSlots(long[] slots, int count) {
-      int partition = exportingPartition;
-      for (int index = 0; index < count; index++) {
-        while (slots[index] >= provisionalFirstSlots[partition + 1]) {
+    private void addBatch(long[] targets, long firstIndex, long[] slots, RecordBatch batch) {
+      int start = entries.getCount();
+      entries.setCount((long) start + batch.count);
+      for (int index = 0; index < batch.count; index++) {
+        entries.setEntry(
+            start + index, (int) (targets[index] - firstIndex), slots[index], batch.weights[index]);
+      }
+    }
+
+    private boolean isAscending(int start) {
+      for (int index = start + 1, end = entries.getCount(); index < end; index++) {
+        long order = entries.getValue(index) - entries.getValue(index - 1);
+        if (entries.isWeighted() && order == 0) {
+          order =
+              2L * (entries.getRow(index) - entries.getRow(index - 1))
+                  + Integer.signum(
+                      Long.compare(entries.getWeight(index), entries.getWeight(index - 1)));
+        }
+        if (order < 0) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private void sortReferences(int start) throws IOException {
+      for (int index = start; index < entries.getCount(); index++) {
+        sorter.addRecord(entries.getValue(index), entries.getRow(index), entries.getWeight(index));
+      }
+      entries.setCount(start);
+      sorter.scanBatches(batch -> addBatch(batch.values, 0, batch.keys, batch));
+      sorter.clearRecords();
+    }
+
+    /** Appends the distinct slots from {@code start} on to the imports, and returns their count. */
+    private int convertSlotsToEntries(int start, int vertexCount) {
+      int end = entries.getCount();
+      SectionWriter.checkElementCount((long) end - start + vertexCount);
+      // A difference of more than one byte passes at least 128 slots.
+      long longCount = Math.min(end - start, firstSlots[firstSlots.length - 1] >>> 7);
+      long address = imports.reserveBytes(end - start + longCount * DeltaCoding.MAX_NUMBER_BYTES);
+      int partition = 0;
+      int importCount = 0;
+      long previousSlot = -1;
+      for (int index = start; index < end; index++) {
+        long provisionalSlot = entries.getValue(index);
+        while (provisionalSlot >= provisionalFirstSlots[partition + 1]) {
           partition++;
         }
-        slots[index] += firstSlots[partition] - provisionalFirstSlots[partition];
+        long slot = provisionalSlot - provisionalFirstSlots[partition] + firstSlots[partition];
+        if (slot != previousSlot) {
+          address = DeltaCoding.writeNumber(address, slot - Math.max(0, previousSlot));
+          previousSlot = slot;
+          importCount++;
+        }
+        entries.setValue(index, (long) vertexCount + importCount);
       }
-      exportingPartition = partition;
-    }
-
-    /** Numbers the distinct slots of an ascending sequence. */
-    private void convertSlotsToEntries(long[] slots, int count) {
-      for (int index = 0; index < count; index++) {
-        importEntry += Long.signum(slots[index] - previousSlot);
-        previousSlot = slots[index];
-        slots[index] = importEntry;
-      }
+      imports.appendReservedBytes(address);
+      return importCount;
     }
   }
 }

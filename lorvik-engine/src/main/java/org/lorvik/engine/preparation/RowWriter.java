@@ -1,13 +1,12 @@
 package org.lorvik.engine.preparation;
 
 import org.lorvik.engine.graph.PlainRows;
-import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.proto.LayoutKey;
 
-/** Appends {@link SlicedRows} or {@link PlainRows} to a section, given the rows' lengths first. */
+/** Appends {@link SlicedRows} or {@link PlainRows} to a section. */
 final class RowWriter implements AutoCloseable {
   private static final int LANE_COUNT = SlicedRows.LANE_COUNT;
   private static final int MAX_SHORT_LENGTH = SlicedRows.MAX_SHORT_ROW_LENGTH;
@@ -16,47 +15,24 @@ final class RowWriter implements AutoCloseable {
   private final int entryBytes;
   // Each row's next entry. The sign bit marks a row that is interleaved with others.
   private final IntArray positions;
+  private int interleavedCount;
   private long entriesAddress;
   private long weightsAddress;
 
-  /** Appends the arrays. Nothing else may be appended until the last {@link #addEntries}. */
-  RowWriter(SectionBuilder section, LayoutKey key, IntArray lengths, long maxEntry) {
+  private RowWriter(IntArray lengths, long maxEntry) {
     this.lengths = lengths;
-    boolean sliced = key.getCombined();
     entryBytes = maxEntry > Character.MAX_VALUE ? Integer.BYTES : Character.BYTES;
     positions = new IntArray(lengths.getLength());
-    try {
-      int entryCount = sliced ? appendSlices(section) : appendOffsets(section);
-      long weightBytes = key.getWeighted() ? (long) entryCount * Double.BYTES : 0;
-      long paddingBytes = 32;
-      long size = ((long) entryCount + (sliced ? 0 : PlainRows.PADDING_ENTRY_COUNT)) * entryBytes;
-      section.reserveBytes(size + weightBytes + paddingBytes);
-      entriesAddress = section.appendArray(size);
-      if (key.getWeighted()) {
-        weightsAddress = section.appendArray(weightBytes);
-        NativeMemory.fillLongs(weightsAddress, entryCount, SlicedRows.NO_WEIGHT_BITS);
-      }
-    } catch (RuntimeException exception) {
-      positions.close();
-      throw exception;
-    }
   }
 
-  /** Adds each record's value as the next entry of the row {@code key - firstKey}. */
-  void addEntries(RecordBatch batch, long firstKey) {
-    for (int index = 0; index < batch.count; index++) {
-      int row = (int) (batch.keys[index] - firstKey);
-      int marked = positions.getValue(row);
-      positions.setValue(row, marked + 1 + (marked >> 31 & (LANE_COUNT - 1)));
-      int position = marked & Integer.MAX_VALUE;
-      if (entryBytes == Integer.BYTES) {
-        NativeMemory.setInt(entriesAddress, position, (int) batch.values[index]);
-      } else {
-        NativeMemory.setUnsignedShort(entriesAddress, position, (int) batch.values[index]);
-      }
-      if (weightsAddress != 0) {
-        NativeMemory.setLong(weightsAddress, position, batch.weights[index]);
-      }
+  /** Appends the rows of {@code entries}, whose values ascend. */
+  static void appendRows(SectionPacker section, LayoutKey key, EntryList entries, int rowCount) {
+    long maxEntry = entries.getCount() == 0 ? 0 : entries.getValue(entries.getCount() - 1);
+    try (IntArray lengths = new IntArray(rowCount);
+        RowWriter writer = new RowWriter(lengths, maxEntry)) {
+      writer.countEntries(entries);
+      writer.appendArrays(section, key);
+      writer.scatterEntries(entries);
     }
   }
 
@@ -65,11 +41,54 @@ final class RowWriter implements AutoCloseable {
     positions.close();
   }
 
+  private void countEntries(EntryList entries) {
+    for (int index = 0, end = entries.getCount(); index < end; index++) {
+      int row = entries.getRow(index);
+      lengths.setValue(row, lengths.getValue(row) + 1);
+    }
+  }
+
+  private void appendArrays(SectionPacker section, LayoutKey key) {
+    boolean sliced = key.getCombined();
+    int entryCount = sliced ? appendSlices(section) : appendOffsets(section);
+    long weightBytes = key.getWeighted() ? (long) entryCount * Double.BYTES : 0;
+    long paddingBytes = 32;
+    int paddedCount =
+        SectionWriter.checkElementCount(
+            (long) entryCount + (sliced ? 0 : PlainRows.PADDING_ENTRY_COUNT));
+    section.reserveBytes((long) paddedCount * entryBytes + weightBytes + paddingBytes);
+    // A slice's size is a multiple of the alignment, so the two arrays are contiguous.
+    entriesAddress = section.appendNumbers(paddedCount - interleavedCount, entryBytes, 1);
+    section.appendNumbers(interleavedCount, entryBytes, LANE_COUNT);
+    if (key.getWeighted()) {
+      weightsAddress = section.appendBytes(weightBytes);
+      NativeMemory.fillLongs(weightsAddress, entryCount, SlicedRows.NO_WEIGHT_BITS);
+    }
+  }
+
+  private void scatterEntries(EntryList entries) {
+    for (int index = 0, end = entries.getCount(); index < end; index++) {
+      int row = entries.getRow(index);
+      int marked = positions.getValue(row);
+      positions.setValue(row, marked + 1 + (marked >> 31 & (LANE_COUNT - 1)));
+      int position = marked & Integer.MAX_VALUE;
+      int entry = (int) entries.getValue(index);
+      if (entryBytes == Integer.BYTES) {
+        NativeMemory.setInt(entriesAddress, position, entry);
+      } else {
+        NativeMemory.setUnsignedShort(entriesAddress, position, entry);
+      }
+      if (weightsAddress != 0) {
+        NativeMemory.setLong(weightsAddress, position, entries.getWeight(index));
+      }
+    }
+  }
+
   /** Appends what precedes the entries of plain rows, and returns the entry count. */
-  private int appendOffsets(SectionBuilder section) {
+  private int appendOffsets(SectionPacker section) {
     int rowCount = lengths.getLength();
     section.appendInts(rowCount, entryBytes);
-    long offsets = section.appendArray((rowCount + 1L) * Integer.BYTES);
+    long offsets = section.appendNumbers(rowCount + 1, Integer.BYTES, 1);
     int entryCount = 0;
     for (int row = 0; row < rowCount; row++) {
       positions.setValue(row, entryCount);
@@ -80,7 +99,7 @@ final class RowWriter implements AutoCloseable {
   }
 
   /** Appends what precedes the entries of sliced rows, and returns the padded entry count. */
-  private int appendSlices(SectionBuilder section) {
+  private int appendSlices(SectionPacker section) {
     int rowCount = lengths.getLength();
     // A counting sort by rank: long rows, short rows by descending length, and then empty rows.
     int[] rankStarts = countRanks();
@@ -129,6 +148,7 @@ final class RowWriter implements AutoCloseable {
         sliceLengths.setValue(slice++, sliceLength);
         sliceStart = entryCount;
         entryCount = SectionWriter.checkElementCount(entryCount + (long) sliceLength * LANE_COUNT);
+        interleavedCount += isLong ? 0 : entryCount - sliceStart;
       }
       positions.setValue(row, (sliceStart + lane) | (isLong ? 0 : Integer.MIN_VALUE));
     }
@@ -141,9 +161,9 @@ final class RowWriter implements AutoCloseable {
 
   /** Appends the first {@code valueCount} values, and -1 up to {@code count}. */
   private static void appendInts(
-      SectionBuilder section, int count, IntArray values, int valueCount) {
+      SectionPacker section, int count, IntArray values, int valueCount) {
     long byteCount = (long) count * Integer.BYTES;
-    long address = section.appendArray(byteCount);
+    long address = section.appendNumbers(count, Integer.BYTES, 1);
     NativeMemory.getSegment(address, byteCount).fill((byte) -1);
     NativeMemory.copyBytes(values.getAddress(), address, (long) valueCount * Integer.BYTES);
   }

@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SectionColumn;
@@ -51,15 +52,14 @@ final class SectionWriter implements AutoCloseable {
   /** Writes and clears {@code section}. Partitions ascend without gaps within each kind. */
   void writeSection(SectionBuilder section, SectionKind kind, int partition, long elementCount)
       throws IOException {
-    long length = section.getSize();
-    columnsByKind
-        .computeIfAbsent(kind, _ -> SectionColumn.newBuilder().setKind(kind).addFileNames(fileName))
-        .addFileIndexes(0)
-        .addOffsets(offset)
-        .addLengths(length)
-        .addElementCounts(checkElementCount(elementCount))
-        .addChecksums(section.writeSection(output, kind, partition));
-    offset += length;
+    appendSection(getColumn(kind), section, kind, partition, elementCount);
+  }
+
+  /** Like {@link #writeSection}. Either all sections of a kind are packed, or none. */
+  void writePackedSection(SectionPacker section, SectionKind kind, int partition, long elementCount)
+      throws IOException {
+    SectionColumn.Builder column = getColumn(kind).addUnpackedLengths(section.getSize());
+    appendSection(column, section.packSection(), SectionKind.PACKED, partition, elementCount);
   }
 
   /** Commits the file and returns a result with its sections. */
@@ -73,5 +73,27 @@ final class SectionWriter implements AutoCloseable {
   @Override
   public void close() throws IOException {
     output.close();
+  }
+
+  private SectionColumn.Builder getColumn(SectionKind kind) {
+    return columnsByKind.computeIfAbsent(
+        kind, _ -> SectionColumn.newBuilder().setKind(kind).addFileNames(fileName));
+  }
+
+  private void appendSection(
+      SectionColumn.Builder column,
+      SectionBuilder section,
+      SectionKind headerKind,
+      int partition,
+      long elementCount)
+      throws IOException {
+    long length = section.getSize();
+    column
+        .addFileIndexes(0)
+        .addOffsets(offset)
+        .addLengths(length)
+        .addElementCounts(checkElementCount(elementCount))
+        .addChecksums(section.writeSection(output, headerKind, partition));
+    offset += length;
   }
 }

@@ -2,7 +2,6 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
@@ -13,19 +12,18 @@ final class TransposeStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     StoredGraph graph = task.openGraph();
     try (EdgePrefetcher prefetcher = new EdgePrefetcher(task, graph, EdgeDirection.OUT, true);
-        RecordSorter sorter = RecordSorter.createForShuffle(task, 12)) {
+        EntryList entries = new EntryList(graph.isWeighted());
+        PartitionShuffle shuffle =
+            new PartitionShuffle(
+                task, graph.getFirstVertexIndexes(), graph.isWeighted(), prefetcher.countEdges())) {
       task.forEachItem(
           _ -> {
             try (PartitionEdges edges = prefetcher.takeEdges()) {
-              edges.scanEdges(
-                  PartitionEdges.Scope.ALL,
-                  batch -> {
-                    batch.addToColumn(batch.values, edges.getFirstIndex());
-                    sorter.addBatch(batch);
-                  });
+              edges.listEdges(PartitionEdges.Scope.ALL, entries);
+              shuffle.addTransposed(entries, edges.getFirstIndex());
             }
           });
-      return PreparationResult.newBuilder().addAllEdgeRuns(sorter.finishRuns()).build();
+      return PreparationResult.newBuilder().addAllEdgeRuns(shuffle.finishRuns()).build();
     }
   }
 

@@ -1,0 +1,75 @@
+package org.lorvik.engine.graph;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.storage.InMemoryStorage;
+
+class SectionPackerTest {
+  @Property(tries = 300, seed = "1")
+  void unpackingRestoresEveryArray(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    InMemoryStorage storage = new InMemoryStorage();
+    try (SectionPacker packer = new SectionPacker()) {
+      for (int section = 0; section < 2; section++) {
+        List<byte[]> arrays = new ArrayList<>();
+        for (int count = random.nextInt(5); count > 0; count--) {
+          arrays.add(appendRandomArray(packer, random));
+        }
+        long size = packer.getSize();
+        packer.packSection().writeFile(storage, "mem:/section", SectionKind.PACKED, 0);
+        try (NativeBuffer packed =
+                Sections.readSectionFile(storage, "mem:/section", SectionKind.PACKED, 0);
+            NativeBuffer unpacked = SectionPacker.unpackSection(packed, size)) {
+          long offset = Sections.HEADER_BYTES;
+          for (byte[] expected : arrays) {
+            assertThat(unpacked.getSegment().asSlice(offset, expected.length).toArray(JAVA_BYTE))
+                .isEqualTo(expected);
+            offset += Sections.alignSize(expected.length);
+          }
+          assertThat(offset).isEqualTo(size);
+        }
+      }
+    }
+  }
+
+  @Test
+  void consecutiveNumbersTakeFewBits() {
+    int count = 10_000;
+    try (SectionPacker packer = new SectionPacker()) {
+      long address = packer.appendNumbers(count, Integer.BYTES, 1);
+      for (int index = 0; index < count; index++) {
+        NativeMemory.setInt(address, index, 1_000_000 + index);
+      }
+      assertThat(packer.packSection().getSize()).isLessThan(count / 4);
+    }
+  }
+
+  private static byte[] appendRandomArray(SectionPacker packer, Random random) {
+    int count = random.nextInt(1 << random.nextInt(13));
+    int elementBytes = 1 << random.nextInt(3);
+    long address =
+        elementBytes == 1
+            ? packer.appendBytes(count)
+            : packer.appendNumbers(count, elementBytes, 1 + random.nextInt(ArrayCodec.MAX_STRIDE));
+    int maxBitCount = random.nextInt(Integer.SIZE + 1);
+    long value = random.nextBoolean() ? 0 : random.nextInt();
+    for (long index = 0; index < count; index++) {
+      value += random.nextLong(1L << random.nextInt(maxBitCount + 1));
+      for (int offset = 0; offset < elementBytes; offset++) {
+        NativeMemory.setByte(address, index * elementBytes + offset, (byte) (value >>> 8 * offset));
+      }
+    }
+    return NativeMemory.getSegment(address, (long) count * elementBytes).toArray(JAVA_BYTE);
+  }
+}
