@@ -5,7 +5,29 @@ import org.lorvik.engine.proto.ShardReport;
 
 /** Describes a shard's outboxes to the coordinator, which chooses their encoding. */
 public final class FrontierReports {
+  // A receiver may hold these messages beside the input of its own unfinished superstep.
+  private static final int MAX_SMALL_MESSAGE_COUNT = 1 << 16;
+
   private FrontierReports() {}
+
+  /**
+   * Returns whether a shard's outboxes need no encoding from the coordinator. A monotone channel
+   * may always push, and a bitmap would save little with fewer messages than vertices.
+   */
+  public static boolean hasSmallOutboxes(Partition[] partitions) {
+    long messageCount = 0;
+    long vertexCount = 0;
+    for (Partition partition : partitions) {
+      vertexCount += partition.getTopology().getVertexCount();
+      for (Outbox outbox : partition.getOutboxes()) {
+        if (outbox.hasExportVector()) {
+          return false;
+        }
+        messageCount += outbox.estimateMessageCount();
+      }
+    }
+    return messageCount <= Math.min(MAX_SMALL_MESSAGE_COUNT, vertexCount);
+  }
 
   /** Adds each channel's frontier to {@code report}. */
   public static void addFrontiers(

@@ -76,6 +76,18 @@ public final class Outbox {
         && !hasRemoteMessages();
   }
 
+  boolean hasExportVector() {
+    return channel.layoutKey() != null;
+  }
+
+  /** Counts the messages. A sender that cannot join a frontier bitmap counts as at most one. */
+  long estimateMessageCount() {
+    return frontierSize
+        + senders.getOtherSenders().getCount()
+        + indexMessages.getCount()
+        + idMessages.getCount();
+  }
+
   public boolean hasRemoteMessages() {
     return indexMessages.getCount() > 0 || idMessages.getCount() > 0;
   }

@@ -43,6 +43,7 @@ final class EpochBarrier {
   // The owners that have synced, but still read an adopted shard.
   private final Set<Long> loadingOwners = new HashSet<>();
   private final OutputManifest.Builder output = OutputManifest.newBuilder();
+  private AttachedBundles bundles = new AttachedBundles();
   private boolean isSynced;
   private boolean isRecovering;
   private boolean isHeld;
@@ -117,6 +118,7 @@ final class EpochBarrier {
         storageErrors.remove(incarnation);
       }
       addProgress(message.getSuperstepDone());
+      bundles.addBundles(message.getSuperstepDone());
       if (isNormalSuperstep(message.getSuperstepDone().getReports(0).getSuperstep())) {
         owners.addMeasurements(worker, message.getSuperstepDone());
       }
@@ -273,13 +275,18 @@ final class EpochBarrier {
         RunSuperstep.newBuilder()
             .setSuperstep(superstep)
             .setTargetShards(progress.selectTargets(superstep))
-            .setCommittedSuperstep(job.replicated.getCommittedSuperstep());
+            .setCommittedSuperstep(job.replicated.getCommittedSuperstep())
+            .setForwardsBundles(superstep == records.getCount());
     if (previous != null) {
-      run.setPrevious(previous);
-      if (previous.getDenseChannels() == 0) {
-        run.setSilentShards(progress.selectSilentShards(superstep - 1));
-      }
+      boolean isSparse = previous.getDenseChannels() == 0;
+      run.setPrevious(previous)
+          .setSilentShards(
+              progress.selectShards(
+                  shard ->
+                      bundles.hasSource(shard.getId())
+                          || (isSparse && progress.hasEmptyOutboxes(shard, superstep - 1))));
     }
-    owners.broadcastMessage(job.createMessage().setRunSuperstep(run));
+    owners.broadcastSuperstep(run, bundles.getEntriesByTarget());
+    bundles = new AttachedBundles();
   }
 }

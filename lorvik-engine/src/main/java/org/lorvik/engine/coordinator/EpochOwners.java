@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.Progress;
+import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -88,6 +90,21 @@ final class EpochOwners {
   void broadcastMessage(CoordinatorMessage.Builder message) {
     CoordinatorMessage built = message.setEpoch(epoch).build();
     connectionIds.values().forEach(id -> job.context.network.sendToWorker(id, built));
+  }
+
+  /** Sends {@code run} to every owner, with its bundle if it has one. */
+  void broadcastSuperstep(RunSuperstep.Builder run, Map<Long, ByteString> bundlesByIncarnation) {
+    CoordinatorMessage.Builder message = job.createMessage().setEpoch(epoch);
+    CoordinatorMessage sharedMessage = message.setRunSuperstep(run).build();
+    connectionIds.forEach(
+        (incarnation, id) -> {
+          ByteString bundle = bundlesByIncarnation.get(incarnation);
+          job.context.network.sendToWorker(
+              id,
+              bundle == null
+                  ? sharedMessage
+                  : message.setRunSuperstep(run.setBundle(bundle)).build());
+        });
   }
 
   void broadcastConfiguration(List<FutureShard> futureShards) {

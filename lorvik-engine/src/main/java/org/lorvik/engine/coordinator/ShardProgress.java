@@ -92,25 +92,23 @@ final class ShardProgress {
                 && suspendedSupersteps.getOrDefault(shard.getId(), -1) < superstep);
   }
 
-  /** Returns the bit set of the shards that are known to have sent nothing in {@code superstep}. */
-  ByteString selectSilentShards(int superstep) {
-    return selectShards(
-        shard -> {
-          ShardReport report = lastReports.get(shard.getId());
-          return report != null && report.getSuperstep() == superstep && !report.getHasOutbox();
-        });
+  /** Returns whether {@code shard} is known to have sent nothing in {@code superstep}. */
+  boolean hasEmptyOutboxes(ShardAssignment shard, int superstep) {
+    ShardReport report = lastReports.get(shard.getId());
+    return report != null && report.getSuperstep() == superstep && !report.getHasOutbox();
   }
 
-  private int getCompletedSuperstep(int shardId) {
-    ShardReport report = lastReports.get(shardId);
-    return report == null ? checkpointSuperstep : report.getSuperstep();
-  }
-
-  private ByteString selectShards(Predicate<ShardAssignment> isSelected) {
+  /** Returns a bit set over the epoch's shards. */
+  ByteString selectShards(Predicate<ShardAssignment> isSelected) {
     BitSet bits = new BitSet();
     for (int index = 0; index < shards.size(); index++) {
       bits.set(index, isSelected.test(shards.get(index)));
     }
     return ByteString.copyFrom(bits.toByteArray());
+  }
+
+  private int getCompletedSuperstep(int shardId) {
+    ShardReport report = lastReports.get(shardId);
+    return report == null ? checkpointSuperstep : report.getSuperstep();
   }
 }

@@ -19,6 +19,7 @@ final class ShardSender implements AutoCloseable {
   private final Partition[] partitions;
   private final LogSink logSink;
   private final MessageLog log;
+  private final boolean hasExportVector;
 
   private int snapshotSuperstep = -1;
   private boolean isLastSegmentWhole;
@@ -32,6 +33,8 @@ final class ShardSender implements AutoCloseable {
     this.exchange = exchange;
     this.partitions = partitions;
     this.logSink = context.logSink;
+    this.hasExportVector =
+        context.channels.stream().anyMatch(channel -> channel.layoutKey() != null);
     this.log = new MessageLog(shardId);
   }
 
@@ -121,7 +124,7 @@ final class ShardSender implements AutoCloseable {
 
   private void finishRequest(ExportRequest request, long sentBytes) {
     networkBytes = sentBytes;
-    isLastSegmentWhole = request.logsWholeValues();
+    isLastSegmentWhole = request.logsWholeValues() || !hasExportVector;
     lastDenseChannels = request.delivery().denseChannels();
     lastTargets = request.delivery().targets();
     LogSegment segment = request.segment();

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.compute.FrontierReports;
 import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.job.Failures;
@@ -89,6 +90,11 @@ public final class ShardSupersteps {
   /** Returns whether a shard's last superstep has made its {@code nextDelivery}. */
   public boolean hasSentEarly(int shardId) {
     return getShard(shardId).hasSentEarly();
+  }
+
+  /** Returns whether a shard can deliver its current outboxes without their superstep's record. */
+  public boolean hasSmallOutboxes(int shardId) {
+    return FrontierReports.hasSmallOutboxes(getShard(shardId).getPartitions());
   }
 
   /** Copies each shard's state. The caller closes the snapshots. */

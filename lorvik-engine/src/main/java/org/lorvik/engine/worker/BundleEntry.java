@@ -58,6 +58,14 @@ record BundleEntry(
     entries.clear();
   }
 
+  static long sumEncodedSizes(List<BundleEntry> entries) {
+    long size = 0;
+    for (BundleEntry entry : entries) {
+      size += entry.getEncodedSize();
+    }
+    return size;
+  }
+
   long getEncodedSize() {
     return HEADER_BYTES + (payload == null ? 0 : payload.getSize());
   }

@@ -36,6 +36,7 @@ final class EpochPeers {
   private final Map<Long, Integer> ownerIndexes = new HashMap<>();
   private final int ownIndex;
   private final boolean allowsEarlyDelivery;
+  private final boolean allowsAttachedBundles;
   private final @Nullable RoutingGrid grid;
   private volatile boolean hasEpochEnded;
 
@@ -57,6 +58,7 @@ final class EpochPeers {
         timing == DeliveryTiming.DELIVERY_EARLY
             || (timing == DeliveryTiming.DELIVERY_AUTO
                 && shards.stream().allMatch(this::isOnSameHost));
+    this.allowsAttachedBundles = timing != DeliveryTiming.DELIVERY_LATE;
     Routing routing = configuration.getRun().getRouting();
     boolean usesGrid =
         routing == Routing.GRID
@@ -87,6 +89,10 @@ final class EpochPeers {
 
   int getOwnerIndex(int shardId) {
     return ownerIndexesById[shardId];
+  }
+
+  long getOwnerIncarnation(int shardId) {
+    return owners.get(getOwnerIndex(shardId)).getIncarnation();
   }
 
   /** Returns the shards whose bit in {@code bitSet} equals {@code value}, in partition order. */
@@ -150,6 +156,10 @@ final class EpochPeers {
 
   boolean allowsEarlyDelivery() {
     return allowsEarlyDelivery;
+  }
+
+  boolean allowsAttachedBundles() {
+    return allowsAttachedBundles;
   }
 
   boolean usesGrid() {

@@ -1,5 +1,6 @@
 package org.lorvik.engine.worker;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.protocol.Frame;
 
 /** The frames that a worker has received in one epoch, and not yet consumed or forwarded. */
@@ -23,8 +25,12 @@ final class EpochReceiver implements AutoCloseable {
       if (takenRounds.get(frame.round() - Frame.SUBSCRIPTION_ROUND)) {
         frame.payload().close();
       } else {
-        byRound.computeIfAbsent(frame.round(), _ -> new RoundInput()).addFrame(frame);
+        getInput(frame.round()).addFrame(frame);
       }
+    }
+
+    RoundInput getInput(int round) {
+      return byRound.computeIfAbsent(round, _ -> new RoundInput());
     }
 
     boolean isComplete(int round, int senderCount) {
@@ -74,6 +80,22 @@ final class EpochReceiver implements AutoCloseable {
     relayInputs.addFrame(frame);
     forwardIfComplete(frame.round());
     return false;
+  }
+
+  /** Adds the bundle of a command. Returns false after it has reported a lack of memory. */
+  boolean tryAddBundle(int round, ByteString entries) {
+    if (entries.isEmpty()) {
+      return true;
+    }
+    try {
+      NativeBuffer bundle = pool.acquireBuffer(entries.size());
+      entries.copyTo(bundle.getSegment().asByteBuffer());
+      ownInputs.getInput(round).addBundle(bundle, /* isRelayed= */ false);
+      return true;
+    } catch (MemoryLimitException exception) {
+      onMemoryLimit.accept(String.valueOf(exception.getMessage()));
+      return false;
+    }
   }
 
   boolean hasWholeInput(Round round) {

@@ -55,12 +55,16 @@ final class RoundInput implements AutoCloseable {
   private void addBundleFrame(Frame frame) {
     coveredShardCount += frame.shardCount();
     missingBundleFrameCount += frame.shardCount() > 0 ? frame.partIndex() : -1;
+    addBundle(frame.payload(), /* isRelayed= */ frame.kind() != Frame.Kind.BUNDLE);
+  }
+
+  /** Takes {@code bundle}. A relay forwards its announcements, and never sees their parts. */
+  void addBundle(NativeBuffer bundle, boolean isRelayed) {
     int start = entries.size();
-    try (NativeBuffer bundle = frame.payload()) {
+    try (bundle) {
       BundleEntry.readEntries(bundle, entries);
     }
-    // A relay forwards the announcements, and never sees their parts.
-    if (frame.kind() == Frame.Kind.BUNDLE) {
+    if (!isRelayed) {
       for (int index = start; index < entries.size(); index++) {
         missingPartCount += entries.get(index).payload() == null ? 1 : 0;
       }

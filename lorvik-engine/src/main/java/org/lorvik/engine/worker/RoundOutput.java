@@ -1,13 +1,17 @@
 package org.lorvik.engine.worker;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.AttachedBundle;
+import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.protocol.Frame;
 
@@ -15,6 +19,8 @@ import org.lorvik.engine.protocol.Frame;
 final class RoundOutput implements PayloadSink, AutoCloseable {
   // The size of a large part's buffer, so that both reuse the same ones.
   private static final int MAX_FRAME_BYTES = 256 << 10;
+  // The leader forwards the bytes of all workers, so beyond this size frames cost less.
+  private static final int MAX_ATTACHED_BYTES = 8 << 10;
 
   private final EpochPeers peers;
   private final BufferPool pool;
@@ -63,6 +69,34 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
           sourceShards.getFirst().getId(),
           sourceShards.size());
     }
+  }
+
+  /** Adds the bundles to {@code report} instead of sending them, unless they are too large. */
+  boolean tryAttachBundles(Progress.Builder report) {
+    Map<Long, List<BundleEntry>> entriesByTarget = new LinkedHashMap<>();
+    long totalSize = 0;
+    for (List<BundleEntry> entries : entriesByHop.values()) {
+      totalSize += BundleEntry.sumEncodedSizes(entries);
+      if (totalSize > MAX_ATTACHED_BYTES) {
+        return false;
+      }
+      for (BundleEntry entry : entries) {
+        entriesByTarget
+            .computeIfAbsent(peers.getOwnerIncarnation(entry.targetShard()), _ -> new ArrayList<>())
+            .add(entry);
+      }
+    }
+    entriesByTarget.forEach(
+        (incarnation, entries) -> {
+          try (NativeBuffer bundle = pool.acquireBuffer(BundleEntry.sumEncodedSizes(entries))) {
+            BundleEntry.writeEntries(entries, bundle);
+            report.addAttachedBundles(
+                AttachedBundle.newBuilder()
+                    .setTargetIncarnation(incarnation)
+                    .setEntries(ByteString.copyFrom(bundle.getSegment().asByteBuffer())));
+          }
+        });
+    return true;
   }
 
   /** Takes the entries of this worker's whole row, and sends each to its target's owner. */

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
-import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.WorkerMessage;
 
 /** One epoch's unfinished supersteps in order. There are several only in a redo. */
@@ -40,6 +40,9 @@ final class SuperstepQueue {
   }
 
   void addSuperstep(RunSuperstep command) {
+    if (!receiver.tryAddBundle(command.getSuperstep(), command.getBundle())) {
+      return;
+    }
     SuperstepRun run = new SuperstepRun(job, peers, command, lastRun);
     lastRun = run;
     runs.add(run);
@@ -68,7 +71,7 @@ final class SuperstepQueue {
       long endMillis = runStartMillis + minSuperstepMillis;
       steps.runStep(
           first.prepareCompute(receiver),
-          reports -> steps.delayAction(endMillis, () -> reportSuperstep(reports)));
+          report -> steps.delayAction(endMillis, () -> reportSuperstep(report)));
     } else {
       startNextDelivery();
     }
@@ -96,10 +99,9 @@ final class SuperstepQueue {
     }
   }
 
-  private void reportSuperstep(List<ShardReport> reports) {
+  private void reportSuperstep(Progress.Builder report) {
     job.lastBusyMillis = (steps.getBusyNanos() - startBusyNanos) / 1e6;
-    steps.sendMessage(
-        WorkerMessage.newBuilder()
-            .setSuperstepDone(steps.createProgress(reports).setBusyMs(job.lastBusyMillis)));
+    report.setBusyMs(job.lastBusyMillis).setLogPressure(job.logWriter.getPressure());
+    steps.sendMessage(WorkerMessage.newBuilder().setSuperstepDone(report));
   }
 }

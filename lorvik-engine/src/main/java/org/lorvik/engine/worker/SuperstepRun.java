@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
@@ -23,7 +24,7 @@ import org.lorvik.engine.shard.ShardSupersteps;
  * One worker's part of one superstep, the same in normal execution and in redo: every shard
  * delivers its previous outboxes to the targets, and each own target computes on its whole input.
  * If every shard is a target, the same holds for the next superstep, so a shard may deliver while
- * it computes.
+ * it computes, or directly afterwards.
  */
 final class SuperstepRun {
 
@@ -43,6 +44,7 @@ final class SuperstepRun {
   private final @Nullable SuperstepRecord previous;
   private final Participants participants;
   private final Round round;
+  private final boolean canAttachBundles;
   private final List<ShardAssignment> undeliveredShards;
 
   // The shards that delivered while they computed the previous superstep, and this one.
@@ -66,6 +68,7 @@ final class SuperstepRun {
             ? lastRun.participants
             : selectParticipants(peers, command);
     this.round = participants.round().withNumber(superstep);
+    this.canAttachBundles = command.getForwardsBundles() && peers.allowsAttachedBundles();
     this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
     this.previousEarlySenders = lastRun == null ? List.of() : lastRun.earlySenders;
   }
@@ -137,7 +140,7 @@ final class SuperstepRun {
   }
 
   /** Takes the input, and returns the work that computes each own target. */
-  Callable<List<ShardReport>> prepareCompute(EpochReceiver receiver) {
+  Callable<Progress.Builder> prepareCompute(EpochReceiver receiver) {
     Map<Integer, List<NativeBuffer>> inputs = new LinkedHashMap<>();
     for (ShardAssignment target : getOwnTargets()) {
       inputs.put(target.getId(), new ArrayList<>());
@@ -151,9 +154,9 @@ final class SuperstepRun {
     RoundOutput nextOutput =
         new RoundOutput(peers, job.resources.pool(), round.withNumber(superstep + 1));
     Map<Integer, Delivery> nextDeliveries = new HashMap<>();
-    if (peers.allowsEarlyDelivery()
-        && participants.targets().size() == peers.getShards().size()
-        && !job.logWriter.isBacklogged()) {
+    boolean canDeliverEarly =
+        participants.targets().size() == peers.getShards().size() && !job.logWriter.isBacklogged();
+    if (canDeliverEarly && peers.allowsEarlyDelivery()) {
       for (ShardAssignment shard : getOwnTargets()) {
         nextDeliveries.put(
             shard.getId(),
@@ -173,11 +176,42 @@ final class SuperstepRun {
             .filter(shard -> supersteps.hasSentEarly(shard.getId()))
             .forEach(earlySenders::add);
         nextOutput.sendBundles(earlySenders);
-        return reports;
+        Progress.Builder progress = Progress.newBuilder().addAllReports(reports);
+        if (canDeliverEarly && canAttachBundles && !nextOutput.isAbandoned()) {
+          deliverSmallOutboxes(nextOutput, progress);
+        }
+        return progress;
       } finally {
         inputs.values().forEach(input -> input.forEach(NativeBuffer::close));
       }
     };
+  }
+
+  /** Delivers the outboxes that need no record, and attaches their bundles if those are small. */
+  private void deliverSmallOutboxes(RoundOutput output, Progress.Builder progress) {
+    List<Integer> deliveredIds = new ArrayList<>();
+    List<ShardAssignment> senders = new ArrayList<>();
+    for (int index = 0; index < progress.getReportsCount(); index++) {
+      ShardAssignment shard = getOwnTargets().get(index);
+      if (supersteps.hasSmallOutboxes(shard.getId())) {
+        boolean isSender = progress.getReports(index).getHasOutbox();
+        List<ShardAssignment> targets = isSender ? participants.targets() : List.of();
+        supersteps.deliverOutboxes(
+            shard.getId(),
+            superstep,
+            new Delivery(/* denseChannels= */ 0, targets, Map.of(), peers::isOnSameHost, output));
+        earlySenders.add(shard);
+        deliveredIds.add(shard.getId());
+        if (isSender) {
+          senders.add(shard);
+        }
+      }
+    }
+    if (!senders.isEmpty() && !output.tryAttachBundles(progress)) {
+      output.sendBundles(senders);
+      deliveredIds.removeAll(senders.stream().map(ShardAssignment::getId).toList());
+    }
+    progress.addAllAttachedShards(deliveredIds);
   }
 
   private Delivery createDelivery(
