@@ -17,9 +17,11 @@ final class FencingTest extends FaultTestBase {
   @Override
   JobRequest createRequest(String algorithm) {
     JobRequest request = super.createRequest(algorithm);
-    return algorithm.equals("pagerank")
-        ? request.setField("run.program.parameters.sends_after_barrier", "1")
-        : request;
+    return switch (algorithm) {
+      case "pagerank" -> request.setField("run.program.parameters.sends_after_barrier", "1");
+      case "sssp" -> request.setField("run.delivery", "DELIVERY_LATE");
+      default -> request;
+    };
   }
 
   @ParameterizedTest
