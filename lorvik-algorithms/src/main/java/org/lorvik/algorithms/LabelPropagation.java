@@ -51,6 +51,7 @@ public final class LabelPropagation implements VertexProgram {
 
   @Override
   public void computeMaster(Master master) {
+    master.setRemainingSuperstepCount(iterationCount - master.getSuperstep());
     if (master.getSuperstep() == iterationCount) {
       long changedCount = master.getAggregate(changedVertexCount);
       master.setSummary("converged", Boolean.toString(iterationCount > 0 && changedCount == 0));

@@ -149,6 +149,11 @@ public final class PageRank implements VertexProgram {
     } else {
       double spreadRank = 1 - damping + damping * master.getAggregate(danglingRank);
       master.setGlobal(teleportRank, spreadRank * getTeleportShare(master));
+      // Each iteration multiplies the change by at most damping.
+      double convergenceCount =
+          stopsAtTolerance ? Math.log(tolerance / change) / Math.log(damping) : iterationCount;
+      master.setRemainingSuperstepCount(
+          Math.min(iterationCount - superstep, (int) convergenceCount));
     }
   }
 }

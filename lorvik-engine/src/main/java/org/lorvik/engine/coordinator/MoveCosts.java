@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator;
 
 import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.SuperstepRecord;
 
 /** How long a move stalls one job, from its checkpoints and earlier moves. */
 final class MoveCosts {
@@ -14,13 +15,17 @@ final class MoveCosts {
   private int optionalMoveCount;
 
   /**
-   * Estimates the supersteps after {@code superstep} from the parameter {@code iterations}. A job
-   * without it is expected to run as long again as it has run.
+   * Returns the program's estimate of the supersteps after {@code record}, within the job's limit.
+   * Without one, the job is expected to run as long again as it has run.
    */
-  static int estimateRemainingSupersteps(RunSpec run, int superstep) {
-    String iterations = run.getProgram().getParametersOrDefault("iterations", "");
-    return Math.max(
-        0, iterations.matches("\\d{1,9}") ? Integer.parseInt(iterations) - superstep : superstep);
+  static int estimateRemainingSupersteps(RunSpec run, SuperstepRecord record) {
+    int count =
+        record.hasRemainingSuperstepCount()
+            ? record.getRemainingSuperstepCount()
+            : record.getSuperstep();
+    return run.getSuperstepLimit() == 0
+        ? count
+        : Math.min(count, run.getSuperstepLimit() - record.getSuperstep());
   }
 
   /** Records how long the last checkpoint took to commit. */

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /**
@@ -134,7 +135,12 @@ final class MoveScheduler {
     plannedMillis = job.context.getNowMillis();
     retainValidReservations();
     int superstep = job.replicated.getCommittedSuperstep();
-    int remainingCount = MoveCosts.estimateRemainingSupersteps(job.getRun(), superstep);
+    int remainingCount =
+        MoveCosts.estimateRemainingSupersteps(
+            job.getRun(),
+            superstep < 0
+                ? SuperstepRecord.getDefaultInstance()
+                : job.replicated.getHistory().getRecord(superstep));
     // A placement is expected to last as long as the job has run since its last crash.
     int paybackSuperstepCount =
         Math.min(

@@ -94,6 +94,11 @@ public final class RecordBuilder extends SuperstepValues implements Master {
   }
 
   @Override
+  public void setRemainingSuperstepCount(int count) {
+    record.setRemainingSuperstepCount(Math.max(0, count));
+  }
+
+  @Override
   public void haltJob() {
     record.setHalted(true);
   }

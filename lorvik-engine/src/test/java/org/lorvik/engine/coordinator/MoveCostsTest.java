@@ -3,8 +3,23 @@ package org.lorvik.engine.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.SuperstepRecord;
 
 class MoveCostsTest {
+  @Test
+  void takesRemainingSuperstepsFromProgramAndLimit() {
+    RunSpec.Builder run = RunSpec.newBuilder();
+    run.getProgramBuilder().putParameters("iterations", "1000");
+    SuperstepRecord.Builder record = SuperstepRecord.newBuilder().setSuperstep(30);
+
+    assertThat(MoveCosts.estimateRemainingSupersteps(run.build(), record.build())).isEqualTo(30);
+    record.setRemainingSuperstepCount(200);
+    assertThat(MoveCosts.estimateRemainingSupersteps(run.build(), record.build())).isEqualTo(200);
+    run.setSuperstepLimit(40);
+    assertThat(MoveCosts.estimateRemainingSupersteps(run.build(), record.build())).isEqualTo(10);
+  }
+
   @Test
   void chargesTwiceTheMeasuredStallOfOptionalMove() {
     MoveCosts costs = new MoveCosts();

@@ -1,0 +1,113 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.FaultScripts.killWorkers;
+import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.lorvik.engine.job.CheckpointIntervals;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.Routing;
+
+/** Scripts joins and drains, and the losses that their moves must survive. */
+class MoveTest {
+  private static final int WORKER_COUNT = 7;
+  private static final String MOVE = "move";
+  private static final String MOVE_FROM_PEERS = "move from peers";
+  private static final String FALLBACK = "discarded peer checkpoint";
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 8);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void storageCheckpointFollowsMoveFromPeers(long seed) {
+    assertThat(runJob(seed, WORKER_COUNT, MoveTest::addWorkers))
+        .containsKeys(MOVE_FROM_PEERS, "full checkpoint");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void twoLossesDuringJoinRollNothingBack(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          addWorkers(cluster);
+          runAfterEvent(cluster, MOVE, () -> killWorkers(cluster, 2));
+        };
+
+    assertThat(runJob(seed, WORKER_COUNT, faults))
+        .containsKeys(MOVE_FROM_PEERS, "recovery")
+        .doesNotContainKey(FALLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void lossDuringDrainRollsNothingBack(long seed) {
+    assertThat(runJob(seed, WORKER_COUNT, cluster -> interruptDrain(cluster, 1)))
+        .containsKey(MOVE_FROM_PEERS)
+        .doesNotContainKey(FALLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void moveWithoutSpareParityUsesStorage(long seed) {
+    assertThat(runJob(seed, 3, cluster -> interruptDrain(cluster, 1)))
+        .containsKey(MOVE)
+        .doesNotContainKeys(MOVE_FROM_PEERS, FALLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void lossDuringDrainOfThreeWorkersRollsNothingBack(long seed) {
+    assertThat(runJob(seed, WORKER_COUNT, cluster -> interruptDrain(cluster, 3)))
+        .containsKey(MOVE)
+        .doesNotContainKey("rollback of a partial log");
+  }
+
+  /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
+  private static Map<String, Integer> runJob(long seed, int workerCount, Consumer<Cluster> faults) {
+    Scenario.JobPlan job =
+        new Scenario.JobPlan(
+            new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH),
+            Scenario.Defect.NONE,
+            CheckpointIntervals.AUTOMATIC,
+            /* minWorkers= */ 1,
+            /* minSuperstepMillis= */ 300,
+            RecoveryStrategy.PLANNED,
+            seed % 2 == 0 ? Routing.DIRECT : Routing.GRID);
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(seed, false),
+            Scenario.createWithoutFaults(
+                workerCount, 20 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
+            cluster -> {
+              cluster.peerCheckpointInterval = 2;
+              cluster.submitsInOrder = true;
+              runAfterEvent(cluster, "peer checkpoint", () -> faults.accept(cluster));
+            });
+    assertThat(result.eventCounts).containsKey("COMPLETED");
+    return result.eventCounts;
+  }
+
+  /** One more worker may not shorten a superstep of 16 partitions. */
+  private static void addWorkers(Cluster cluster) {
+    for (int count = 0; count < 4; count++) {
+      cluster.addWorker();
+    }
+  }
+
+  private static void interruptDrain(Cluster cluster, int drainCount) {
+    for (WorkerNode worker : cluster.workers.subList(0, drainCount)) {
+      var _ =
+          Objects.requireNonNull(cluster.log.findLeader()).coordinator.drainWorker(worker.getId());
+    }
+    runAfterEvent(cluster, MOVE, () -> cluster.workers.getLast().killProcess());
+  }
+}
