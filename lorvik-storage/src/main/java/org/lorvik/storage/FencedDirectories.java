@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
  * Directories named {@code _staging-*.claim}, which only the write of their marker file creates.
  * Once one is deleted, every write into it and every move out of it fails, however late it runs.
  *
- * <p>S3 cannot make a write depend on another key. There a writer checks the marker after its
- * write, and deletes its own file if the marker is missing.
+ * <p>S3 cannot make a write depend on another key. There a write is a multipart upload, which
+ * completes only if the marker exists after its start, and which the deletion aborts.
  */
 public final class FencedDirectories {
   public static final String NAME_PREFIX = "_staging-";
@@ -38,7 +38,7 @@ public final class FencedDirectories {
     storage.writeFile(getMarkerLocation(directory), new byte[0]);
   }
 
-  /** Deletes the marker first, so that a writer whose file the deletion misses deletes it. */
+  /** Deletes the marker first, so that no write that the deletion misses can complete. */
   public static void deleteDirectory(Storage storage, String directory) throws IOException {
     storage.deleteRecursively(getMarkerLocation(directory));
     storage.deleteRecursively(directory);

@@ -98,18 +98,28 @@ final class MultipartUpload {
     addPart(client.uploadPart(request.build(), body).eTag());
   }
 
+  /** Adds all bytes of {@code source}. */
+  void copyPart(ObjectName source) {
+    copyPart(source, UploadPartCopyRequest.builder());
+  }
+
   /** Adds the bytes of {@code source} from {@code offset} to {@code endOffset}, exclusive. */
   void copyPart(ObjectName source, String sourceEtag, long offset, long endOffset) {
-    var request =
+    copyPart(
+        source,
         UploadPartCopyRequest.builder()
-            .sourceBucket(source.bucket())
-            .sourceKey(source.key())
             .copySourceIfMatch(sourceEtag)
-            .copySourceRange("bytes=" + offset + "-" + (endOffset - 1))
-            .destinationBucket(name.bucket())
-            .destinationKey(name.key())
-            .uploadId(uploadId)
-            .partNumber(parts.size() + 1);
+            .copySourceRange("bytes=" + offset + "-" + (endOffset - 1)));
+  }
+
+  private void copyPart(ObjectName source, UploadPartCopyRequest.Builder request) {
+    request
+        .sourceBucket(source.bucket())
+        .sourceKey(source.key())
+        .destinationBucket(name.bucket())
+        .destinationKey(name.key())
+        .uploadId(uploadId)
+        .partNumber(parts.size() + 1);
     addPart(client.uploadPartCopy(request.build()).copyPartResult().eTag());
   }
 

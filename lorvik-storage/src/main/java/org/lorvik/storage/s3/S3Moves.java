@@ -110,9 +110,14 @@ record S3Moves(S3Client client, long copyPartSize) {
           // An upload needs a part, and a copied range cannot be empty.
           if (size == 0) {
             upload.uploadPart(RequestBody.empty());
-          }
-          for (long offset = 0; offset < size; offset += copyPartSize) {
-            upload.copyPart(source, metadata.eTag(), offset, Math.min(size, offset + copyPartSize));
+          } else if (size <= copyPartSize) {
+            // One request needs no condition, which SeaweedFS refuses for a source of one part.
+            upload.copyPart(source);
+          } else {
+            for (long offset = 0; offset < size; offset += copyPartSize) {
+              upload.copyPart(
+                  source, metadata.eTag(), offset, Math.min(size, offset + copyPartSize));
+            }
           }
         });
     return upload;

@@ -11,7 +11,10 @@ import org.lorvik.storage.FencedDirectories;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** Writes an object with one request, or with a multipart upload once it exceeds one part. */
+/**
+ * Writes an object with one request, or with a multipart upload once it exceeds one part or if it
+ * is in one of the {@link FencedDirectories}.
+ */
 final class S3Output extends AtomicOutput {
   private static final int INITIAL_PART_SIZE = 8 << 20;
 
@@ -40,12 +43,7 @@ final class S3Output extends AtomicOutput {
     long position = 0;
     while (position < source.byteSize()) {
       if (bufferedSize == partSize) {
-        if (upload == null) {
-          upload = MultipartUpload.startUpload(client, name);
-        }
-        upload.uploadPart(createBody());
-        bufferedSize = 0;
-        int doublingCount = upload.getPartCount() / PARTS_PER_DOUBLING;
+        int doublingCount = uploadPart().getPartCount() / PARTS_PER_DOUBLING;
         partSize = INITIAL_PART_SIZE << Math.min(doublingCount, MAX_DOUBLING_COUNT);
       }
       int size = (int) Math.min(partSize - bufferedSize, source.byteSize() - position);
@@ -61,20 +59,30 @@ final class S3Output extends AtomicOutput {
 
   @Override
   protected void publishContent() throws IOException {
+    if (upload == null && fence == null) {
+      client.putObject(b -> b.bucket(name.bucket()).key(name.key()), createBody());
+      return;
+    }
+    MultipartUpload current = uploadPart();
+    // If the marker exists now, the directory's deletion will find this upload or its object.
     if (isFenced()) {
       throw new IOException("the directory " + fence + " was deleted");
     }
-    if (upload == null) {
-      client.putObject(b -> b.bucket(name.bucket()).key(name.key()), createBody());
-    } else {
-      upload.uploadPart(createBody());
-      upload.completeUpload();
-    }
-    // The check before the write is no fence: the directory's deletion may have missed this object.
+    current.completeUpload();
+    // A deletion without the permission to list uploads has not aborted this one.
     if (isFenced()) {
       client.deleteObject(b -> b.bucket(name.bucket()).key(name.key()));
       throw new IOException("the directory " + fence + " was deleted during the write");
     }
+  }
+
+  private MultipartUpload uploadPart() {
+    if (upload == null) {
+      upload = MultipartUpload.startUpload(client, name);
+    }
+    upload.uploadPart(createBody());
+    bufferedSize = 0;
+    return upload;
   }
 
   private boolean isFenced() {

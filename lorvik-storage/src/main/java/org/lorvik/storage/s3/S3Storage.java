@@ -226,6 +226,8 @@ public final class S3Storage extends RemoteStorage {
   @Override
   protected void deleteTree(String location) throws IOException {
     ObjectName name = ObjectName.parseLocation(location);
+    // An upload that completes before its abort is then in the listing.
+    MultipartUpload.abortUploads(client, name, _ -> true);
     for (var page : client.listObjectsV2Paginator(createListing(name).build())) {
       List<ObjectIdentifier> objects =
           page.contents().stream()
@@ -247,7 +249,6 @@ public final class S3Storage extends RemoteStorage {
     if (!name.key().isEmpty()) {
       deleteObject(name);
     }
-    MultipartUpload.abortUploads(client, name, _ -> true);
   }
 
   @Override

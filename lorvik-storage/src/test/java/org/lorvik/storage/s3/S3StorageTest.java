@@ -132,6 +132,26 @@ class S3StorageTest extends StorageContract {
   }
 
   @Test
+  void delayedRequestCreatesNoObjectInDeletedClaim() throws IOException {
+    String fence = directory + "/_staging-a.claim";
+    FencedDirectories.createDirectory(storage, fence);
+    proxy.recordedRequests.reset();
+    proxy.isRecording = true;
+    storage.writeFile(fence + "/file", createContent(10));
+    proxy.isRecording = false;
+    FencedDirectories.deleteDirectory(storage, fence);
+
+    String[] requests =
+        proxy.recordedRequests.toString(ISO_8859_1).split("(?=(PUT|POST|HEAD) /)", -1);
+    assertThat(requests).anyMatch(request -> request.startsWith("PUT "));
+    for (String request : requests) {
+      sendRequest(request);
+    }
+    assertThat(storage.listDirectory(directory)).isEmpty();
+    storage.deleteRecursively(directory);
+  }
+
+  @Test
   void replacementSucceedsAfterFailedCondition() throws IOException {
     storage.replaceFile(file, createContent(1));
     storage.writeFile(file, createContent(2));
