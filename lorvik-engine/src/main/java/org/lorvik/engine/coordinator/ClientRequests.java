@@ -12,6 +12,9 @@ import org.lorvik.engine.proto.WorkerStatus;
  * NotLeaderException} if the leadership ends first, and the client then retries.
  */
 public interface ClientRequests {
+  /** Returns the term of this leadership. */
+  long getTerm();
+
   /** Returns the job id once the job is replicated. */
   CompletableFuture<String> submitJob(JobSpec spec);
 

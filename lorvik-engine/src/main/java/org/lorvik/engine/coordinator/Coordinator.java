@@ -194,6 +194,11 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   }
 
   @Override
+  public long getTerm() {
+    return getLeader().context.term;
+  }
+
+  @Override
   public List<WorkerStatus> listWorkers() {
     return StatusReports.describeWorkers(getLeader());
   }

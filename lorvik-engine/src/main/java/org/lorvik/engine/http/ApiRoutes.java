@@ -23,7 +23,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.EventPage;
@@ -99,8 +98,8 @@ final class ApiRoutes {
       case "POST jobs/{id}/cancel" -> cancelJob(id);
       case "PUT jars/{id}" -> {
         byte[] content = readBody(exchange, (int) LorvikClient.MAX_JAR_BYTES);
-        confirmLeader();
-        yield Map.of("location", jarStore.storeJar(id, content));
+        long term = readLeader(ClientRequests::getTerm);
+        yield Map.of("location", jarStore.storeJar(id, content, term, listUsedJars()));
       }
       default ->
           throw new HttpStatusException(
@@ -119,13 +118,16 @@ final class ApiRoutes {
 
   void sweepJars() throws IOException, InterruptedException {
     try {
-      jarStore.deleteUnusedJars(
-          readLeader(ClientRequests::listJobs).stream()
-              .map(job -> job.getSpec().getRun().getProgram().getJarLocation())
-              .collect(Collectors.toSet()));
+      jarStore.deleteUnusedJars(listUsedJars());
     } catch (NotLeaderException exception) {
       jarStore.restartGracePeriods();
     }
+  }
+
+  private List<String> listUsedJars() throws InterruptedException {
+    return readLeader(ClientRequests::listJobs).stream()
+        .map(job -> job.getSpec().getRun().getProgram().getJarLocation())
+        .toList();
   }
 
   private Object confirmLeader() throws InterruptedException {

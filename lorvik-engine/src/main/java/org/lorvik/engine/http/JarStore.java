@@ -4,17 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.Sha256;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
 
-/** Stores uploaded jars by content hash, and deletes those that no retained job names. */
+/**
+ * Stores uploaded jars, and deletes those that no retained job names. A deposed leader's deletion
+ * may arrive at any time, so a later term never reuses the name of an unused jar.
+ */
 final class JarStore {
   static final Duration SWEEP_INTERVAL = Duration.ofMinutes(10);
 
@@ -34,20 +38,27 @@ final class JarStore {
   }
 
   /** Returns the jar's location. {@code expectedHash} is its SHA-256 in hexadecimal. */
-  synchronized String storeJar(String expectedHash, byte[] content) throws IOException {
+  synchronized String storeJar(
+      String expectedHash, byte[] content, long term, List<String> usedLocations)
+      throws IOException {
     String hash = Sha256.computeHex(content);
     if (!hash.equals(expectedHash)) {
       throw new IllegalArgumentException(
           "the body's SHA-256 is " + hash + ", but the path names " + expectedHash);
     }
-    String location = directory + "/" + hash + ".jar";
+    // A repeated submission must name the same location as its job.
+    String location =
+        usedLocations.stream()
+            .filter(used -> used.matches(Pattern.quote(directory) + "/(\\d+-)?" + hash + "\\.jar"))
+            .findFirst()
+            .orElse(directory + "/" + term + "-" + hash + ".jar");
     unusedSweepCounts.remove(location);
     storage.writeFile(location, content);
     return location;
   }
 
   /** Deletes the jars that were absent from {@code usedLocations} throughout the grace period. */
-  synchronized void deleteUnusedJars(Set<String> usedLocations) throws IOException {
+  synchronized void deleteUnusedJars(Collection<String> usedLocations) throws IOException {
     storage.deleteUncommittedFiles(directory);
     List<String> unusedLocations =
         storage.listDirectory(directory).stream()

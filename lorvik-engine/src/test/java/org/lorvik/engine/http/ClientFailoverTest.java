@@ -97,7 +97,7 @@ final class ClientFailoverTest {
     String location = client.uploadJar(Files.writeString(directory.resolve("a.jar"), "abc"));
     assertThat(location)
         .startsWith("file:/storage/jars/")
-        .endsWith("/ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad.jar");
+        .endsWith("/1-ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad.jar");
     assertThat(coordinators.storage.readFile(location)).asString(UTF_8).isEqualTo("abc");
   }
 

@@ -151,6 +151,11 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   @Override
+  public long getTerm() {
+    return 1;
+  }
+
+  @Override
   public synchronized List<JobStatus> listJobs() {
     return jobs.values().stream().map(job -> job.toBuilder().clearPartitions().build()).toList();
   }

@@ -46,6 +46,24 @@ final class JarStoreTest {
   }
 
   @Test
+  void deposedLeaderDeletesNoJarOfLaterTerm() throws IOException {
+    String oldJar = uploadJar(store, 1);
+    for (int sweep = 0; sweep < JarStore.GRACE_SWEEP_COUNT; sweep++) {
+      store.deleteUnusedJars(Set.of());
+    }
+    String newJar = uploadJar(createStore("secret"), 1, /* term= */ 2, List.of());
+    store.deleteUnusedJars(Set.of());
+    assertThat(storage.getStatus(newJar)).isPresent();
+    assertThat(storage.getStatus(oldJar)).isEmpty();
+  }
+
+  @Test
+  void jarOfRetainedJobKeepsItsLocationInLaterTerm() throws IOException {
+    List<String> used = List.of("", uploadJar(store, 2), uploadJar(store, 1));
+    assertThat(uploadJar(createStore("secret"), 1, /* term= */ 2, used)).isEqualTo(used.getLast());
+  }
+
+  @Test
   void deletesInterruptedUpload() throws IOException {
     String jar = uploadJar(store, 1);
     Path uncommittedFile =
@@ -61,6 +79,11 @@ final class JarStoreTest {
   }
 
   private static String uploadJar(JarStore store, int size) throws IOException {
-    return store.storeJar(Sha256.computeHex(new byte[size]), new byte[size]);
+    return uploadJar(store, size, /* term= */ 1, List.of());
+  }
+
+  private static String uploadJar(JarStore store, int size, long term, List<String> usedLocations)
+      throws IOException {
+    return store.storeJar(Sha256.computeHex(new byte[size]), new byte[size], term, usedLocations);
   }
 }
