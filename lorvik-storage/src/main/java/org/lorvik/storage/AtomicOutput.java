@@ -1,6 +1,7 @@
 package org.lorvik.storage;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
 
 /** The life cycle of every backend's output. A file with a failed write cannot be committed. */
@@ -28,6 +29,10 @@ public abstract class AtomicOutput extends StorageOutput {
   @Override
   public final void write(MemorySegment source) throws IOException {
     beginOperation();
+    // An interrupted HDFS stream would buffer all further bytes.
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("cannot write " + location + ": the thread is interrupted");
+    }
     StorageExceptions.runBackend("write", location, () -> appendContent(source));
     state = State.OPEN;
   }

@@ -32,6 +32,11 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
   }
 
   @Override
+  public Optional<String> findChecksum(String location) throws IOException {
+    return getBackend(location).findChecksum(location);
+  }
+
+  @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
     return getBackend(location).listDirectory(location);
   }

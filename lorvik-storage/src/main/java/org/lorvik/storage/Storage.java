@@ -110,6 +110,11 @@ public interface Storage {
     return 1;
   }
 
+  /** Returns a checksum of a file's content, if the backend can supply one without a download. */
+  default Optional<String> findChecksum(String location) throws IOException {
+    return Optional.empty();
+  }
+
   /** Reads a small file. */
   default byte[] readFile(String location) throws IOException {
     try (InputStream input = openStream(location, 0)) {

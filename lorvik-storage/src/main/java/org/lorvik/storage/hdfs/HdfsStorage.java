@@ -143,6 +143,16 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
   }
 
   @Override
+  public Optional<String> findChecksum(String location) throws IOException {
+    return callBackend(
+        "read the checksum of",
+        location,
+        () ->
+            Optional.ofNullable(getFileSystem(location).getFileChecksum(toPath(location)))
+                .map(Object::toString));
+  }
+
+  @Override
   protected StorageOutput openOutput(String location) throws IOException {
     DistributedFileSystem fileSystem = getFileSystem(location);
     Optional<String> fence = FencedDirectories.findFence(location);
