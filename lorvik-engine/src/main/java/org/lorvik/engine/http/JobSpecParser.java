@@ -14,6 +14,7 @@ import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.storage.Locations;
 
@@ -83,6 +84,7 @@ final class JobSpecParser {
           normalizeLocation("vertex_file_location", input.getVertexFileLocation()));
     }
     checkNonNegative("partition_count", input.getPartitionCount());
+    checkCondition(input.getVertexOrder() != VertexOrder.UNRECOGNIZED, "vertex_order is unknown");
   }
 
   /** Refuses a relative path, which would depend on the leader's working directory. */

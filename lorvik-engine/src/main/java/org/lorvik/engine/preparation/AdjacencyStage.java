@@ -23,7 +23,8 @@ final class AdjacencyStage implements PreparationStage {
     try (SectionWriter writer = new SectionWriter(task, "edges");
         AdjacencySorter sorter = new AdjacencySorter(task, firstIndexes, writer, weighted)) {
       if (task.getStringIdCount() > 0) {
-        GeneratedAdjacencyStage.writeIds(task, firstIndexes, writer);
+        GeneratedAdjacencyStage.writeIds(
+            task, task.getFirstDenseIds(task.getStringIdCount()), writer);
       }
       if (state.getInputChunksCount() > 0) {
         readChunks(task, firstIndexes, sorter);

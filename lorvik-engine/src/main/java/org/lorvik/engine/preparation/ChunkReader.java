@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.order.Clustering;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
@@ -80,7 +81,11 @@ public final class ChunkReader {
     try (var positions = new ShuffleReader(task, state.getIdRunsList(), firstKeys, first, end)) {
       for (int index = first; index < end; index++) {
         ChunkReader reader = new ChunkReader(task, state, index);
-        try (NativeBuffer indexes = reader.readIndexes(positions)) {
+        try (NativeBuffer indexes =
+            state.hasClustering()
+                ? Clustering.readIndexes(
+                    task, state.getClustering(), index, reader.chunk.getIdCount())
+                : reader.readIndexes(positions)) {
           reader.scanEdges(indexes, sink);
         }
       }

@@ -108,6 +108,9 @@ public final class GraphPreparation implements StageRunner {
       TaskContext context, PreparationState state, PreparationResult results) throws IOException {
     PreparationTask planner = new PreparationTask(context, state, PreparationTask.PLANNING_INDEX);
     NextStep next = getStage(state).finishStage(planner, results);
+    if (next instanceof NextStep.RunStage(var nextState)) {
+      next = new NextStep.RunStage(ClusteringStage.insertClustering(planner, results, nextState));
+    }
     boolean hasChunks = state.getInputChunksCount() + results.getInputChunksCount() > 0;
     boolean hasNewRuns =
         state.getPhase() != PreparationPhase.MERGE_RUNS
@@ -119,9 +122,13 @@ public final class GraphPreparation implements StageRunner {
 
   private static StagePlan createPlan(TaskContext context, PreparationState state)
       throws IOException {
+    Enum<?> step =
+        state.getPhase() == PreparationPhase.CLUSTER_VERTICES
+            ? state.getClustering().getStep()
+            : state.getPhase();
     Stage.Builder stage =
         Stage.newBuilder()
-            .setName(state.getPhase().name().toLowerCase(Locale.ROOT).replace('_', ' '))
+            .setName(step.name().toLowerCase(Locale.ROOT).replace('_', ' '))
             .setTaskCount(state.getTaskBoundsCount() - 1)
             .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
             .addAllAffinityKeys(listAffinityKeys(state));
@@ -154,6 +161,7 @@ public final class GraphPreparation implements StageRunner {
               BUILD_EXPORTS,
               BUILD_ROWS ->
               tasks;
+          case CLUSTER_VERTICES -> tasks.map(task -> ClusteringStage.getAffinityKey(state, task));
           default -> IntStream.empty();
         };
     return keys.boxed().toList();
@@ -184,6 +192,7 @@ public final class GraphPreparation implements StageRunner {
       case MERGE_STRING_IDS -> new StringMergeStage();
       case SORT_STRING_IDS -> new StringSortStage();
       case COLLECT_VERTICES -> new VertexStage();
+      case CLUSTER_VERTICES -> new ClusteringStage();
       case NUMBER_EDGES -> new NumberingStage();
       case WRITE_ADJACENCY -> new AdjacencyStage();
       case TRANSPOSE_EDGES -> new TransposeStage();

@@ -25,6 +25,10 @@ final class IdBitmap implements AutoCloseable {
 
   /** Returns the limit of ids whose bitmap takes a small part of each task's time and memory. */
   static long chooseIdLimit(TaskContext context, long edgeCount) {
+    if (ClusteringStage.isClusteringForced(context)) {
+      // Clustering needs chunks.
+      return 0;
+    }
     long edgesPerTask = edgeCount / TaskBounds.chooseTaskCount(context, edgeCount);
     return Math.min(
         context.taskMemoryBytes() / 4,

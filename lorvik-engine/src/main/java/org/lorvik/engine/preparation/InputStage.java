@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.input.GraphInput;
 import org.lorvik.formats.input.IntegerIds;
@@ -25,6 +26,7 @@ final class InputStage implements PreparationStage {
     if (spec.hasGenerate()) {
       return InputSpec.newBuilder()
           .setPartitionCount(spec.getGenerate().getPartitionCount())
+          .setVertexOrder(VertexOrder.VERTEX_ORDER_ID)
           .build();
     }
     return spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();

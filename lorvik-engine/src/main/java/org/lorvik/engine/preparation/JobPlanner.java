@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.ManifestReference;
+import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
@@ -52,7 +53,7 @@ final class JobPlanner {
       throw new JobFailedException("input " + input.getLocation() + " is already a stored graph");
     }
     GraphManifest manifest = StoredGraph.readManifest(storage, reference.getLocation());
-    checkStoredOptions(input, manifest.getProperties());
+    checkStoredOptions(input, manifest);
     return LayoutPlanner.planLayouts(
         context,
         GraphDescriptor.newBuilder()
@@ -61,7 +62,9 @@ final class JobPlanner {
             .build());
   }
 
-  private static void checkStoredOptions(InputSpec input, GraphProperties properties) {
+  private static void checkStoredOptions(InputSpec input, GraphManifest manifest) {
+    GraphProperties properties = manifest.getProperties();
+    boolean isClustered = ClusteringStage.isClustered(manifest);
     String conflict;
     int partitionCount = properties.getFirstVertexIdsCount();
     if (input.getPartitionCount() != 0 && input.getPartitionCount() != partitionCount) {
@@ -70,6 +73,10 @@ final class JobPlanner {
               .formatted(partitionCount, input.getPartitionCount());
     } else if (input.getUndirected() && !properties.getUndirected()) {
       conflict = "is directed, but --undirected is set";
+    } else if (isClustered && input.getVertexOrder() == VertexOrder.VERTEX_ORDER_ID) {
+      conflict = "is clustered, but --vertex-order is id";
+    } else if (!isClustered && input.getVertexOrder() == VertexOrder.VERTEX_ORDER_CLUSTERED) {
+      conflict = "is in id order, but --vertex-order is clustered";
     } else if (!input.getVertexFileLocation().isEmpty()) {
       conflict = "has fixed vertices, but --vertex-file is set";
     } else if (input.getOptionsCount() > 0) {

@@ -33,24 +33,27 @@ final class NumberingStage implements PreparationStage {
     return state;
   }
 
+  private static boolean samplesIds(PreparationTask task) {
+    return task.getStringIdCount() > 0 && !task.getState().hasClustering();
+  }
+
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
-    PreparationState state = task.getState();
     PreparationResult.Builder result = PreparationResult.newBuilder();
-    long stringCount = task.getStringIdCount();
+    boolean samplesIds = samplesIds(task);
     int partitionCount = InputStage.getInput(task.getContext().spec()).getPartitionCount();
     try (RecordSorter edges = RecordSorter.createForShuffle(task, 9);
         PartitionSampler sampler = new PartitionSampler(task, partitionCount)) {
       BatchSink sink =
           batch -> {
-            if (stringCount > 0) {
+            if (samplesIds) {
               ShuffleSink.addDirections(task, batch, sampler::addEdges);
             }
             ShuffleSink.addDirections(task, batch, edges);
           };
       ChunkReader.scanChunks(task, task.getFirstItem(), task.getEndItem(), sink);
-      if (stringCount > 0) {
-        sampler.addDenseVertices(stringCount);
+      if (samplesIds) {
+        sampler.addDenseVertices(task.getStringIdCount());
         sampler.finishSamples(result);
       }
       return result.addAllEdgeRuns(edges.finishRuns()).build();
@@ -60,7 +63,7 @@ final class NumberingStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
-    if (planner.getStringIdCount() > 0) {
+    if (samplesIds(planner)) {
       return InputStage.planPartitions(planner, results, PreparationPhase.WRITE_ADJACENCY);
     }
     return TaskBounds.assignTasks(

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.lorvik.engine.preparation.order.LocalitySample;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
 import org.lorvik.engine.preparation.sort.RecordSink;
@@ -38,6 +39,7 @@ final class PartitionSampler implements AutoCloseable {
   private final int requestedCount;
   private final RecordSorter edgeSample;
   private final RecordBuffer vertexSample;
+  private final LocalitySample localitySample;
   private long edgeCount;
   private long maxVertexHash = Long.MAX_VALUE;
 
@@ -46,6 +48,7 @@ final class PartitionSampler implements AutoCloseable {
     this.task = task;
     this.requestedCount = requestedCount;
     edgeSample = new RecordSorter(task, 1);
+    localitySample = new LocalitySample(task);
     vertexSample = new RecordBuffer(false, Long.MAX_VALUE);
   }
 
@@ -60,6 +63,9 @@ final class PartitionSampler implements AutoCloseable {
   void addEdges(RecordBatch edges) throws IOException {
     task.checkCancellation();
     edgeCount += edges.count;
+    if (ClusteringStage.isOrderAutomatic(task.getContext())) {
+      localitySample.addEdges(edges, edgeCount);
+    }
     long generatedEdgeCount = task.getContext().spec().getGenerate().getEdgeCount();
     long hashLimit = getEdgeHashLimit(Math.max(edgeCount, generatedEdgeCount));
     for (int index = findSample(edges, 0, hashLimit);
@@ -97,6 +103,7 @@ final class PartitionSampler implements AutoCloseable {
   /** Writes the task's samples and edge count to {@code result}. */
   void finishSamples(PreparationResult.Builder result) throws IOException {
     result.addEdgeCounts(edgeCount).addAllEdgeSampleRuns(edgeSample.finishRuns());
+    result.addAllLocalitySampleRuns(localitySample.finishRuns());
     compactVertexSample();
     try (RecordSorter sorter = new RecordSorter(task, 1)) {
       vertexSample.scanRecords(sorter);
@@ -141,6 +148,7 @@ final class PartitionSampler implements AutoCloseable {
   @Override
   public void close() {
     edgeSample.close();
+    localitySample.close();
     vertexSample.close();
   }
 

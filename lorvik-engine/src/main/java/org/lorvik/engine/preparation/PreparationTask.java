@@ -139,7 +139,7 @@ final class PreparationTask implements SortContext {
       return openGraph().getFirstVertexIndexes();
     }
     long stringCount = getStringIdCount();
-    return stringCount > 0
+    return stringCount > 0 && !ClusteringStage.isClustered(state.getManifest())
         ? getFirstDenseIds(stringCount)
         : getUnfinishedTable().getFirstVertexIndexes();
   }
@@ -163,6 +163,8 @@ final class PreparationTask implements SortContext {
         .clearEdgeRuns()
         .addAllEdgeRuns(runs)
         .clearInputChunks()
+        .clearClustering()
+        .clearChunkDirectories()
         .clearFirstRangeIndexes()
         .clearFirstStrings()
         .clearMergedStrings()

@@ -73,8 +73,7 @@ final class GraphDecoder {
     return ids;
   }
 
-  private List<Edge> decodeAdjacency(EdgeDirection outOrIn, boolean withWeights)
-      throws IOException {
+  List<Edge> decodeAdjacency(EdgeDirection outOrIn, boolean withWeights) throws IOException {
     List<Edge> edges = new ArrayList<>();
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
       try (Adjacency adjacency = graph.loadAdjacency(partition, outOrIn, withWeights)) {

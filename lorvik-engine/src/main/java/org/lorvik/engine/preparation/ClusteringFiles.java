@@ -1,0 +1,116 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.IdMap;
+import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.graph.SectionTable;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.preparation.order.ImportTask;
+import org.lorvik.engine.preparation.order.LongArray;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordSource;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.SectionKind;
+
+/**
+ * Reads the chunks and ids, and writes the id sections, for one task of {@link ClusteringStage}.
+ */
+final class ClusteringFiles implements ImportTask, AutoCloseable {
+  private final PreparationTask task;
+  private final SectionTable table;
+  private final long[] firstRanks;
+  private final SectionBuilder section = new SectionBuilder();
+  private @Nullable SectionWriter writer;
+
+  ClusteringFiles(PreparationTask task) {
+    this.task = task;
+    table = task.getUnfinishedTable();
+    firstRanks =
+        task.getStringIdCount() > 0
+            ? task.getFirstDenseIds(task.getStringIdCount())
+            : table.getFirstElementIndexes(SectionKind.VERTEX_IDS);
+  }
+
+  @Override
+  public int[] getChunks() {
+    return IntStream.range(task.getFirstItem(), task.getEndItem()).toArray();
+  }
+
+  @Override
+  public int getIdCount(int chunk) {
+    return task.getState().getInputChunks(chunk).getIdCount();
+  }
+
+  @Override
+  public NativeBuffer readRanks(int chunk) throws IOException {
+    PreparationState state = task.getState();
+    long[] firstKeys = IdPositions.getFirstKeys(state.getInputChunksCount());
+    try (var reader = new ShuffleReader(task, state.getIdRunsList(), firstKeys, chunk, chunk + 1)) {
+      return new ChunkReader(task, state, chunk).readIndexes(reader);
+    }
+  }
+
+  @Override
+  public void scanEdges(int chunk, NativeBuffer values, BatchSink sink) throws IOException {
+    new ChunkReader(task, task.getState(), chunk)
+        .scanEdges(values, batch -> ShuffleSink.addDirections(task, batch, sink));
+  }
+
+  @Override
+  public long[] getFirstRanks() {
+    return firstRanks;
+  }
+
+  @Override
+  public NativeBuffer readIds(int idRange) throws IOException {
+    if (task.getStringIdCount() == 0) {
+      // The manifest has no partition ids yet, so its partitions are still the id ranges.
+      return table.loadVertexIds(idRange);
+    }
+    int count = SectionWriter.checkElementCount(firstRanks[idRange + 1] - firstRanks[idRange]);
+    return LongArray.createSequence(firstRanks[idRange], count).getBuffer();
+  }
+
+  @Override
+  public void writePartitionIds(int partition, RecordSource records) throws IOException {
+    AscendingListWriter ids = new AscendingListWriter(section);
+    records.scanBatches(batch -> ids.addValues(batch.values, batch.count));
+    getWriter("partition-ids")
+        .writeSection(section, SectionKind.PARTITION_IDS, partition, ids.getCount());
+  }
+
+  @Override
+  public long[] getFirstIndexes() {
+    return table.getFirstVertexIndexes();
+  }
+
+  @Override
+  public void writeIndexes(int idRange, long address, int count) throws IOException {
+    IdMap.appendIndexes(section, address, count);
+    getWriter("indexes").writeSection(section, SectionKind.VERTEX_INDEXES, idRange, count);
+  }
+
+  /** Returns a result with the written sections, if there are any. */
+  PreparationResult.Builder commitSections() throws IOException {
+    return writer == null ? PreparationResult.newBuilder() : writer.commitFile();
+  }
+
+  @Override
+  public void close() throws IOException {
+    section.close();
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  private SectionWriter getWriter(String contentName) throws IOException {
+    if (writer == null) {
+      writer = new SectionWriter(task, contentName);
+    }
+    return writer;
+  }
+}

@@ -1,0 +1,148 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.order.Clustering;
+import org.lorvik.engine.preparation.order.LocalitySample;
+import org.lorvik.engine.proto.ClusteringResult;
+import org.lorvik.engine.proto.ClusteringState;
+import org.lorvik.engine.proto.ClusteringStep;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.PreparationStateOrBuilder;
+import org.lorvik.engine.proto.RunSet;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.VertexOrder;
+
+/**
+ * Runs the steps of {@link Clustering} after the ids are sorted and before the edges are numbered,
+ * so a clustered graph's edges are shuffled and stored only once.
+ */
+final class ClusteringStage implements PreparationStage {
+  /** Returns whether the import selects the vertex order from a {@link LocalitySample}. */
+  static boolean isOrderAutomatic(TaskContext context) {
+    // Jobs cannot run on a clustered graph yet.
+    return false;
+  }
+
+  static boolean isClusteringForced(TaskContext context) {
+    return InputStage.getInput(context.spec()).getVertexOrder()
+        == VertexOrder.VERTEX_ORDER_CLUSTERED;
+  }
+
+  static boolean isClustered(GraphManifest manifest) {
+    return manifest.getColumnsList().stream()
+        .anyMatch(column -> column.getKind() == SectionKind.PARTITION_IDS);
+  }
+
+  /** Returns the stage that follows the planner's, given the one that follows it in id order. */
+  static PreparationState.Builder insertClustering(
+      PreparationTask planner, PreparationResult results, PreparationState.Builder next)
+      throws IOException {
+    PreparationState previous = planner.getState();
+    if (previous.getAwaitsClustering()) {
+      return previous.getPhase() == PreparationPhase.COLLECT_VERTICES
+          ? startClustering(planner, next)
+          : next;
+    }
+    boolean hasNewBounds = countPartitions(previous) == 0 && countPartitions(next) > 0;
+    if (!hasNewBounds || !shouldCluster(planner, results, next)) {
+      return next;
+    }
+    if (planner.getStringIdCount() > 0) {
+      // The samples of string ids come from numbering the edges in id order, which is discarded.
+      return startClustering(
+          planner,
+          previous.toBuilder().setManifest(next.getManifest()).setEdgeCount(next.getEdgeCount()));
+    }
+    // Clustering needs chunks, so an input with small ids is read again.
+    return previous.getSmallIdLimit() > 0
+        ? previous.toBuilder().clearSmallIdLimit()
+        : next.setAwaitsClustering(true);
+  }
+
+  /** Sends a task to the worker that has its chunks, or that last had its range. */
+  static int getAffinityKey(PreparationState state, int task) {
+    return Clustering.readsChunks(state.getClustering())
+        ? state.getInputChunks(state.getTaskBounds(task)).getTaskIndex()
+        : ~task;
+  }
+
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    try (ClusteringFiles files = new ClusteringFiles(task)) {
+      ClusteringResult result =
+          Clustering.runTask(task, task.getState().getClustering(), task.getTaskIndex(), files);
+      return files.commitSections().setClustering(result).build();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    PreparationState previous = planner.getState();
+    PreparationState.Builder state = previous.toBuilder().clearIdRuns().clearFirstRangeIndexes();
+    Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
+    ClusteringState clustering =
+        Clustering.finishStep(
+            planner,
+            previous.getClustering(),
+            previous.getTemporaryDirectory(),
+            results.getClustering());
+    state
+        .setClustering(clustering)
+        .clearRunDirectories()
+        .addAllRunDirectories(state.getChunkDirectoriesList());
+    clustering.getRunSetsList().stream()
+        .map(RunSet::getDirectory)
+        .distinct()
+        .forEach(state::addRunDirectories);
+    boolean isFinished = clustering.getStep() == ClusteringStep.CLUSTERING_FINISHED;
+    if (isFinished || Clustering.readsChunks(clustering)) {
+      TaskBounds.assignChunks(planner.getContext(), state);
+    } else {
+      MergeStage.assignTasks(state, Clustering.getRangeCount(clustering), 1);
+    }
+    return new NextStep.RunStage(
+        isFinished ? state.setPhase(PreparationPhase.NUMBER_EDGES) : state);
+  }
+
+  private static int countPartitions(PreparationStateOrBuilder state) {
+    return state.getManifest().getProperties().getFirstVertexIdsCount();
+  }
+
+  private static boolean shouldCluster(
+      PreparationTask planner, PreparationResult results, PreparationState.Builder next)
+      throws IOException {
+    return isOrderAutomatic(planner.getContext())
+        ? countPartitions(next) > 1
+            && LocalitySample.shouldCluster(
+                planner, results.getLocalitySampleRunsList(), next.getEdgeCount())
+        : isClusteringForced(planner.getContext());
+  }
+
+  /** Turns {@code state}, which has chunks and the positions of their ids, into the first step. */
+  private static PreparationState.Builder startClustering(
+      PreparationTask planner, PreparationState.Builder state) {
+    TaskContext context = planner.getContext();
+    int taskCount =
+        Math.clamp(
+            context.clusterThreadCount(),
+            1,
+            TaskBounds.chooseTaskCount(context, state.getEdgeCount()));
+    TaskBounds.assignChunks(context, state);
+    return state
+        .setPhase(PreparationPhase.CLUSTER_VERTICES)
+        .clearAwaitsClustering()
+        .addAllChunkDirectories(state.getRunDirectoriesList())
+        .setClustering(
+            Clustering.createState(
+                planner,
+                state.getFirstRangeIndexesList().getLast(),
+                state.getEdgeCount(),
+                countPartitions(state),
+                taskCount));
+  }
+}

@@ -1,0 +1,136 @@
+package org.lorvik.engine.preparation.order;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RecordSource;
+import org.lorvik.engine.preparation.sort.RunWriter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
+import org.lorvik.engine.preparation.sort.SortContext;
+import org.lorvik.engine.proto.ClusteringResult;
+import org.lorvik.engine.proto.ClusteringState;
+import org.lorvik.engine.proto.RunKind;
+import org.lorvik.engine.proto.RunSet;
+import org.lorvik.engine.proto.SortedRun;
+
+/** One attempt of a task of a clustering step: its range of ranks, its input and its output. */
+final class ClusteringTask {
+  /** Adds records in any order. */
+  interface RecordProducer {
+    void addRecords(RecordSorter sorter) throws IOException;
+  }
+
+  private final SortContext context;
+  private final ClusteringState state;
+  private final int index;
+  private final ClusteringResult.Builder result = ClusteringResult.newBuilder();
+
+  ClusteringTask(SortContext context, ClusteringState state, int index) {
+    this.context = context;
+    this.state = state;
+    this.index = index;
+  }
+
+  static List<SortedRun> listRuns(List<RunSet> sets, RunKind kind) {
+    return sets.stream()
+        .filter(set -> set.getKind() == kind)
+        .flatMap(set -> set.getRunsList().stream())
+        .toList();
+  }
+
+  SortContext getContext() {
+    return context;
+  }
+
+  ClusteringState getState() {
+    return state;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  ClusteringResult.Builder getResult() {
+    return result;
+  }
+
+  long getFirstRank() {
+    return (long) index * state.getRangeSize();
+  }
+
+  int getRankCount() {
+    return (int) Math.min(state.getRangeSize(), state.getVertexCount() - getFirstRank());
+  }
+
+  ShuffleReader openRuns(RunKind kind, long[] firstKeys, int first, int end) throws IOException {
+    return new ShuffleReader(
+        context, listRuns(state.getRunSetsList(), kind), firstKeys, first, end);
+  }
+
+  /** Reads the records of {@code keyCount} keys, run by run in the order of the writing tasks. */
+  void readRecords(RunKind kind, long firstKey, long keyCount, BatchSink sink) throws IOException {
+    try (ShuffleReader reader = openRuns(kind, new long[] {firstKey, firstKey + keyCount}, 0, 1)) {
+      reader.readBatches(
+          0,
+          batch -> {
+            context.checkCancellation();
+            sink.addBatch(batch);
+          });
+    }
+  }
+
+  /** Reads the records whose keys are this task's ranks. */
+  void readRecords(RunKind kind, BatchSink sink) throws IOException {
+    readRecords(kind, getFirstRank(), getRankCount(), sink);
+  }
+
+  /** Returns the value of each of {@code keyCount} keys, or 0 for a key without a record. */
+  LongArray readArray(RunKind kind, long firstKey, int keyCount) throws IOException {
+    LongArray array = new LongArray(keyCount, 0);
+    try {
+      readRecords(kind, firstKey, keyCount, batch -> array.scatterRecords(batch, firstKey));
+      return array;
+    } catch (IOException | RuntimeException exception) {
+      array.close();
+      throw exception;
+    }
+  }
+
+  /** Returns the values of this task's ranks. */
+  LongArray readArray(RunKind kind) throws IOException {
+    return readArray(kind, getFirstRank(), getRankCount());
+  }
+
+  void writeArray(RunKind kind, long firstKey, LongArray array) throws IOException {
+    writeRun(kind, sink -> array.scanRecords(firstKey, sink));
+  }
+
+  /** Writes the values of this task's ranks. */
+  void writeArray(RunKind kind, LongArray array) throws IOException {
+    writeArray(kind, getFirstRank(), array);
+  }
+
+  /** Writes {@code records}, whose keys ascend. There may be none. */
+  void writeRun(RunKind kind, RecordSource records) throws IOException {
+    try (RunWriter writer = new RunWriter(context, context.getMemoryBytes(4))) {
+      boolean[] hasRecords = {false};
+      records.scanBatches(
+          batch -> {
+            hasRecords[0] = true;
+            writer.addBatch(batch);
+          });
+      if (hasRecords[0]) {
+        result.addRunSetsBuilder().setKind(kind).addRuns(writer.commitRun());
+      }
+    }
+  }
+
+  /** Sorts records by key and writes them. */
+  void shuffleRecords(RunKind kind, RecordProducer producer) throws IOException {
+    try (RecordSorter sorter = RecordSorter.createForShuffle(context, 4)) {
+      producer.addRecords(sorter);
+      result.addRunSetsBuilder().setKind(kind).addAllRuns(sorter.finishRuns());
+    }
+  }
+}

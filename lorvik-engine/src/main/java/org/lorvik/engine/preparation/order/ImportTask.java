@@ -1,0 +1,38 @@
+package org.lorvik.engine.preparation.order;
+
+import java.io.IOException;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordSource;
+
+/**
+ * A task's access to the graph under construction. A <i>rank</i> is a position among the graph's
+ * sorted ids.
+ */
+public interface ImportTask {
+  /** Returns the indexes of the chunks that this task reads. */
+  int[] getChunks();
+
+  int getIdCount(int chunk);
+
+  /** Returns the ascending int64 ranks of a chunk's ids. */
+  NativeBuffer readRanks(int chunk) throws IOException;
+
+  /** Scans a chunk's directed edges, with its i-th smallest id replaced by the i-th int64. */
+  void scanEdges(int chunk, NativeBuffer values, BatchSink sink) throws IOException;
+
+  /** Returns the first rank of each id range, followed by the vertex count. */
+  long[] getFirstRanks();
+
+  /** Returns the ascending int64 ids of an id range. */
+  NativeBuffer readIds(int idRange) throws IOException;
+
+  /** Stores a partition's ids, which are the ascending values of {@code records}. */
+  void writePartitionIds(int partition, RecordSource records) throws IOException;
+
+  /** Returns each partition's first vertex index, once the partitions' ids are stored. */
+  long[] getFirstIndexes();
+
+  /** Stores the {@code count} int64 vertex indexes at {@code address} for an id range. */
+  void writeIndexes(int idRange, long address, int count) throws IOException;
+}
