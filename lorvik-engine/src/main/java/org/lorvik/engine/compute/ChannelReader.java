@@ -13,7 +13,7 @@ abstract sealed class ChannelReader implements AutoCloseable
     permits CombinedReader, ModeReader, UncombinedReader {
   final BoundChannel channel;
   final long absentBits;
-  private final ScratchBuffer gatherScratch = new ScratchBuffer();
+  final ScratchBuffer gatherScratch = new ScratchBuffer();
   private final ScratchBuffer receivedScratch = new ScratchBuffer();
   long receivedBits;
 
@@ -84,7 +84,7 @@ abstract sealed class ChannelReader implements AutoCloseable
   }
 
   /** Copies the own and the imported values to one array that fits in the CPU cache. */
-  private long collectValues(Partition partition, LongConsumer imports) {
+  final long collectValues(Partition partition, LongConsumer imports) {
     PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
     int importCount = layout.getImportCount();
     long values = partition.getOutbox(channel.index()).copyOwnValues(gatherScratch, importCount);

@@ -4,28 +4,46 @@ import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.mode.CountedPartials;
+import org.lorvik.engine.compute.mode.DistinctValues;
+import org.lorvik.engine.compute.mode.ModeColumn;
 import org.lorvik.engine.compute.mode.ModeCounter;
 import org.lorvik.engine.compute.mode.ModeGather;
 import org.lorvik.engine.compute.mode.ModeHistory;
 import org.lorvik.engine.compute.mode.ModeMerger;
+import org.lorvik.engine.compute.mode.RowList;
 import org.lorvik.engine.compute.mode.RowModes;
+import org.lorvik.engine.compute.mode.TrackedImports;
 import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.proto.EdgeDirection;
 
 /** Reduces each vertex's messages on a mode channel to the smallest of the most frequent values. */
 final class ModeReader extends ChannelReader {
+  /** Fetching one value costs as much as collecting this many. */
+  private static final int VALUES_PER_FETCH = 4;
+
+  private final boolean isSymmetric;
   private final ModeCounter counter = new ModeCounter();
   private final ModeMerger merger = new ModeMerger(counter);
   private final RowModes rowModes = new RowModes(counter, merger);
   private final MessagesByVertex messages = new MessagesByVertex();
   private final ScratchBuffer scratch = new ScratchBuffer();
+  private final RowList unknownRows = new RowList();
+  private final RowList messageRows = new RowList();
+  private final RowList scratchRows = new RowList();
   private long results;
 
-  ModeReader(BoundChannel channel) {
+  ModeReader(BoundChannel channel, StoredGraph graph) {
     super(channel);
+    isSymmetric =
+        graph.isUndirected() || channel.getLayoutKey().getDirection() == EdgeDirection.BOTH;
   }
 
   /** Returns the mode, or 0 if the vertex has no message. */
@@ -34,42 +52,35 @@ final class ModeReader extends ChannelReader {
     return mode != ABSENT_BITS || hasPointToPointMessage(vertex) ? mode : 0;
   }
 
+  /** This reader collects the values itself, and often only a few. */
   @Override
   boolean needsValues(Partition partition, ChannelInput input) {
-    PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
-    ModeHistory history = partition.getModeHistory(channel.index());
-    long ownValues = partition.getOutbox(channel.index()).getValuesAddress();
-    CompilationBarrier.runSeparately(
-        () ->
-            history.clearChangedRows(
-                partition.getComputeCount(), ownValues, input.changedImports(), layout, scratch));
-    results = history.getModesAddress();
-    ModeGather rows = new ModeGather(layout.getPlainRows(), 0);
-    return rowModes.selectUnknownRows(rows, partition.getTopology().getVertexCount(), results)
-        || !input.runs().isEmpty();
+    return false;
   }
 
   @Override
   void readInput(Partition partition, ChannelInput input, long values) {
-    PartitionTopology topology = partition.getTopology();
-    int vertexCount = topology.getVertexCount();
-    PartitionLayout layout = topology.getLayout(channel.getLayoutKey());
-    ModeGather gather = values == 0 ? null : new ModeGather(layout.getPlainRows(), values);
-    if (gather != null) {
-      rowModes.findModes(gather, vertexCount, layout.getImportCount());
+    int vertexCount = partition.getTopology().getVertexCount();
+    messageRows.clearRows(vertexCount);
+    if (!input.runs().isEmpty()) {
+      messages.sortRuns(input.runs(), partition.getTopology(), this);
+      forEachReceiver(partition, messageRows::addRow);
     }
-    if (input.imports() != null && input.runs().isEmpty()) {
+    LongConsumer imports = input.imports();
+    ModeGather gather =
+        imports == null ? null : updateRowModes(partition, imports, input.trackedImports());
+    if (gather != null && input.runs().isEmpty()) {
       return;
     }
-    messages.sortRuns(input.runs(), topology, this);
     // The history keeps the modes of the rows alone.
-    long modes = results;
+    long rowResults = results;
     results = scratch.reserveLongs(vertexCount);
-    for (int vertex = 0; vertex < vertexCount; vertex++) {
-      long rowMode = gather == null ? ABSENT_BITS : getLong(modes, vertex);
-      setLong(
-          results, vertex, hasPointToPointMessage(vertex) ? mergeInputs(gather, vertex) : rowMode);
+    if (gather == null) {
+      NativeMemory.fillLongs(results, vertexCount, ABSENT_BITS);
+    } else {
+      NativeMemory.copyBytes(rowResults, results, (long) vertexCount * Long.BYTES);
     }
+    forEachReceiver(partition, vertex -> setLong(results, vertex, mergeInputs(gather, vertex)));
   }
 
   @Override
@@ -83,6 +94,50 @@ final class ModeReader extends ChannelReader {
     messages.close();
     scratch.close();
     merger.close();
+  }
+
+  /**
+   * Makes the rows' modes the results. The returned rows have the values of {@code messageRows}.
+   */
+  private ModeGather updateRowModes(
+      Partition partition, LongConsumer imports, @Nullable TrackedImports tracked) {
+    PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
+    int vertexCount = partition.getTopology().getVertexCount();
+    long ownValues = partition.getOutbox(channel.index()).getValuesAddress();
+    ModeHistory history =
+        partition.getModeHistory(channel.index(), () -> new ModeHistory(layout, isSymmetric));
+    history.beginSuperstep(
+        partition.getComputeCount(), ownValues, tracked, unknownRows, scratchRows);
+    ModeColumn modes = history.getModes();
+    results = modes.modes();
+
+    ModeGather rows = new ModeGather(layout.getPlainRows(), 0);
+    long valueCount = 1L + vertexCount + layout.getImportCount();
+    long entryCount = unknownRows.countEntries(rows) + messageRows.countEntries(rows);
+    if (tracked != null && entryCount * VALUES_PER_FETCH <= valueCount) {
+      ModeGather gather =
+          new ModeGather(layout.getPlainRows(), gatherScratch.reserveLongs(valueCount));
+      unknownRows.fetchValues(gather, ownValues, vertexCount, tracked);
+      messageRows.fetchValues(gather, ownValues, vertexCount, tracked);
+      rowModes.findModes(gather, unknownRows, modes);
+      return gather;
+    }
+    ModeGather gather = new ModeGather(layout.getPlainRows(), collectValues(partition, imports));
+    if (DistinctValues.areDistinct(
+        gather.values(), vertexCount, layout.getImportCount(), scratch)) {
+      CompilationBarrier.runSeparately(() -> DistinctValues.findModes(gather, unknownRows, modes));
+    } else {
+      rowModes.findModes(gather, unknownRows, modes);
+    }
+    return gather;
+  }
+
+  private void forEachReceiver(Partition partition, IntConsumer action) {
+    for (int word = 0; word < partition.getWordCount(); word++) {
+      for (long bits = getLong(receivedBits, word); bits != 0; bits &= bits - 1) {
+        action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+      }
+    }
   }
 
   /** Returns the mode of a vertex's row, partials and single messages. */

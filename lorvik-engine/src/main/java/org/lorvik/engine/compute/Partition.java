@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.mode.ModeHistory;
 import org.lorvik.engine.memory.BufferPool;
@@ -153,10 +154,10 @@ public final class Partition implements AutoCloseable {
     return bytesColumns.get(property);
   }
 
-  ModeHistory getModeHistory(int channel) {
+  ModeHistory getModeHistory(int channel, Supplier<ModeHistory> factory) {
     ModeHistory history = modeHistories[channel];
     if (history == null) {
-      history = new ModeHistory(vertexCount);
+      history = factory.get();
       modeHistories[channel] = history;
     }
     return history;

@@ -30,7 +30,9 @@ public final class PartitionRunner implements AutoCloseable {
     this.jobSeed = jobSeed;
     this.loop = VertexLoop.COPIES.get(instance.program().getClass());
     this.readers =
-        channels.stream().map(PartitionRunner::createReader).toArray(ChannelReader[]::new);
+        channels.stream()
+            .map(channel -> createReader(channel, graph))
+            .toArray(ChannelReader[]::new);
     this.latch = new FailureLatch(instance.program());
     this.bytesAccess = new BytesAccess(graph, instance.schema(), readers, latch);
   }
@@ -92,11 +94,11 @@ public final class PartitionRunner implements AutoCloseable {
     }
   }
 
-  private static ChannelReader createReader(BoundChannel channel) {
+  private static ChannelReader createReader(BoundChannel channel, StoredGraph graph) {
     if (channel.monotone() != null) {
       return new MonotoneReader(channel);
     } else if (channel.spec().isMode()) {
-      return new ModeReader(channel);
+      return new ModeReader(channel, graph);
     }
     return channel.spec().reducer() == null
         ? new UncombinedReader(channel)

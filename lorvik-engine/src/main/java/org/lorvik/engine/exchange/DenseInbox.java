@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.mode.TrackedImports;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.CompilationBarrier;
@@ -40,8 +41,10 @@ final class DenseInbox implements AutoCloseable {
   // One allocation for all lists, since separate ones would leave holes between the partitions.
   private @Nullable NativeBuffer listStorage;
   private final AtomicLong usedListBytes = new AtomicLong();
+
+  // An always-dense mode channel has modeImports, and any other has a stage.
   private @Nullable ImportStage stage;
-  private @Nullable ImportHistory history;
+  private @Nullable ModeImports modeImports;
   private long slots;
   private boolean hasValues;
 
@@ -90,21 +93,26 @@ final class DenseInbox implements AutoCloseable {
     slots = storage.reserveExactBytes((long) entryCount * Integer.BYTES);
     executor.runLoop(
         getWindowCount(), (threadIndex, window) -> resolveWindow(window, windows[threadIndex]));
-    stage = new ImportStage(importLists, entryCount, executor);
-    closeImportLists();
-    if (channel.spec().isMode() && channel.spec().alwaysDense()) {
-      history = new ImportHistory(stage, entryCount);
+    if (channel.spec().sendsChanges()) {
+      modeImports = new ModeImports(importLists, entryCount, executor);
+    } else {
+      stage = new ImportStage(importLists, entryCount, executor);
     }
+    closeImportLists();
   }
 
-  /** Returns the imports that differ from those of two supersteps ago, or null if unknown. */
-  int @Nullable [] findChangedImports(int partitionIndex) {
-    return history == null ? null : history.findChangedImports(partitionIndex);
+  /** Returns a partition's imports of the current superstep, if their changes are known. */
+  @Nullable TrackedImports trackImports(int partitionIndex) {
+    return modeImports == null ? null : modeImports.trackImports(partitionIndex);
   }
 
   /** Writes a partition's imports of the current superstep to {@code target}. */
   void copyImports(int partitionIndex, long target) {
-    Objects.requireNonNull(stage).copyImports(partitionIndex, target);
+    if (modeImports != null) {
+      modeImports.copyImports(partitionIndex, target);
+    } else {
+      Objects.requireNonNull(stage).copyImports(partitionIndex, target);
+    }
   }
 
   /**
@@ -116,8 +124,7 @@ final class DenseInbox implements AutoCloseable {
     int end = findEntry(firstSlots[range.end()]);
     for (int start = findEntry(firstSlots[range.first()]); start < end; ) {
       int offset = start;
-      int count =
-          Math.min(ImportStage.BLOCK_LENGTH - offset % ImportStage.BLOCK_LENGTH, end - offset);
+      int count = Math.min(getBlockLength() - offset % getBlockLength(), end - offset);
       start += count;
       long size = (long) count * Integer.BYTES;
       parts.add(
@@ -137,7 +144,7 @@ final class DenseInbox implements AutoCloseable {
 
   /** Stages a superstep's parts with slot values, which cover the whole inbox. */
   void receiveParts(List<Part> parts) {
-    if (!hasValues && parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES)) {
+    if (!hasValues && parts.stream().anyMatch(part -> part.type().hasDifferences())) {
       throw new IllegalStateException(
           "channel '" + channel.spec().name() + "' received differences before any values");
     }
@@ -149,19 +156,13 @@ final class DenseInbox implements AutoCloseable {
     }
     boolean hadValues = hasValues;
     hasValues = !parts.isEmpty();
-    if (history != null) {
-      history.beginSuperstep(hadValues && hasValues);
-    }
     List<List<Part>> blocks =
-        List.copyOf(parts.stream().collect(Collectors.groupingBy(DenseInbox::getBlock)).values());
+        List.copyOf(parts.stream().collect(Collectors.groupingBy(this::getBlock)).values());
     context.executor.runLoop(
         blocks.size(),
         (threadIndex, index) -> receiveBlock(threadIndex, blocks.get(index), hadValues));
-    if (hasValues) {
-      Objects.requireNonNull(stage).finishSuperstep();
-    }
-    if (history != null) {
-      history.finishSuperstep();
+    if (hasValues && stage != null) {
+      stage.finishSuperstep();
     }
   }
 
@@ -177,38 +178,41 @@ final class DenseInbox implements AutoCloseable {
     if (stage != null) {
       stage.close();
     }
-    if (history != null) {
-      history.close();
+    if (modeImports != null) {
+      modeImports.close();
     }
   }
 
-  private static int getBlock(Part part) {
-    return part.offset() / ImportStage.BLOCK_LENGTH;
+  private int getBlockLength() {
+    return modeImports == null ? ImportStage.BLOCK_LENGTH : ModeImports.BLOCK_LENGTH;
+  }
+
+  private int getBlock(Part part) {
+    return part.offset() / getBlockLength();
   }
 
   private void receiveBlock(int threadIndex, List<Part> parts, boolean hadValues) {
-    ImportStage target = Objects.requireNonNull(stage);
     int block = getBlock(parts.getFirst());
+    if (modeImports != null) {
+      modeImports.receiveBlock(block, parts, hadValues, context.scratches[threadIndex]);
+      return;
+    }
+    ImportStage target = Objects.requireNonNull(stage);
     BitSet isWholeValue = new BitSet();
     for (Part part : parts) {
       int offset = part.offset() % ImportStage.BLOCK_LENGTH;
       isWholeValue.set(offset, offset + part.count(), part.type() != Part.Type.DIFFERENCES);
     }
     long values = joinParts(threadIndex, parts);
-    ImportHistory changes = hadValues ? history : null;
     boolean needsDifferences =
-        changes != null || parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES);
+        parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES);
     if (needsDifferences && !isWholeValue.isEmpty()) {
       long staged = context.secondScratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
       CompilationBarrier.runSeparately(
           () -> target.subtractStagedValues(block, values, isWholeValue, staged));
     }
-    if (changes != null) {
-      CompilationBarrier.runSeparately(() -> changes.applyDifferences(block, values));
-    } else {
-      CompilationBarrier.runSeparately(
-          () -> target.expandBlock(block, values, needsDifferences ? -1 : 0));
-    }
+    CompilationBarrier.runSeparately(
+        () -> target.expandBlock(block, values, needsDifferences ? -1 : 0));
   }
 
   /** Returns the address of a block's values, without a copy if one plain part holds them all. */

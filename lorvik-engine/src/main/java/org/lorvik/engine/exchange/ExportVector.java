@@ -5,6 +5,7 @@ import java.util.List;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.memory.ChangeCodec;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -80,7 +81,7 @@ final class ExportVector implements AutoCloseable {
     Part.Type type =
         segment.hasChunk(Part.Type.VALUES.getChunkKey(firstChunk, channel.index()))
             ? Part.Type.VALUES
-            : Part.Type.DIFFERENCES;
+            : getDifferenceType();
     sendPartitions(
         subscribers,
         new PartitionSource() {
@@ -96,6 +97,11 @@ final class ExportVector implements AutoCloseable {
             if (sender.needsSlotBelow(type, getFirstSlot(index + 1))) {
               long key = type.getChunkKey(index, channel.index());
               long column = segment.readChunk(key, context.scratches[threadIndex]);
+              if (type == Part.Type.CHANGES) {
+                column =
+                    ChangeCodec.decodeColumn(
+                        column, getSlotCount(index), context.secondScratches[threadIndex]);
+              }
               sender.appendPartition(
                   threadIndex, type, getFirstSlot(index), getSlotCount(index), column);
             }
@@ -139,6 +145,10 @@ final class ExportVector implements AutoCloseable {
     return threadCount * Math.clamp(partCount / threadCount, 1, MAX_RANGES_PER_THREAD);
   }
 
+  private Part.Type getDifferenceType() {
+    return channel.spec().sendsChanges() ? Part.Type.CHANGES : Part.Type.DIFFERENCES;
+  }
+
   private long getLatestValues(int partitionIndex) {
     return latestValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES;
   }
@@ -166,7 +176,7 @@ final class ExportVector implements AutoCloseable {
       boolean hasPrevious =
           channel.spec().alwaysDense() && request.superstep() - 1 == encodedSuperstep;
       this.sentType =
-          hasPrevious && !request.sendsWholeValues() ? Part.Type.DIFFERENCES : Part.Type.VALUES;
+          hasPrevious && !request.sendsWholeValues() ? getDifferenceType() : Part.Type.VALUES;
       this.loggedType = request.logsWholeValues() ? Part.Type.VALUES : sentType;
     }
 
@@ -181,9 +191,8 @@ final class ExportVector implements AutoCloseable {
 
     @Override
     public RangeSender openRange(int start, int end) {
-      // Whole values are always packed, so that the code of a replay is compiled before a crash. A
-      // mode channel's differences are mostly 0, and its receivers skip those.
-      boolean allowsPlainValues = sentType == Part.Type.DIFFERENCES && !channel.spec().isMode();
+      // Whole values are always packed, so that the code of a replay is compiled before a crash.
+      boolean allowsPlainValues = sentType == Part.Type.DIFFERENCES;
       return new RangeSender(
           context,
           subscribers,
@@ -204,6 +213,7 @@ final class ExportVector implements AutoCloseable {
       boolean isLogged = request.segment() != null;
       boolean isPacked =
           !keepsValues
+              || sentType == Part.Type.CHANGES
               || (isLogged && loggedType == sentType)
               || sender.needsSlotBelow(sentType, getFirstSlot(index + 1));
       long latest = getLatestValues(index);
@@ -213,7 +223,9 @@ final class ExportVector implements AutoCloseable {
       if (!keepsValues) {
         DifferenceCodec.swapWithZero(values, count, channel.spec().getAbsentBits());
       }
-      if (isPacked) {
+      if (sentType == Part.Type.CHANGES) {
+        sendChanges(threadIndex, index, values, sender);
+      } else if (isPacked) {
         packPartition(threadIndex, index, sentType, values, keepsValues ? latest : values, sender);
       }
       if (isLogged && loggedType != sentType) {
@@ -251,6 +263,25 @@ final class ExportVector implements AutoCloseable {
         }
         sender.appendPartition(threadIndex, type, getFirstSlot(index), count, column.getAddress());
       }
+    }
+
+    /** Logs and sends the differences of {@code values}, which it overwrites, from the latest. */
+    private void sendChanges(int threadIndex, int index, long values, RangeSender sender) {
+      int count = getSlotCount(index);
+      boolean hasChange = ChangeCodec.subtractValues(values, count, getLatestValues(index));
+      LogSegment segment = request.segment();
+      if (segment != null && loggedType == sentType) {
+        try (NativeBuffer list = context.pool.acquireBuffer(ChangeCodec.getMaxEncodedSize(count))) {
+          ChangeCodec changes = new ChangeCodec(list.getAddress());
+          CompilationBarrier.runSeparately(
+              () -> changes.appendColumn(values, hasChange ? count : 0));
+          list.truncateSize(changes.finishList());
+          segment.addChunk(
+              sentType.getChunkKey(index, channel.index()), context.pool.copyBuffer(list));
+        }
+      }
+      sender.appendPartition(
+          threadIndex, sentType, getFirstSlot(index), count, hasChange ? values : 0);
     }
 
     private Outbox getOutbox(int partitionIndex) {

@@ -1,97 +1,146 @@
 package org.lorvik.engine.exchange;
 
+import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
 
-/**
- * Finds the imports that differ from those of two supersteps ago, if they are few. See
- * journal/label-propagation-mode.md.
- */
+/** Finds the imports that may differ from those of two supersteps ago. Blocks are independent. */
 final class ImportHistory implements AutoCloseable {
-  // Handling changes one by one pays if there is at most one per this many values.
-  private static final int SPARSE_CHANGE_FACTOR = 64;
+  /** A block with more changes in one superstep counts as entirely changed in the next one too. */
+  private static final int MAX_KEPT_COUNT = ModeImports.BLOCK_LENGTH / 3;
 
-  private final ImportStage stage;
-  private final int entryCount;
-  // Each inbox entry's difference from the superstep before the last one to the last one.
-  private final NativeBuffer previousDifferences;
-  // By block: the positions in the stage that have changed.
-  private final int[][] changedPositions;
-  // How many more positions this superstep may list. Negative once the lists are incomplete.
-  private final AtomicLong remainingCount = new AtomicLong();
-  private int consecutiveCount;
-  private @Nullable IntFunction<int[]> importSelector;
-
-  ImportHistory(ImportStage stage, int entryCount) {
-    this.stage = stage;
-    this.entryCount = entryCount;
-    this.previousDifferences = NativeBuffer.allocate((long) entryCount * Long.BYTES);
-    this.changedPositions = new int[Math.ceilDiv(entryCount, ImportStage.BLOCK_LENGTH)][];
+  /**
+   * The entries of a block that differ from those of the previous superstep.
+   *
+   * @param offsets the address of their ascending int32 offsets in the block
+   * @param differences the address of their int64 differences
+   */
+  record Changes(long offsets, long differences, int count) {
+    int getOffset(int index) {
+      return index < count ? getInt(offsets, index) : Integer.MAX_VALUE;
+    }
   }
 
-  /** Starts a superstep, in which {@link #applyDifferences} gets every block, or none. */
-  void beginSuperstep(boolean hasDifferences) {
-    consecutiveCount = hasDifferences ? consecutiveCount + 1 : 0;
-    boolean hasHistory = entryCount == 0 || consecutiveCount >= 2;
-    remainingCount.set(hasHistory ? 1 + stage.getValueCount() / SPARSE_CHANGE_FACTOR : -1);
-    Arrays.fill(changedPositions, new int[0]);
+  private final ImportRuns runs;
+  private final int[] blockStarts;
+  private final ScratchBuffer[] buffers;
+
+  // By block: the last superstep's changes, or null if they are unknown.
+  private final @Nullable Changes[] lastChanges;
+
+  // By block: a bit for each import, which is valid only if the block has a changed one.
+  private final long[][] changedBits;
+  private final boolean[] hasChangedImport;
+
+  ImportHistory(ImportRuns runs) {
+    this.runs = runs;
+    blockStarts = runs.starts[0];
+    buffers = new ScratchBuffer[blockStarts.length];
+    Arrays.setAll(buffers, _ -> new ScratchBuffer());
+    lastChanges = new Changes[blockStarts.length];
+    changedBits = new long[blockStarts.length][];
+    Arrays.setAll(changedBits, block -> new long[Math.ceilDiv(getImportCount(block), Long.SIZE)]);
+    hasChangedImport = new boolean[blockStarts.length];
   }
 
-  /** Adds a block's differences from the previous superstep to the stage, and overwrites them. */
-  void applyDifferences(int block, long differences) {
-    int firstEntry = block * ImportStage.BLOCK_LENGTH;
-    int count = Math.min(ImportStage.BLOCK_LENGTH, entryCount - firstEntry);
-    int changeCount = countNonZero(differences, count);
-    if (changeCount > count / SPARSE_CHANGE_FACTOR) {
-      stage.expandBlock(block, differences, -1);
-    } else if (changeCount > 0) {
-      stage.expandChanges(block, differences);
-    }
-    long previous = previousDifferences.getAddress() + (long) firstEntry * Long.BYTES;
-    for (int index = 0; index < count; index++) {
-      long difference = getLong(differences, index);
-      setLong(differences, index, difference + getLong(previous, index));
-      setLong(previous, index, difference);
-    }
-    long maxCount = remainingCount.get();
-    if (maxCount >= 0 && countNonZero(differences, count) > 0) {
-      int[] positions = stage.findNonZero(block, differences, (int) maxCount);
-      if (positions == null) {
-        remainingCount.set(-1);
-      } else {
-        changedPositions[block] = positions;
-        remainingCount.addAndGet(-positions.length);
+  /**
+   * Advances a block by one superstep.
+   *
+   * @param changes null if the block had no values in the previous superstep
+   * @param flags scratch space for one byte per entry of a block
+   */
+  void addChanges(int block, @Nullable Changes changes, long flags) {
+    Changes previous = lastChanges[block];
+    if (changes == null || previous == null) {
+      hasChangedImport[block] = true;
+      Arrays.fill(changedBits[block], -1);
+    } else {
+      hasChangedImport[block] = flagEntries(previous, changes, flags);
+      if (hasChangedImport[block]) {
+        markImports(block, flags);
       }
     }
+    lastChanges[block] = null;
+    buffers[block].close();
+    if (changes != null && changes.count <= MAX_KEPT_COUNT) {
+      long count = changes.count;
+      long differences = buffers[block].reserveExactBytes(count * (Long.BYTES + Integer.BYTES));
+      long offsets = differences + count * Long.BYTES;
+      NativeMemory.copyBytes(changes.differences, differences, count * Long.BYTES);
+      NativeMemory.copyBytes(changes.offsets, offsets, count * Integer.BYTES);
+      lastChanges[block] = new Changes(offsets, differences, changes.count);
+    }
   }
 
-  /** Called after a superstep's last block. */
-  void finishSuperstep() {
-    importSelector = remainingCount.get() < 0 ? null : stage.createImportSelector(changedPositions);
+  /** Returns the number of changed imports among a block's positions {@code [start, end)}. */
+  int countChanges(int block, int start, int end) {
+    if (start == end || !hasChangedImport[block]) {
+      return 0;
+    }
+    long[] words = changedBits[block];
+    int first = start - blockStarts[block];
+    int last = end - 1 - blockStarts[block];
+    int count = 0;
+    for (int word = first >>> 6; word <= last >>> 6; word++) {
+      count += Long.bitCount(words[word]);
+    }
+    return count
+        - Long.bitCount(words[first >>> 6] & ~(-1L << first))
+        - Long.bitCount(words[last >>> 6] & -2L << last);
   }
 
-  /** Returns the indexes of a partition's changed imports, or null if they are unknown. */
-  int @Nullable [] findChangedImports(int partitionIndex) {
-    return importSelector == null ? null : importSelector.apply(partitionIndex);
+  /** Returns the first of those positions, or at least {@code end} if there is none. */
+  int findChange(int block, int start, int end) {
+    for (int position = start; position < end && hasChangedImport[block]; ) {
+      int bit = position - blockStarts[block];
+      long bits = changedBits[block][bit >>> 6] >>> bit;
+      if (bits != 0) {
+        return position + Math.min(end - position, Long.numberOfTrailingZeros(bits));
+      }
+      position += Math.min(end - position, Long.SIZE - (bit & 63));
+    }
+    return end;
   }
 
   @Override
   public void close() {
-    previousDifferences.close();
+    Arrays.stream(buffers).forEach(ScratchBuffer::close);
   }
 
-  private static int countNonZero(long values, int count) {
-    long nonZeroCount = 0;
-    for (int index = 0; index < count; index++) {
-      long value = getLong(values, index);
-      nonZeroCount += (value | -value) >>> 63;
+  private int getImportCount(int block) {
+    return runs.starts[runs.starts.length - 1][block] - blockStarts[block];
+  }
+
+  /** Flags the entries whose two differences do not cancel, and returns whether there are any. */
+  private static boolean flagEntries(Changes first, Changes second, long flags) {
+    boolean hasFlag = false;
+    for (int left = 0, right = 0; left < first.count || right < second.count; ) {
+      int offset = Math.min(first.getOffset(left), second.getOffset(right));
+      long sum = first.getOffset(left) == offset ? getLong(first.differences, left++) : 0;
+      sum += second.getOffset(right) == offset ? getLong(second.differences, right++) : 0;
+      if (sum != 0) {
+        if (!hasFlag) {
+          NativeMemory.fillLongs(flags, ModeImports.BLOCK_LENGTH / Long.BYTES, 0);
+          hasFlag = true;
+        }
+        NativeMemory.setByte(flags, offset, (byte) 1);
+      }
     }
-    return (int) nonZeroCount;
+    return hasFlag;
+  }
+
+  private void markImports(int block, long flags) {
+    long[] words = changedBits[block];
+    Arrays.fill(words, 0);
+    long offsets = runs.getOffsetsAddress() + (long) blockStarts[block] * Character.BYTES;
+    for (int index = 0, count = getImportCount(block); index < count; index++) {
+      if (NativeMemory.getByte(flags, NativeMemory.getUnsignedShort(offsets, index)) != 0) {
+        words[index >>> 6] |= 1L << index;
+      }
+    }
   }
 }

@@ -54,23 +54,21 @@ final class ImportList implements AutoCloseable {
   }
 
   /** Adds the number of resolved indexes in each block of the inbox to {@code counts}. */
-  void countByBlock(int[] counts) {
+  void countByBlock(int blockLength, int[] counts) {
     int end = getLength();
     int start = 0;
     for (int block = 0; block < counts.length; block++) {
-      int next =
-          DenseInbox.findSlot(
-              entries.getAddress(), start, end, (block + 1) * ImportStage.BLOCK_LENGTH);
+      int next = DenseInbox.findSlot(entries.getAddress(), start, end, (block + 1) * blockLength);
       counts[block] = next - start;
       start = next;
     }
   }
 
   /** Writes each resolved index's offset in its block to that block's run in {@code target}. */
-  void writeBlockOffsets(int[] runStarts, int[] runEnds, long target) {
+  void writeBlockOffsets(int blockLength, int[] runStarts, int[] runEnds, long target) {
     long source = entries.getAddress();
     for (int block = 0; block < runStarts.length; block++) {
-      int firstIndex = block * ImportStage.BLOCK_LENGTH;
+      int firstIndex = block * blockLength;
       for (int position = runStarts[block]; position < runEnds[block]; position++) {
         NativeMemory.setUnsignedShort(target, position, getInt(source, 0) - firstIndex);
         source += Integer.BYTES;

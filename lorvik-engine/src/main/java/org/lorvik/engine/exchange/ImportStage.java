@@ -7,8 +7,6 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.CompilationBarrier;
@@ -26,12 +24,12 @@ import org.lorvik.engine.memory.ScratchBuffer;
 final class ImportStage implements AutoCloseable {
   static final int BLOCK_LENGTH = Part.MAX_VALUE_COUNT;
 
-  // Where partition p's run of block b starts. The last row has the end of each block's runs.
   private final int[][] runStarts;
   private final ScratchBuffer storage = new ScratchBuffer();
   private final @Nullable SharedImports shared;
-  private long values;
-  private long blockOffsets;
+  private final long values;
+  private final long blockOffsets;
+  private @Nullable ImportRuns runs;
 
   /**
    * Lays out the runs of {@code lists}, which hold inbox indexes below {@code entryCount} and are
@@ -40,13 +38,16 @@ final class ImportStage implements AutoCloseable {
   ImportStage(ImportList[] lists, int entryCount, ParallelExecutor executor) {
     shared = SharedImports.selectEntries(lists, entryCount, executor);
     ImportList[] stagedLists = Arrays.copyOf(lists, lists.length + (shared == null ? 0 : 1));
-    runStarts = new int[stagedLists.length + 1][Math.ceilDiv(entryCount, BLOCK_LENGTH)];
     try (ImportList sharedList = shared == null ? null : shared.listEntries()) {
       if (shared != null) {
         shared.extractImports(lists, executor);
         stagedLists[lists.length] = Objects.requireNonNull(sharedList);
       }
-      layOutRuns(stagedLists, executor);
+      ImportRuns created = new ImportRuns(stagedLists, entryCount, BLOCK_LENGTH, executor);
+      runs = created;
+      runStarts = created.starts;
+      blockOffsets = created.getOffsetsAddress();
+      values = storage.reserveExactBytes(created.getImportCount() * Long.BYTES);
     } catch (RuntimeException exception) {
       close();
       throw exception;
@@ -69,73 +70,6 @@ final class ImportStage implements AutoCloseable {
     }
   }
 
-  /** Adds the values of one block that are not 0 to the runs that read them. */
-  void expandChanges(int block, long source) {
-    int start = runStarts[0][block];
-    int count = runStarts[runStarts.length - 1][block] - start;
-    long offsets = blockOffsets + (long) start * Character.BYTES;
-    long target = values + (long) start * Long.BYTES;
-    for (int index = 0; index < count; index++) {
-      long difference = getLong(source, getUnsignedShort(offsets, index));
-      if (difference != 0) {
-        setLong(target, index, getLong(target, index) + difference);
-      }
-    }
-  }
-
-  /**
-   * Returns the ascending positions in the stage that read a value other than 0 from the block at
-   * {@code source}, or null if those are more than {@code maxCount}.
-   */
-  int @Nullable [] findNonZero(int block, long source, int maxCount) {
-    int start = runStarts[0][block];
-    int count = runStarts[runStarts.length - 1][block] - start;
-    long offsets = blockOffsets + (long) start * Character.BYTES;
-    IntStream.Builder positions = IntStream.builder();
-    int remainingCount = maxCount;
-    for (int index = 0; index < count; index++) {
-      if (getLong(source, getUnsignedShort(offsets, index)) != 0) {
-        if (remainingCount-- == 0) {
-          return null;
-        }
-        positions.add(start + index);
-      }
-    }
-    return positions.build().toArray();
-  }
-
-  /**
-   * Returns a function that gives a partition's import indexes among each block's ascending {@code
-   * positions}.
-   */
-  IntFunction<int[]> createImportSelector(int[][] positions) {
-    SharedImports merger = shared;
-    if (merger == null) {
-      return partitionIndex -> selectStaged(partitionIndex, positions);
-    }
-    int[] sharedPositions = selectStaged(runStarts.length - 2, positions);
-    return partitionIndex ->
-        merger.selectImports(
-            partitionIndex, selectStaged(partitionIndex, positions), sharedPositions);
-  }
-
-  private int[] selectStaged(int partitionIndex, int[][] positions) {
-    IntStream.Builder imports = IntStream.builder();
-    int firstImport = 0;
-    for (int block = 0; block < positions.length; block++) {
-      int start = runStarts[partitionIndex][block];
-      int end = runStarts[partitionIndex + 1][block];
-      int found = Arrays.binarySearch(positions[block], start);
-      for (int index = found < 0 ? -found - 1 : found;
-          index < positions[block].length && positions[block][index] < end;
-          index++) {
-        imports.add(firstImport + positions[block][index] - start);
-      }
-      firstImport += end - start;
-    }
-    return imports.build().toArray();
-  }
-
   /**
    * Turns the values of a block at {@code source} whose offsets are in {@code isWholeValue} into
    * differences.
@@ -152,11 +86,6 @@ final class ImportStage implements AutoCloseable {
         offset = isWholeValue.nextSetBit(offset + 1)) {
       setLong(source, offset, getLong(source, offset) - getLong(scratch, offset));
     }
-  }
-
-  /** Returns the number of values in all runs. */
-  long getValueCount() {
-    return (blockOffsets - values) / Long.BYTES;
   }
 
   /** Called after a superstep's last block. */
@@ -180,27 +109,12 @@ final class ImportStage implements AutoCloseable {
   @Override
   public void close() {
     storage.close();
+    if (runs != null) {
+      runs.close();
+    }
     if (shared != null) {
       shared.close();
     }
-  }
-
-  private void layOutRuns(ImportList[] lists, ParallelExecutor executor) {
-    executor.runLoop(lists.length, (_, index) -> lists[index].countByBlock(runStarts[index]));
-    int total = 0;
-    for (int block = 0; block < runStarts[0].length; block++) {
-      for (int[] starts : runStarts) {
-        int length = starts[block];
-        starts[block] = total;
-        total = Math.addExact(total, length);
-      }
-    }
-    values = storage.reserveExactBytes((long) total * (Long.BYTES + Character.BYTES));
-    blockOffsets = values + (long) total * Long.BYTES;
-    executor.runLoop(
-        lists.length,
-        (_, index) ->
-            lists[index].writeBlockOffsets(runStarts[index], runStarts[index + 1], blockOffsets));
   }
 
   private void scatterRuns(SharedImports merger, int partitionIndex, long target) {

@@ -18,6 +18,9 @@ record Part(Type type, int channel, int offset, int count, long data) {
   /** The most values in a part, chosen so that it fits in a 256 KiB buffer. */
   static final int MAX_VALUE_COUNT = 30_720;
 
+  /** The same for a part of {@link Type#CHANGES}. */
+  static final int MAX_CHANGE_COUNT = 28_672;
+
   private static final Type[] TYPES = Type.values();
 
   /** What the data holds. Also the kind of a log chunk. */
@@ -33,6 +36,8 @@ record Part(Type type, int channel, int offset, int count, long data) {
     VALUES,
     /** The same, less each slot's value in the previous superstep. */
     DIFFERENCES,
+    /** The same differences on a mode channel, as a {@code ChangeCodec} list. */
+    CHANGES,
     /** A packed list of the targets' indexes and the values. */
     INDEX_MESSAGES,
     /** The same with the targets' ids. */
@@ -47,7 +52,11 @@ record Part(Type type, int channel, int offset, int count, long data) {
     TARGETS;
 
     boolean hasSlotValues() {
-      return this == PLAIN_VALUES || this == VALUES || this == DIFFERENCES;
+      return this == PLAIN_VALUES || this == VALUES || hasDifferences();
+    }
+
+    boolean hasDifferences() {
+      return this == DIFFERENCES || this == CHANGES;
     }
 
     /** Returns the key of a log chunk of this type. */

@@ -50,7 +50,7 @@ final class RangeSender implements AutoCloseable {
     }
     long columnIndex =
         context.secondScratches[threadIndex].reserveBytes(DifferenceCodec.getIndexSize(count));
-    if (type != Part.Type.PLAIN_VALUES) {
+    if (type == Part.Type.VALUES || type == Part.Type.DIFFERENCES) {
       CompilationBarrier.runSeparately(
           () -> DifferenceCodec.buildIndex(source, count, columnIndex));
     }

@@ -147,7 +147,7 @@ public final class ShardExchange implements AutoCloseable {
       inputs[channel.index()] =
           new ChannelInput(
               dense == null ? null : target -> dense.inbox.copyImports(partitionIndex, target),
-              dense == null ? null : dense.inbox.findChangedImports(partitionIndex),
+              dense == null ? null : dense.inbox.trackImports(partitionIndex),
               sparse.collectRuns(partitionIndex, partition),
               sparse.findCandidates(partition));
     }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -42,7 +41,6 @@ final class SharedImports implements AutoCloseable {
   private final NativeBuffer storage;
   private final long steps;
   private final NativeBuffer[] gaps;
-  private boolean hasOneValue;
 
   private SharedImports(ImportList[] lists, long[] isShared) {
     this.isShared = isShared;
@@ -115,14 +113,7 @@ final class SharedImports implements AutoCloseable {
 
   /** Lets {@code writer} put a superstep's shared values at an address. */
   void updateValues(LongConsumer writer) {
-    long values = storage.getAddress();
-    writer.accept(values);
-    long size = (entryCount - 1L) * Long.BYTES;
-    // Label propagation soon gives all well-connected vertices of a social graph one label.
-    hasOneValue =
-        NativeMemory.getSegment(values, size)
-                .mismatch(NativeMemory.getSegment(values + Long.BYTES, size))
-            < 0;
+    writer.accept(storage.getAddress());
   }
 
   /** Writes a partition's shared imports to {@code target}, and arbitrary values between them. */
@@ -130,10 +121,6 @@ final class SharedImports implements AutoCloseable {
     long partitionSteps = getSteps(partitionIndex);
     long values = storage.getAddress();
     int count = getImportCount(partitionIndex);
-    if (hasOneValue) {
-      NativeMemory.fillLongs(target, count, getLong(values, 0));
-      return;
-    }
     int position = 0;
     for (int index = 0; index < count; index++) {
       position += getUnsignedShort(partitionSteps, index);
@@ -156,38 +143,6 @@ final class SharedImports implements AutoCloseable {
       setLong(target, importIndex, getLong(source, index));
     }
     return importIndex;
-  }
-
-  /**
-   * Returns a partition's import indexes for some of its private imports and some positions in the
-   * shared array, both ascending. The result may have further private imports.
-   */
-  int[] selectImports(int partitionIndex, int[] privateIndexes, int[] positions) {
-    IntStream.Builder imports = IntStream.builder();
-    long partitionGaps = gaps[partitionIndex].getAddress();
-    int importIndex = 0;
-    int gapCount = 0;
-    for (int privateIndex : privateIndexes) {
-      for (; gapCount <= privateIndex; gapCount++) {
-        importIndex += getUnsignedShort(partitionGaps, gapCount);
-      }
-      imports.add(importIndex);
-    }
-    long partitionSteps = getSteps(partitionIndex);
-    int count = getImportCount(partitionIndex);
-    int position = 0;
-    int index = 0;
-    for (int selected : positions) {
-      for (;
-          index < count && position + getUnsignedShort(partitionSteps, index) <= selected;
-          index++) {
-        position += getUnsignedShort(partitionSteps, index);
-        if (position == selected) {
-          imports.add(index);
-        }
-      }
-    }
-    return imports.build().toArray();
   }
 
   @Override

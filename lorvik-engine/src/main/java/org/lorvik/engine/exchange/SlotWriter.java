@@ -6,6 +6,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ChangeCodec;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -23,6 +24,7 @@ final class SlotWriter implements AutoCloseable {
   private final int endSlot;
   private int nextPartIndex;
   private @Nullable NativeBuffer payload;
+  private @Nullable ChangeCodec changes;
 
   // The current payload's slots, and how many values and bytes it has so far.
   private long slots;
@@ -53,21 +55,30 @@ final class SlotWriter implements AutoCloseable {
   /**
    * Appends the subscribed values of the partition with the slots {@code [firstSlot, nextSlot)}.
    *
-   * @param source the partition's plain values or its {@link DifferenceCodec} column
+   * @param source the partition's plain values or its {@link DifferenceCodec} column. For {@code
+   *     CHANGES}, its plain differences, or 0 if all are 0.
    * @param columnIndex the index of that column
    */
   void appendValues(int firstSlot, int nextSlot, long source, long columnIndex, BufferPool pool) {
     while (needsSlotBelow(nextSlot)) {
       NativeBuffer current = payload;
       if (current == null) {
-        long capacity =
-            isPlain() ? (long) count * Long.BYTES : DifferenceCodec.getMaxEncodedSize(count);
-        current = Part.createPayload(pool, type, channel, offset, count, capacity);
+        current = Part.createPayload(pool, type, channel, offset, count, getCapacity());
+        changes =
+            type == Part.Type.CHANGES
+                ? new ChangeCodec(current.getAddress() + Part.HEADER_BYTES)
+                : null;
         payload = current;
       }
       long target = current.getAddress() + Part.HEADER_BYTES;
       int end = findEnd(nextSlot);
-      if (isPlain()) {
+      ChangeCodec list = changes;
+      if (list != null) {
+        if (source != 0) {
+          CompilationBarrier.runSeparately(
+              () -> list.appendSelection(source, slots, firstSlot, writtenCount, end));
+        }
+      } else if (isPlain()) {
         CompilationBarrier.runSeparately(
             () -> copyPlainValues(source, slots, firstSlot, writtenCount, end, target));
       } else {
@@ -79,7 +90,7 @@ final class SlotWriter implements AutoCloseable {
       }
       writtenCount = end;
       if (end == count) {
-        sendPayload(current);
+        sendPayload(current, pool);
         selectNextPart(firstSlot);
       }
     }
@@ -90,6 +101,14 @@ final class SlotWriter implements AutoCloseable {
     if (payload != null) {
       payload.close();
     }
+  }
+
+  private long getCapacity() {
+    return switch (type) {
+      case PLAIN_VALUES -> (long) count * Long.BYTES;
+      case CHANGES -> ChangeCodec.getMaxEncodedSize(count);
+      default -> DifferenceCodec.getMaxEncodedSize(count);
+    };
   }
 
   private boolean isPlain() {
@@ -113,13 +132,16 @@ final class SlotWriter implements AutoCloseable {
     return DenseInbox.findSlot(slots, start, Math.min(count, start + length), nextSlot);
   }
 
-  private void sendPayload(NativeBuffer current) {
-    if (!isPlain()) {
+  private void sendPayload(NativeBuffer current, BufferPool pool) {
+    if (changes != null) {
+      current.truncateSize(Part.HEADER_BYTES + changes.finishList());
+    } else if (!isPlain()) {
       DifferenceCodec.finishColumn(current.getAddress() + Part.HEADER_BYTES, count);
       current.truncateSize((long) Part.HEADER_BYTES + size);
     }
     payload = null;
-    batch.sendUnorderedPart(subscriber.shard(), current);
+    batch.sendUnorderedPart(
+        subscriber.shard(), changes == null ? current : pool.shrinkBuffer(current));
   }
 
   /** Moves to the next part of the subscription that has a slot at or above {@code startSlot}. */

@@ -77,14 +77,16 @@ final class PreparedGraphs {
     }
     for (LayoutKey key : layoutKeys) {
       SectionTable table = graph.getLayoutTable(key);
-      // A mode channel also keeps each import's previous difference.
-      long bytesPerImport = BYTES_PER_IMPORT + (key.getCounted() ? Long.BYTES : 0);
+      if (key.getCounted() && key.getDirection() != EdgeDirection.BOTH && !graph.isUndirected()) {
+        // Its history also lists the rows that read each own vertex.
+        bytes += (long) Short.BYTES * table.getElementCount(SectionKind.ROWS, partition);
+      }
       bytes +=
           table.getSectionBytes(SectionKind.EXPORTS, partition)
               + table.getSectionBytes(SectionKind.IMPORTS, partition)
               + table.getSectionBytes(SectionKind.ROWS, partition)
               + BYTES_PER_EXPORT_SLOT * table.getElementCount(SectionKind.EXPORTS, partition)
-              + bytesPerImport * table.getElementCount(SectionKind.IMPORTS, partition);
+              + BYTES_PER_IMPORT * table.getElementCount(SectionKind.IMPORTS, partition);
     }
     return bytes;
   }

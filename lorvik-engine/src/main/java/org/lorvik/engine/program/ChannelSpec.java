@@ -112,6 +112,11 @@ public record ChannelSpec(
     return layoutKey != null && layoutKey.getCounted();
   }
 
+  /** Returns whether only the values that changed since the previous superstep travel. */
+  public boolean sendsChanges() {
+    return isMode() && alwaysDense;
+  }
+
   /** Returns the bits that stand for "no message" in outboxes, export vectors and inboxes. */
   public long getAbsentBits() {
     return reducer == null ? UNCOMBINED_ABSENT_BITS : reducer.getAbsentBits();

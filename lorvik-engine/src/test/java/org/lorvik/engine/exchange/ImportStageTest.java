@@ -67,15 +67,13 @@ class ImportStageTest {
       long previousMask,
       IntToLongFunction getDifference) {
     long[] differences = IntStream.range(0, expected.length).mapToLong(getDifference).toArray();
-    int[][] changedPositions = new int[Math.ceilDiv(expected.length, BLOCK_LENGTH)][];
     try (NativeBuffer buffer = NativeBuffer.allocateLongs(expected.length, 0)) {
-      for (int block = 0, entry = 0; block < changedPositions.length; block++) {
+      for (int block = 0, entry = 0; entry < expected.length; block++) {
         for (int offset = 0; offset < BLOCK_LENGTH && entry < expected.length; offset++, entry++) {
           NativeMemory.setLong(buffer.getAddress(), offset, differences[entry]);
           expected[entry] += differences[entry];
         }
         stage.expandBlock(block, buffer.getAddress(), previousMask);
-        changedPositions[block] = stage.findNonZero(block, buffer.getAddress(), Integer.MAX_VALUE);
       }
       stage.finishSuperstep();
       for (int partition = 0; partition < imports.length; partition++) {
@@ -84,13 +82,6 @@ class ImportStageTest {
         assertThat(
                 Arrays.copyOf(buffer.getSegment().toArray(ValueLayout.JAVA_LONG), entries.length))
             .isEqualTo(IntStream.of(entries).mapToLong(entry -> expected[entry]).toArray());
-        int[] selected = stage.createImportSelector(changedPositions).apply(partition);
-        assertThat(
-                IntStream.of(selected)
-                    .filter(index -> differences[entries[index]] != 0)
-                    .distinct()
-                    .count())
-            .isEqualTo(IntStream.of(entries).filter(entry -> differences[entry] != 0).count());
       }
     }
   }

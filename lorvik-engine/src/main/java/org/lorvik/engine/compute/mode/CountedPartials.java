@@ -32,11 +32,10 @@ public final class CountedPartials {
         if (buffer.length < length) {
           buffer = new long[length];
         }
-        int valueCount = gather.copyValues(start, start + length, buffer);
+        long words = scratch.reserveLongs(CountedRun.getMaxWordCount(length));
+        int wordCount = CountedRun.encodeEntries(gather, start, start + length, buffer, words);
         start += length;
-        if (valueCount > 0) {
-          long words = scratch.reserveLongs(CountedRun.getMaxWordCount(valueCount));
-          int wordCount = CountedRun.encodeValues(buffer, valueCount, words);
+        if (wordCount > 0) {
           messages.addMessage(target, ABSENT_BITS);
           messages.addMessage(target, wordCount);
           for (int word = 0; word < wordCount; word++) {

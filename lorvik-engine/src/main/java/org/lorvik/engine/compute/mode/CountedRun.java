@@ -32,8 +32,39 @@ final class CountedRun {
     return Math.ceilDiv((length + 1) * MAX_NUMBER_BYTES, Long.BYTES) + 1;
   }
 
+  /**
+   * Encodes the values of the entries {@code [start, end)} that are not absent, and returns the
+   * number of 64-bit words, or 0 if there is no value.
+   *
+   * @param buffer space for the values
+   */
+  static int encodeEntries(ModeGather gather, int start, int end, long[] buffer, long target) {
+    // Most senders to a hub soon agree on a value, which then needs no sort.
+    long frequentValue = gather.readValue((start + end) >>> 1);
+    int frequentCount = end - start;
+    int length = 0;
+    for (int position = start; position < end; position++) {
+      long value = gather.readValue(position);
+      if (value != frequentValue) {
+        frequentCount--;
+        buffer[length] = value;
+        length += value != ModeGather.ABSENT_BITS ? 1 : 0;
+      }
+    }
+    if (frequentValue != ModeGather.ABSENT_BITS) {
+      buffer[length++] = frequentValue;
+    }
+    return length == 0 ? 0 : encodeValues(buffer, length, frequentValue, frequentCount, target);
+  }
+
   /** Sorts and encodes the first {@code length} values, and returns the number of 64-bit words. */
   static int encodeValues(long[] values, int length, long target) {
+    return encodeValues(values, length, 0, 1, target);
+  }
+
+  /** One copy of {@code frequentValue} in {@code values} stands for {@code frequentCount}. */
+  private static int encodeValues(
+      long[] values, int length, long frequentValue, int frequentCount, long target) {
     Arrays.sort(values, 0, length);
     int distinctCount = Math.min(length, 1);
     for (int index = 1; index < length; index++) {
@@ -45,8 +76,9 @@ final class CountedRun {
         next++;
       }
       end = writeNumber(end, values[start] - (start == 0 ? 0 : values[start - 1]));
-      if (next - start > 1) {
-        end = writeNumber(writeNumber(end, 0), next - start);
+      int count = next - start + (values[start] == frequentValue ? frequentCount - 1 : 0);
+      if (count > 1) {
+        end = writeNumber(writeNumber(end, 0), count);
       }
     }
     // A non-zero byte ends the last pair. The zeros after it make the last word deterministic.

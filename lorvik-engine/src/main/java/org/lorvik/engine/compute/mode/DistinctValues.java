@@ -1,82 +1,97 @@
 package org.lorvik.engine.compute.mode;
 
+import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 
-import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
 
 /**
- * Finds modes without counting when the values ascend with their senders, as ids do. Only parallel
+ * Finds modes without counting when all senders have different values, as ids are. Only parallel
  * edges then repeat a value, and a row lists those consecutively.
- *
- * @param lowImportCount the number of imports whose values are below the partition's own
  */
-record DistinctValues(ModeGather gather, int vertexCount, int lowImportCount) {
+public final class DistinctValues {
+  /** A larger table would cost more memory than counting does. */
+  private static final int MAX_TABLE_BITS = 23;
 
-  /** Returns null unless the values ascend strictly, from above the absent bits. */
-  static @Nullable DistinctValues detect(ModeGather gather, int vertexCount, int importCount) {
-    long values = gather.values();
-    if (findLastIfAscending(values, 1, 1 + vertexCount, ModeGather.ABSENT_BITS) == Long.MAX_VALUE) {
-      return null;
-    }
-    int lowImportCount = 0;
-    while (lowImportCount < importCount
-        && getLong(values, 1L + vertexCount + lowImportCount) < getLong(values, 1)) {
-      lowImportCount++;
-    }
-    int lowEnd = 1 + vertexCount + lowImportCount;
-    long last = findLastIfAscending(values, 1 + vertexCount, lowEnd, ModeGather.ABSENT_BITS);
-    last = findLastIfAscending(values, 1, 1 + vertexCount, last);
-    last = findLastIfAscending(values, lowEnd, 1 + vertexCount + importCount, last);
-    return last == Long.MAX_VALUE ? null : new DistinctValues(gather, vertexCount, lowImportCount);
-  }
-
-  /** Returns the mode of the entries {@code [start, end)}, of which there is at least one. */
-  long findMode(int start, int end) {
-    int bestEntry = gather.readEntry(start);
-    int bestLength = 1;
-    for (int position = findRepeat(start, end, 1);
-        position < end;
-        position = findRepeat(position, end, bestLength)) {
-      bestEntry = gather.readEntry(position);
-      bestLength++;
-    }
-    // The low imports follow the own vertices in a row, but win a tie.
-    for (int position = start;
-        bestEntry <= vertexCount && position + bestLength <= end;
-        position++) {
-      int entry = gather.readEntry(position);
-      if (entry > vertexCount + lowImportCount) {
-        break;
-      } else if (entry > vertexCount && entry == gather.readEntry(position + bestLength - 1)) {
-        bestEntry = entry;
-      }
-    }
-    return getLong(gather.values(), bestEntry);
-  }
-
-  /** Returns the first position whose entry recurs {@code distance} later, or else {@code end}. */
-  private int findRepeat(int start, int end, int distance) {
-    for (int position = start; position < end - distance; position++) {
-      if (gather.readEntry(position) == gather.readEntry(position + distance)) {
-        return position;
-      }
-    }
-    return end;
-  }
+  private DistinctValues() {}
 
   /**
-   * Returns the last of the values that ascend from {@code previous}, or Long.MAX_VALUE if they do
-   * not.
+   * Returns true only if the values from index 1 on are all different and not absent. It may return
+   * false for those, unless the first {@code vertexCount} ascend, as a partition's ids do.
    */
-  private static long findLastIfAscending(long values, int start, int end, long previous) {
-    long last = previous;
-    for (int index = start; index < end; index++) {
-      long value = getLong(values, index);
-      if (value <= last) {
-        return Long.MAX_VALUE;
-      }
-      last = value;
+  public static boolean areDistinct(
+      long values, int vertexCount, int importCount, ScratchBuffer scratch) {
+    long own = values + Long.BYTES;
+    if (vertexCount == 0 || !isAscendingOutside(own, vertexCount, ABSENT_BITS, ABSENT_BITS)) {
+      return false;
     }
-    return last;
+    long imports = own + (long) vertexCount * Long.BYTES;
+    return isAscendingOutside(imports, importCount, getLong(own, 0), getLong(own, vertexCount - 1))
+        || insertValues(own, vertexCount + importCount, scratch);
+  }
+
+  /** Sets the mode of each of {@code rows}, which are not empty. */
+  public static void findModes(ModeGather gather, RowList rows, ModeColumn modes) {
+    for (int index = 0; index < rows.count; index++) {
+      int row = rows.rows[index];
+      modes.setMode(row, findMode(gather, gather.getRowStart(row), gather.getRowStart(row + 1)), 0);
+    }
+  }
+
+  private static long findMode(ModeGather gather, int start, int end) {
+    int maxLength = 0;
+    int length = 0;
+    int previousEntry = 0;
+    long mode = 0;
+    // The runs are too irregular for a branch, so masks select the results.
+    for (int position = start; position < end; position++) {
+      int entry = gather.readEntry(position);
+      length = (length & (entry - previousEntry - 1) >> 31) + 1;
+      previousEntry = entry;
+      long longerMask = (maxLength - length) >> 31;
+      long shorterMask = (length - maxLength) >> 31;
+      maxLength -= (int) longerMask;
+      mode =
+          Math.min(
+              mode & ~longerMask | longerMask >>> 1,
+              getLong(gather.values(), entry) & ~shorterMask | shorterMask >>> 1);
+    }
+    return mode;
+  }
+
+  /** Returns whether the values ascend strictly, and none is absent or in {@code [min, max]}. */
+  private static boolean isAscendingOutside(long values, int count, long min, long max) {
+    for (int index = 0; index < count; index++) {
+      long value = getLong(values, index);
+      if (value == ABSENT_BITS
+          || (value >= min && value <= max)
+          || (index > 0 && value <= getLong(values, index - 1))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds the values to an empty hash set, and returns whether each was new. */
+  private static boolean insertValues(long values, int count, ScratchBuffer scratch) {
+    int tableBits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(count);
+    if (tableBits > MAX_TABLE_BITS) {
+      return false;
+    }
+    long table = scratch.reserveLongs(1 << tableBits);
+    NativeMemory.fillLongs(table, 1 << tableBits, ABSENT_BITS);
+    for (int index = 0; index < count; index++) {
+      long value = getLong(values, index);
+      int slot = (int) (value * ModeCounter.HASH_MULTIPLIER >>> -tableBits);
+      while (getLong(table, slot) != ABSENT_BITS && getLong(table, slot) != value) {
+        slot = (slot + 1) & ((1 << tableBits) - 1);
+      }
+      if (getLong(table, slot) == value) {
+        return false;
+      }
+      NativeMemory.setLong(table, slot, value);
+    }
+    return true;
   }
 }

@@ -66,6 +66,15 @@ public final class ModeCounter {
     return mode;
   }
 
+  /** Returns by how much the count of {@code mode}, the last result, exceeds every other count. */
+  long findLead(int length, long mode) {
+    long maxTotal = base - modeCount;
+    for (int index = 0; index < length; index++) {
+      maxTotal = getMax(maxTotal, counts[index] & (ModeGather.countMatch(values[index], mode) - 1));
+    }
+    return base - maxTotal;
+  }
+
   /** Short lists get a sparser table, since a mispredicted probe costs more than an L1 line. */
   private static int getSlotBits(int length) {
     return Integer.SIZE

@@ -18,6 +18,8 @@ public record ModeGather(long offsets, long entries, boolean isWide, long values
   private static final int BLOCK_LENGTH = PlainRows.PADDING_ENTRY_COUNT;
 
   private static final int MAX_MISMATCH_LEAD = 16;
+  private static final int MIN_USEFUL_MARGIN = 2;
+  private static final int ENTRIES_PER_MARGIN = 16;
 
   public ModeGather(PlainRows rows, long values) {
     this(rows.getOffsetsAddress(), rows.getEntriesAddress(), rows.isWide(), values);
@@ -29,13 +31,14 @@ public record ModeGather(long offsets, long entries, boolean isWide, long values
   }
 
   /**
-   * Returns a value that more than half of the entries have, or the absent bits if it finds none.
+   * Returns a lower bound on the number of entries from {@code start} on that have {@code
+   * candidate}. It stops once a majority is certain with a margin, impossible or unlikely.
    */
-  long findMajority(int start, int end) {
-    int length = end - start;
-    // An entry predicts the majority better than the last mode, which often oscillates.
-    long candidate = readValue(start + length / 2);
-    int missingCount = length / 2 + 1;
+  int countMajority(int start, int length, long candidate) {
+    int majorityCount = length / 2 + 1;
+    int usefulCount = majorityCount + MIN_USEFUL_MARGIN + length / ENTRIES_PER_MARGIN;
+    int totalCount = 0;
+    int remainingCount = length;
     int tolerance = MAX_MISMATCH_LEAD;
     int entryBytes = isWide ? Integer.BYTES : Character.BYTES;
     long block = entries + (long) start * entryBytes;
@@ -51,14 +54,17 @@ public record ModeGather(long offsets, long entries, boolean isWide, long values
               matches + countMatch(getLong(values, getUnsignedShort(block, lane)), candidate);
         }
       }
-      length -= BLOCK_LENGTH;
-      int matchCount = Integer.bitCount(matches >> (-length & length >> 31));
-      missingCount -= matchCount;
+      remainingCount -= BLOCK_LENGTH;
+      int matchCount = Integer.bitCount(matches >> (-remainingCount & remainingCount >> 31));
+      totalCount += matchCount;
       tolerance += 2 * matchCount - BLOCK_LENGTH;
       block += (long) BLOCK_LENGTH * entryBytes;
-      // Ends once the majority is certain, impossible or unlikely.
-    } while (((missingCount - 1) | (length - missingCount) | tolerance) >= 0);
-    return missingCount <= 0 ? candidate : ABSENT_BITS;
+    } while (((remainingCount - 1)
+            | (usefulCount - 1 - totalCount)
+            | (totalCount + remainingCount - majorityCount)
+            | tolerance)
+        >= 0);
+    return totalCount;
   }
 
   /** Copies the values that are not absent to {@code target}, and returns their count. */

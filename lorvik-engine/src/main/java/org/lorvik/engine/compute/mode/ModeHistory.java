@@ -1,118 +1,160 @@
 package org.lorvik.engine.compute.mode;
 
 import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
-import static org.lorvik.engine.memory.NativeMemory.getByte;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setByte;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.memory.ScratchBuffer;
 
 /**
  * One partition's own values and row modes in the last two supersteps of a mode channel. A row
- * whose values equal those of two supersteps ago keeps that mode, which covers constant and
- * alternating values. The history only saves time, so no checkpoint holds it.
+ * keeps its mode of two supersteps ago unless enough of its values differ from then, which covers
+ * constant and alternating values. The history only saves time, so no checkpoint holds it.
  */
 public final class ModeHistory implements AutoCloseable {
-  // With more than one change per this many own values, most rows have changed.
-  private static final int SPARSE_CHANGE_FACTOR = 32;
+  // With more than one change per this many values, it is faster to compute every row.
+  private static final int OWN_VALUES_PER_CHANGE = 5;
+  private static final int IMPORTS_PER_CHANGE = 5;
+  private static final int FREE_CHANGE_COUNT = 4;
 
+  private final ModeGather rows;
   private final int vertexCount;
+  private final int importCount;
+  private final boolean isSymmetric;
   private final long columnBytes;
   private final NativeBuffer columns;
+
   // Indexed by the parity of the partition's compute count.
   private final int[] computeCounts = {Integer.MIN_VALUE, Integer.MIN_VALUE};
   private int parity;
+  private @Nullable ValueReaders readers;
 
-  public ModeHistory(int vertexCount) {
-    this.vertexCount = vertexCount;
+  /** If {@code isSymmetric}, each vertex sends to exactly the vertices that it receives from. */
+  public ModeHistory(PartitionLayout layout, boolean isSymmetric) {
+    this.rows = new ModeGather(layout.getPlainRows(), 0);
+    this.vertexCount = layout.getPlainRows().getRowCount();
+    this.importCount = layout.getImportCount();
+    this.isSymmetric = isSymmetric;
     this.columnBytes = (long) vertexCount * Long.BYTES;
-    this.columns = NativeBuffer.allocate(4 * columnBytes);
+    this.columns = NativeBuffer.allocate(4 * columnBytes + 2L * vertexCount * Character.BYTES);
   }
 
-  /** Returns the address of this superstep's modes, in which the absent bits mean unknown. */
-  public long getModesAddress() {
-    return columns.getAddress() + parity * columnBytes;
+  /** Returns this superstep's modes. */
+  public ModeColumn getModes() {
+    return new ModeColumn(
+        columns.getAddress() + parity * columnBytes,
+        columns.getAddress() + 4 * columnBytes + (long) parity * vertexCount * Character.BYTES);
   }
 
   /**
-   * Starts a superstep with the modes of two supersteps ago, and clears those that may be outdated.
+   * Starts a superstep with the modes of two supersteps ago, and lists the rows in which they may
+   * be outdated in {@code unknownRows}. The caller must set those modes.
    *
-   * @param changedImports the indexes of the imports that differ from those of two supersteps ago,
-   *     or null if unknown
+   * @param imports null if their changes are unknown
    */
-  public void clearChangedRows(
+  public void beginSuperstep(
       int computeCount,
       long ownValues,
-      int @Nullable [] changedImports,
-      PartitionLayout layout,
-      ScratchBuffer scratch) {
+      @Nullable TrackedImports imports,
+      RowList unknownRows,
+      RowList scratchRows) {
     parity = computeCount & 1;
-    long stored = columns.getAddress() + (2 + parity) * columnBytes;
     boolean hasHistory = computeCounts[parity] == computeCount - 2;
     computeCounts[parity] = computeCount;
-    int changeCount = hasHistory && changedImports != null ? countChanges(ownValues, stored) : 0;
-    if (!hasHistory
-        || changedImports == null
-        || changeCount > 1 + vertexCount / SPARSE_CHANGE_FACTOR) {
-      NativeMemory.fillLongs(getModesAddress(), vertexCount, ABSENT_BITS);
-    } else if (changeCount == 0 && changedImports.length == 0) {
-      return;
+    ModeColumn modes = getModes();
+    unknownRows.clearRows(vertexCount);
+    if (hasHistory
+        && imports != null
+        && imports.countChanges() <= FREE_CHANGE_COUNT + importCount / IMPORTS_PER_CHANGE
+        && tryListChangedVertices(ownValues, scratchRows)) {
+      CompilationBarrier.runSeparately(() -> changeVertices(scratchRows, ownValues, unknownRows));
+      TrackedImports.ChangeSink sink =
+          (index, value) -> changeReaders(1 + vertexCount + index, value, modes, unknownRows);
+      CompilationBarrier.runSeparately(() -> imports.scanChanges(sink));
     } else {
-      long flagCount = 1L + vertexCount + layout.getImportCount();
-      long flags = scratch.reserveBytes(flagCount);
-      NativeMemory.getSegment(flags, flagCount).fill((byte) 0);
-      for (int vertex = 0; vertex < vertexCount; vertex++) {
-        if (getLong(ownValues, vertex) != getLong(stored, vertex)) {
-          setByte(flags, 1L + vertex, (byte) 1);
-        }
-      }
-      for (int index : changedImports) {
-        setByte(flags, 1L + vertexCount + index, (byte) 1);
-      }
-      clearFlaggedRows(new ModeGather(layout.getPlainRows(), 0), flags);
+      NativeMemory.copyBytes(ownValues, getStoredValues(), columnBytes);
+      NativeMemory.fillLongs(modes.modes(), vertexCount, ABSENT_BITS);
+      NativeMemory.getSegment(modes.margins(), (long) vertexCount * Character.BYTES).fill((byte) 0);
+      unknownRows.addNonEmptyRows(rows, vertexCount);
     }
-    NativeMemory.copyBytes(ownValues, stored, columnBytes);
   }
 
   @Override
   public void close() {
     columns.close();
-  }
-
-  private int countChanges(long values, long stored) {
-    long changeCount = 0;
-    for (int vertex = 0; vertex < vertexCount; vertex++) {
-      long difference = getLong(values, vertex) ^ getLong(stored, vertex);
-      changeCount += (difference | -difference) >>> 63;
+    if (readers != null) {
+      readers.close();
     }
-    return (int) changeCount;
   }
 
-  /** Scans the entries without regard to rows, whose ends would cost a mispredicted branch each. */
-  private void clearFlaggedRows(ModeGather rows, long flags) {
-    int end = rows.getRowStart(vertexCount);
-    int row = 0;
-    for (int position = findFlag(rows, flags, 0, end);
-        position < end;
-        position = findFlag(rows, flags, rows.getRowStart(row + 1), end)) {
-      while (rows.getRowStart(row + 1) <= position) {
-        row++;
+  private long getStoredValues() {
+    return columns.getAddress() + (2 + parity) * columnBytes;
+  }
+
+  /** Returns false if they are too many. */
+  private boolean tryListChangedVertices(long ownValues, RowList vertices) {
+    vertices.clearRows(vertexCount);
+    long stored = getStoredValues();
+    for (int vertex = findChange(ownValues, stored, 0);
+        vertex < vertexCount;
+        vertex = findChange(ownValues, stored, vertex + 1)) {
+      if (vertices.count == FREE_CHANGE_COUNT + vertexCount / OWN_VALUES_PER_CHANGE) {
+        return false;
       }
-      setLong(getModesAddress(), row, ABSENT_BITS);
+      vertices.addRow(vertex);
+    }
+    return true;
+  }
+
+  private int findChange(long values, long stored, int firstVertex) {
+    for (int vertex = firstVertex; vertex < vertexCount; vertex++) {
+      if (getLong(values, vertex) != getLong(stored, vertex)) {
+        return vertex;
+      }
+    }
+    return vertexCount;
+  }
+
+  private void changeVertices(RowList vertices, long ownValues, RowList unknownRows) {
+    ModeColumn modes = getModes();
+    for (int index = 0; index < vertices.count; index++) {
+      int vertex = vertices.rows[index];
+      long value = getLong(ownValues, vertex);
+      NativeMemory.setLong(getStoredValues(), vertex, value);
+      if (isSymmetric) {
+        changeNeighbors(vertex, value, modes, unknownRows);
+      } else {
+        changeReaders(1 + vertex, value, modes, unknownRows);
+      }
     }
   }
 
-  private static int findFlag(ModeGather rows, long flags, int start, int end) {
-    for (int position = start; position < end; position++) {
-      if (getByte(flags, rows.readEntry(position)) != 0) {
-        return position;
-      }
+  /** A row starts with the partition's own vertices, which are also the readers of its vertex. */
+  private void changeNeighbors(int vertex, long value, ModeColumn modes, RowList unknownRows) {
+    int end = rows.getRowStart(vertex + 1);
+    for (int position = rows.getRowStart(vertex), entry;
+        position < end && (entry = rows.readEntry(position)) <= vertexCount;
+        position++) {
+      modes.changeEntry(entry - 1, value, unknownRows);
     }
-    return end;
+  }
+
+  private void changeReaders(int entry, long value, ModeColumn modes, RowList unknownRows) {
+    if (readers == null) {
+      int firstEntry = isSymmetric ? 1 + vertexCount : 1;
+      CompilationBarrier.runSeparately(
+          () ->
+              readers =
+                  new ValueReaders(rows, vertexCount, firstEntry, 1 + vertexCount + importCount));
+    }
+    ValueReaders index = Objects.requireNonNull(readers);
+    for (int position = index.findFirstReader(entry), reader = 0; (reader & 1) == 0; position++) {
+      reader = index.getReader(position);
+      modes.changeEntry(reader >>> 1, value, unknownRows);
+    }
   }
 }

@@ -16,6 +16,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 public final class ModeMerger implements AutoCloseable {
   private static final int RANGES_PER_LIST = 4;
   private static final int SAMPLES_PER_RANGE = 64;
+  private static final int MIN_ENCODED_ROW_LENGTH = 1024;
 
   private final ModeCounter counter;
   private final int maxListLength;
@@ -25,6 +26,7 @@ public final class ModeMerger implements AutoCloseable {
   private int runCount;
   // The single values in the counter.
   private int listLength;
+  private long lead;
 
   public ModeMerger(ModeCounter counter) {
     this(counter, CountedRun.MAX_LENGTH);
@@ -45,13 +47,31 @@ public final class ModeMerger implements AutoCloseable {
 
   /** Adds the values of a row that are not absent. */
   public void addRow(ModeGather gather, int row) {
-    for (int position = gather.getRowStart(row);
-        position < gather.getRowStart(row + 1);
-        position++) {
+    int start = gather.getRowStart(row);
+    int end = gather.getRowStart(row + 1);
+    if (end - start >= MIN_ENCODED_ROW_LENGTH) {
+      encodeRow(gather, row);
+      return;
+    }
+    for (int position = start; position < end; position++) {
       long value = gather.readValue(position);
       if (value != ModeGather.ABSENT_BITS) {
         addValue(value);
       }
+    }
+  }
+
+  private void encodeRow(ModeGather gather, int row) {
+    if (listLength > 0) {
+      encodeList();
+    }
+    int end = gather.getRowStart(row + 1);
+    for (int start = gather.getRowStart(row); start < end; ) {
+      int length = Math.min(end - start, maxListLength);
+      long words = scratch.reserveLongs(CountedRun.getMaxWordCount(length));
+      long[] buffer = counter.reserveValues(length);
+      copyRun(words, CountedRun.encodeEntries(gather, start, start + length, buffer, words));
+      start += length;
     }
   }
 
@@ -84,15 +104,27 @@ public final class ModeMerger implements AutoCloseable {
     }
     long mode = ModeGather.ABSENT_BITS;
     long modeCount = 0;
+    long secondCount = 0;
     for (long maxValue : maxValues) {
-      long candidate = counter.findMode(takePairs(runs, nextValues, maxValue), true);
-      if (counter.getModeCount() > modeCount) {
-        modeCount = counter.getModeCount();
+      int length = takePairs(runs, nextValues, maxValue);
+      long candidate = counter.findMode(length, true);
+      long count = counter.getModeCount();
+      if (count > modeCount) {
+        secondCount = Math.max(modeCount, count - counter.findLead(length, candidate));
+        modeCount = count;
         mode = candidate;
+      } else {
+        secondCount = Math.max(secondCount, count);
       }
     }
+    lead = modeCount - secondCount;
     clearRuns();
     return mode;
+  }
+
+  /** Returns by how much the count of the last mode exceeded every other count. */
+  long getLead() {
+    return lead;
   }
 
   @Override
@@ -109,12 +141,17 @@ public final class ModeMerger implements AutoCloseable {
 
   private void encodeList() {
     long words = scratch.reserveLongs(CountedRun.getMaxWordCount(listLength));
-    int wordCount = CountedRun.encodeValues(counter.reserveValues(listLength), listLength, words);
-    NativeBuffer run = NativeBuffer.allocate((long) wordCount * Long.BYTES);
-    ownRuns.add(run);
-    NativeMemory.copyBytes(words, run.getAddress(), run.getSize());
-    addRun(run.getAddress());
+    copyRun(words, CountedRun.encodeValues(counter.reserveValues(listLength), listLength, words));
     listLength = 0;
+  }
+
+  private void copyRun(long words, int wordCount) {
+    if (wordCount > 0) {
+      NativeBuffer run = NativeBuffer.allocate((long) wordCount * Long.BYTES);
+      ownRuns.add(run);
+      NativeMemory.copyBytes(words, run.getAddress(), run.getSize());
+      addRun(run.getAddress());
+    }
   }
 
   /** Returns each range's largest value, in ascending order. */

@@ -24,8 +24,15 @@ final class PluralityFinder {
     this.counter = counter;
   }
 
-  /** Returns the mode of the entries {@code [start, end)}, or the absent bits if it proves none. */
-  long findMode(ModeGather gather, int start, int end) {
+  long getCandidate() {
+    return candidate;
+  }
+
+  /**
+   * Chooses a candidate for the entries {@code [start, end)}, and returns at least how many more of
+   * them have it than any other value. Only a positive result proves the mode.
+   */
+  int findLead(ModeGather gather, int start, int end) {
     int length = end - start;
     int sampleLength = SAMPLE_LENGTH + Math.min(length >>> 5, 3 * SAMPLE_LENGTH);
     int stride = length / sampleLength;
@@ -39,7 +46,7 @@ final class PluralityFinder {
     if (matchCount * BUCKET_COUNT <= sampleLength) {
       long mode = counter.findMode(sampleLength, false);
       if (counter.getModeCount() * 4 <= sampleLength) {
-        return ABSENT_BITS;
+        return 0;
       }
       candidate = mode;
     }
@@ -56,7 +63,7 @@ final class PluralityFinder {
     for (int size : bucketSizes) {
       maxSize = Math.max(maxSize, size);
     }
-    return candidateCount > maxSize ? candidate : ABSENT_BITS;
+    return candidate == ABSENT_BITS ? 0 : candidateCount - maxSize;
   }
 
   private static long countOtherValues(ModeGather gather, int start, int end, long candidate) {

@@ -1,22 +1,17 @@
 package org.lorvik.engine.compute.mode;
 
 import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
-import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import org.lorvik.engine.memory.CompilationBarrier;
 
 /**
- * Finds the unknown modes of one partition's rows, by the cheapest method that applies. Each method
- * is a loop of its own, so that its branches are predictable.
+ * Finds the modes of a partition's rows, by the cheapest method that applies. Each method is a loop
+ * of its own, so that its branches are predictable.
  */
 public final class RowModes {
   private final ModeCounter counter;
   private final ModeMerger merger;
   private final PluralityFinder pluralityFinder;
-  private int[] pendingRows = new int[0];
-  private int pendingCount;
-  private long modes;
 
   public RowModes(ModeCounter counter, ModeMerger merger) {
     this.counter = counter;
@@ -24,92 +19,71 @@ public final class RowModes {
     this.pluralityFinder = new PluralityFinder(counter);
   }
 
-  /**
-   * Selects the rows that have entries and whose mode at {@code modesAddress} is the absent bits,
-   * and returns whether there are any.
-   */
-  public boolean selectUnknownRows(ModeGather rows, int rowCount, long modesAddress) {
-    if (pendingRows.length < rowCount) {
-      pendingRows = new int[rowCount];
-    }
-    modes = modesAddress;
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      pendingRows[count] = row;
-      int hasEntries = (rows.getRowStart(row) - rows.getRowStart(row + 1)) >>> 31;
-      count += hasEntries & isAbsent(getLong(modesAddress, row));
-    }
-    pendingCount = count;
-    return count > 0;
-  }
-
-  /** Writes the mode of each selected row that has a value. */
-  public void findModes(ModeGather gather, int vertexCount, int importCount) {
-    DistinctValues distinct = DistinctValues.detect(gather, vertexCount, importCount);
-    if (distinct != null) {
-      CompilationBarrier.runSeparately(() -> findLongestRuns(distinct));
-      return;
-    }
-    CompilationBarrier.runSeparately(() -> findMajorities(gather));
-    CompilationBarrier.runSeparately(() -> findPluralities(gather));
-    CompilationBarrier.runSeparately(() -> countRows(gather));
-  }
-
-  private void findLongestRuns(DistinctValues distinct) {
-    ModeGather gather = distinct.gather();
-    for (int index = 0; index < pendingCount; index++) {
-      int row = pendingRows[index];
-      setLong(modes, row, distinct.findMode(gather.getRowStart(row), gather.getRowStart(row + 1)));
-    }
+  /** Sets the mode of each of {@code pending}, which are not empty, and overwrites that list. */
+  public void findModes(ModeGather gather, RowList pending, ModeColumn modes) {
+    CompilationBarrier.runSeparately(() -> findMajorities(gather, pending, modes));
+    CompilationBarrier.runSeparately(() -> findPluralities(gather, pending, modes));
+    CompilationBarrier.runSeparately(() -> countRows(gather, pending, modes));
   }
 
   /** Leaves the rows without a known majority pending. */
-  private void findMajorities(ModeGather gather) {
+  private static void findMajorities(ModeGather gather, RowList pending, ModeColumn modes) {
+    int[] rows = pending.rows;
     int keptCount = 0;
-    for (int index = 0; index < pendingCount; index++) {
-      int row = pendingRows[index];
-      long mode = gather.findMajority(gather.getRowStart(row), gather.getRowStart(row + 1));
-      setLong(modes, row, mode);
-      pendingRows[keptCount] = row;
-      keptCount += isAbsent(mode);
+    for (int index = 0; index < pending.count; index++) {
+      int row = rows[index];
+      int start = gather.getRowStart(row);
+      int length = gather.getRowStart(row + 1) - start;
+      // An entry predicts the majority better than the last mode, which often oscillates.
+      long candidate = gather.readValue(start + length / 2);
+      int matchCount = gather.countMajority(start, length, candidate);
+      int lead = matchCount - (length - matchCount);
+      modes.setMode(row, candidate, lead);
+      rows[keptCount] = row;
+      keptCount += (lead - 1) >>> 31 | ModeGather.countMatch(candidate, ABSENT_BITS);
     }
-    pendingCount = keptCount;
+    pending.count = keptCount;
   }
 
-  private void findPluralities(ModeGather gather) {
+  private void findPluralities(ModeGather gather, RowList pending, ModeColumn modes) {
     int keptCount = 0;
-    for (int index = 0; index < pendingCount; index++) {
-      int row = pendingRows[index];
+    for (int index = 0; index < pending.count; index++) {
+      int row = pending.rows[index];
       int start = gather.getRowStart(row);
       int end = gather.getRowStart(row + 1);
-      long mode =
+      int lead =
           end - start < PluralityFinder.MIN_ROW_LENGTH
-              ? ABSENT_BITS
-              : pluralityFinder.findMode(gather, start, end);
-      setLong(modes, row, mode);
-      pendingRows[keptCount] = row;
-      keptCount += isAbsent(mode);
+              ? 0
+              : pluralityFinder.findLead(gather, start, end);
+      if (lead > 0) {
+        modes.setMode(row, pluralityFinder.getCandidate(), lead);
+      } else {
+        pending.rows[keptCount++] = row;
+      }
     }
-    pendingCount = keptCount;
+    pending.count = keptCount;
   }
 
-  private void countRows(ModeGather gather) {
-    for (int index = 0; index < pendingCount; index++) {
-      int row = pendingRows[index];
+  private void countRows(ModeGather gather, RowList pending, ModeColumn modes) {
+    for (int index = 0; index < pending.count; index++) {
+      int row = pending.rows[index];
       int start = gather.getRowStart(row);
       int end = gather.getRowStart(row + 1);
       if (end - start > CountedRun.MAX_LENGTH) {
-        merger.addRow(gather, row);
-        setLong(modes, row, merger.takeMode());
-      } else {
-        int length = gather.copyValues(start, end, counter.reserveValues(end - start));
-        setLong(modes, row, length == 0 ? ABSENT_BITS : counter.findMode(length, false));
+        CompilationBarrier.runSeparately(() -> mergeRow(gather, row, modes));
+        continue;
       }
+      int length = gather.copyValues(start, end, counter.reserveValues(end - start));
+      long mode = length == 0 ? ABSENT_BITS : counter.findMode(length, false);
+      // A short row is rarely computed again, so its lead would not repay another pass.
+      modes.setMode(
+          row, mode, length < PluralityFinder.MIN_ROW_LENGTH ? 0 : counter.findLead(length, mode));
     }
   }
 
-  /** Returns 1 for the absent bits and else 0, without a branch. */
-  private static int isAbsent(long value) {
-    return ModeGather.countMatch(value, ABSENT_BITS);
+  private void mergeRow(ModeGather gather, int row, ModeColumn modes) {
+    merger.addRow(gather, row);
+    long mode = merger.takeMode();
+    modes.setMode(row, mode, merger.getLead());
   }
 }

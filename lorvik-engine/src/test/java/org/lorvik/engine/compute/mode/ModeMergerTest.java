@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,6 +37,11 @@ class ModeMergerTest {
         }
 
         assertThat(merger.takeMode()).isEqualTo(findMode(allValues));
+        long mode = findMode(allValues);
+        long second = findMode(allValues.stream().filter(value -> value != mode).toList());
+        assertThat(merger.getLead())
+            .isEqualTo(
+                Collections.frequency(allValues, mode) - Collections.frequency(allValues, second));
         runs.forEach(NativeBuffer::close);
       }
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -12,6 +14,7 @@ import net.jqwik.api.Property;
 import org.lorvik.engine.graph.PlainRows;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
 
 class RowModesTest {
   private static final int ROW_COUNT = 30;
@@ -37,7 +40,19 @@ class RowModesTest {
     checkModes(values, random, true);
   }
 
-  private static void checkModes(long[] values, Random random, boolean isAscending) {
+  @Property(tries = 100, seed = "7")
+  void findsModesOfUnorderedImports(@ForAll long seed, @ForAll boolean areDistinct) {
+    Random random = new Random(seed);
+    long[] values = random.longs(2 + ROW_COUNT + random.nextInt(500)).toArray();
+    Arrays.sort(values, 1, 1 + ROW_COUNT);
+    if (!areDistinct) {
+      values[0] = ABSENT_BITS;
+      values[values.length - 1] = values[random.nextInt(values.length - 1) >> random.nextInt(9)];
+    }
+    checkModes(values, random, areDistinct);
+  }
+
+  private static void checkModes(long[] values, Random random, boolean areDistinct) {
     values[0] = ABSENT_BITS;
     int[][] rows = new int[ROW_COUNT + 1][];
     int[] offsets = new int[ROW_COUNT + 1];
@@ -53,25 +68,44 @@ class RowModesTest {
         NativeBuffer entryBuffer = copyToBuffer(MemorySegment.ofArray(entries));
         NativeBuffer valueBuffer = copyToBuffer(MemorySegment.ofArray(values));
         NativeBuffer modes = NativeBuffer.allocateLongs(ROW_COUNT, ABSENT_BITS);
+        NativeBuffer margins = NativeBuffer.allocate(ROW_COUNT * Character.BYTES);
+        ScratchBuffer scratch = new ScratchBuffer();
         ModeMerger merger = new ModeMerger(counter)) {
       ModeGather gather =
           new ModeGather(
               offsetBuffer.getAddress(), entryBuffer.getAddress(), true, valueBuffer.getAddress());
       int importCount = values.length - 1 - ROW_COUNT;
-      assertThat(DistinctValues.detect(gather, ROW_COUNT, importCount) != null)
-          .isEqualTo(isAscending);
-      RowModes rowModes = new RowModes(counter, merger);
-      rowModes.selectUnknownRows(gather, ROW_COUNT, modes.getAddress());
-      rowModes.findModes(gather, ROW_COUNT, importCount);
+      assertThat(DistinctValues.areDistinct(gather.values(), ROW_COUNT, importCount, scratch))
+          .isEqualTo(areDistinct);
+      RowList pending = new RowList();
+      pending.clearRows(ROW_COUNT);
+      pending.addNonEmptyRows(gather, ROW_COUNT);
+      ModeColumn column = new ModeColumn(modes.getAddress(), margins.getAddress());
+      if (areDistinct) {
+        DistinctValues.findModes(gather, pending, column);
+      } else {
+        new RowModes(counter, merger).findModes(gather, pending, column);
+      }
       for (int row = 0; row < ROW_COUNT; row++) {
-        var present =
-            IntStream.of(rows[row])
-                .mapToObj(entry -> values[entry])
-                .filter(value -> value != ABSENT_BITS);
-        assertThat(NativeMemory.getLong(modes.getAddress(), row))
-            .isEqualTo(ModeMergerTest.findMode(present.toList()));
+        checkMode(
+            IntStream.of(rows[row]).mapToObj(entry -> values[entry]).toList(),
+            NativeMemory.getLong(modes.getAddress(), row),
+            rows[row].length == 0 ? 1 : NativeMemory.getUnsignedShort(margins.getAddress(), row));
       }
     }
+  }
+
+  private static void checkMode(List<Long> rowValues, long mode, int margin) {
+    List<Long> values = new ArrayList<>(rowValues);
+    values.removeIf(value -> value == ABSENT_BITS);
+    assertThat(mode).isEqualTo(ModeMergerTest.findMode(values));
+    assertThat(margin).isPositive();
+    // The worst changes turn the mode into the second most frequent value.
+    long second = ModeMergerTest.findMode(values.stream().filter(value -> value != mode).toList());
+    for (int change = 1; change < margin; change++) {
+      values.set(values.indexOf(mode), second);
+    }
+    assertThat(ModeMergerTest.findMode(values)).isEqualTo(mode);
   }
 
   private static NativeBuffer copyToBuffer(MemorySegment source) {

@@ -1,0 +1,176 @@
+package org.lorvik.engine.exchange;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.Comparator;
+import java.util.List;
+import org.lorvik.engine.compute.mode.TrackedImports;
+import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.memory.ChangeCodec;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.DifferenceCodec;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+/**
+ * A shard's received values on an always-dense mode channel. Most of its supersteps read few of
+ * them, so each is kept once, and not per partition as in an {@link ImportStage}. See
+ * journal/label-propagation-changes.md.
+ */
+final class ModeImports implements AutoCloseable {
+  static final int BLOCK_LENGTH = Part.MAX_CHANGE_COUNT;
+
+  private final ImportRuns runs;
+  private final ImportHistory history;
+  private final ScratchBuffer storage = new ScratchBuffer();
+  private final long values;
+
+  /** Takes {@code lists} of inbox indexes below {@code entryCount}. */
+  ModeImports(ImportList[] lists, int entryCount, ParallelExecutor executor) {
+    runs = new ImportRuns(lists, entryCount, BLOCK_LENGTH, executor);
+    history = new ImportHistory(runs);
+    try {
+      values = storage.reserveExactBytes((long) entryCount * Long.BYTES);
+    } catch (RuntimeException exception) {
+      runs.close();
+      throw exception;
+    }
+  }
+
+  /**
+   * Applies the {@code parts} that cover one block.
+   *
+   * @param hadValues whether the block has the values of the previous superstep
+   */
+  void receiveBlock(int block, List<Part> parts, boolean hadValues, ScratchBuffer scratch) {
+    long differences = scratch.reserveBytes((Long.BYTES + Integer.BYTES + 1L) * BLOCK_LENGTH);
+    long offsets = differences + (long) BLOCK_LENGTH * Long.BYTES;
+    long blockValues = getBlockValues(block);
+    int count = 0;
+    for (Part part : parts.stream().sorted(Comparator.comparingInt(Part::offset)).toList()) {
+      int firstOffset = part.offset() % BLOCK_LENGTH;
+      long partOffsets = offsets + (long) count * Integer.BYTES;
+      long partDifferences = differences + (long) count * Long.BYTES;
+      if (part.type() == Part.Type.CHANGES) {
+        count += ChangeCodec.decodeList(part.data(), firstOffset, partOffsets, partDifferences);
+      } else {
+        CompilationBarrier.runSeparately(
+            () -> DifferenceCodec.decodeValues(part.data(), part.count(), partDifferences));
+        count +=
+            selectChanges(blockValues, firstOffset, part.count(), partOffsets, partDifferences);
+      }
+    }
+    ImportHistory.Changes changes = new ImportHistory.Changes(offsets, differences, count);
+    addDifferences(changes, blockValues);
+    history.addChanges(
+        block, hadValues ? changes : null, offsets + (long) BLOCK_LENGTH * Integer.BYTES);
+  }
+
+  /** Writes a partition's imports, in slot order, to {@code target}. */
+  void copyImports(int partitionIndex, long target) {
+    long position = target;
+    for (int block = 0; block < runs.starts[0].length; block++) {
+      int start = runs.starts[partitionIndex][block];
+      int count = runs.starts[partitionIndex + 1][block] - start;
+      long offsets = runs.getOffsetsAddress() + (long) start * Character.BYTES;
+      gatherValues(getBlockValues(block), offsets, count, position);
+      position += (long) count * Long.BYTES;
+    }
+  }
+
+  TrackedImports trackImports(int partitionIndex) {
+    return new PartitionImports(runs.starts[partitionIndex], runs.starts[partitionIndex + 1]);
+  }
+
+  @Override
+  public void close() {
+    history.close();
+    runs.close();
+    storage.close();
+  }
+
+  private long getBlockValues(int block) {
+    return values + (long) block * BLOCK_LENGTH * Long.BYTES;
+  }
+
+  /** Turns the whole values at {@code differences} into changes, and returns their count. */
+  private static int selectChanges(
+      long blockValues, int firstOffset, int valueCount, long offsets, long differences) {
+    int count = 0;
+    for (int index = 0; index < valueCount; index++) {
+      long difference = getLong(differences, index) - getLong(blockValues, firstOffset + index);
+      NativeMemory.setInt(offsets, count, firstOffset + index);
+      setLong(differences, count, difference);
+      count += (int) ((difference | -difference) >>> 63);
+    }
+    return count;
+  }
+
+  private static void addDifferences(ImportHistory.Changes changes, long blockValues) {
+    for (int index = 0; index < changes.count(); index++) {
+      int offset = getInt(changes.offsets(), index);
+      setLong(
+          blockValues,
+          offset,
+          getLong(blockValues, offset) + getLong(changes.differences(), index));
+    }
+  }
+
+  private static void gatherValues(long source, long offsets, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      setLong(target, index, getLong(source, getUnsignedShort(offsets, index)));
+    }
+  }
+
+  private final class PartitionImports implements TrackedImports {
+    private final int[] starts;
+    private final int[] ends;
+
+    // The index of each run's first import.
+    private final long[] firstImports;
+
+    PartitionImports(int[] starts, int[] ends) {
+      this.starts = starts;
+      this.ends = ends;
+      firstImports = new long[starts.length];
+      for (int block = 1; block < starts.length; block++) {
+        firstImports[block] = firstImports[block - 1] + ends[block - 1] - starts[block - 1];
+      }
+    }
+
+    @Override
+    public int countChanges() {
+      int count = 0;
+      for (int block = 0; block < starts.length; block++) {
+        count += history.countChanges(block, starts[block], ends[block]);
+      }
+      return count;
+    }
+
+    @Override
+    public void scanChanges(ChangeSink sink) {
+      for (int block = 0; block < starts.length; block++) {
+        int end = ends[block];
+        for (int position = history.findChange(block, starts[block], end);
+            position < end;
+            position = history.findChange(block, position + 1, end)) {
+          sink.addChange(
+              (int) firstImports[block] + position - starts[block], readValue(block, position));
+        }
+      }
+    }
+
+    @Override
+    public long getValue(int importIndex) {
+      int block = ExchangeContext.findPartition(firstImports, 0, starts.length, importIndex);
+      return readValue(block, starts[block] + importIndex - (int) firstImports[block]);
+    }
+
+    private long readValue(int block, int position) {
+      return getLong(getBlockValues(block), getUnsignedShort(runs.getOffsetsAddress(), position));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package org.lorvik.engine.memory;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+/**
+ * Packs a column of 64-bit differences, most of which are 0, as a list of the others.
+ *
+ * <p>A change starts with a byte: the number of zeros before it in the high half, and its byte
+ * count in the low half. The high halves 14 and 15 mean that the number follows as uint16 or int32.
+ * A zero byte ends the list. Every method may access {@link NativeAllocator#PADDING_BYTES} past it.
+ */
+public final class ChangeCodec {
+  private static final int SHORT_GAP_CODE = 14;
+  private static final int LONG_GAP_CODE = 15;
+
+  private final long start;
+  private long address;
+  private int nextPosition;
+
+  /** Starts a list at {@code target}. */
+  public ChangeCodec(long target) {
+    start = target;
+    address = target;
+  }
+
+  /** Returns the capacity that a column of {@code count} differences needs. */
+  public static long getMaxEncodedSize(int count) {
+    return (1L + Long.BYTES) * count + 1;
+  }
+
+  /**
+   * Replaces {@code values} by their differences from {@code previous}, and {@code previous} by the
+   * values. Returns whether any has changed.
+   */
+  public static boolean subtractValues(long values, int count, long previous) {
+    long changedBits = 0;
+    for (int index = 0; index < count; index++) {
+      long value = getLong(values, index);
+      long difference = value - getLong(previous, index);
+      setLong(values, index, difference);
+      // An unchanged cache line is not written back to memory.
+      if (difference != 0) {
+        setLong(previous, index, value);
+        changedBits |= difference;
+      }
+    }
+    return changedBits != 0;
+  }
+
+  /** Appends a whole column. */
+  public void appendColumn(long differences, int count) {
+    for (int position = 0; position < count; position++) {
+      long difference = getLong(differences, position);
+      if (difference != 0) {
+        appendChange(position, difference);
+      }
+    }
+  }
+
+  /**
+   * Appends the positions {@code [start, end)}.
+   *
+   * @param indexes per position, an int32: {@code firstIndex} plus its index in {@code differences}
+   */
+  public void appendSelection(long differences, long indexes, int firstIndex, int start, int end) {
+    for (int position = start; position < end; position++) {
+      long difference = getLong(differences, getInt(indexes, position) - firstIndex);
+      if (difference != 0) {
+        appendChange(position, difference);
+      }
+    }
+  }
+
+  /** Ends the list and returns its size. */
+  public long finishList() {
+    NativeMemory.setByte(address, 0, (byte) 0);
+    return address + 1 - start;
+  }
+
+  /**
+   * Writes each change's position plus {@code firstPosition} as int32, and its difference as int64.
+   * Returns their count.
+   */
+  public static int decodeList(long list, int firstPosition, long positions, long differences) {
+    long source = list;
+    int position = firstPosition;
+    for (int count = 0; ; count++) {
+      long header = getLong(source, 0);
+      int width = (int) header & 15;
+      if (width == 0) {
+        return count;
+      }
+      int gap = (int) header >>> 4 & 15;
+      if (gap >= SHORT_GAP_CODE) {
+        source += gap == SHORT_GAP_CODE ? Character.BYTES : Integer.BYTES;
+        gap = (int) (header >>> Byte.SIZE) & (gap == SHORT_GAP_CODE ? Character.MAX_VALUE : -1);
+      }
+      position += gap;
+      int unusedBits = Long.SIZE - width * Byte.SIZE;
+      NativeMemory.setInt(positions, count, position++);
+      setLong(differences, count, getLong(source + 1, 0) << unusedBits >> unusedBits);
+      source += 1 + width;
+    }
+  }
+
+  /**
+   * Returns the address of a list's {@code count} differences in {@code scratch}, or 0 if all are
+   * 0.
+   */
+  public static long decodeColumn(long list, int count, ScratchBuffer scratch) {
+    if (NativeMemory.getByte(list, 0) == 0) {
+      return 0;
+    }
+    long column = scratch.reserveBytes((2L * Long.BYTES + Integer.BYTES) * count);
+    long differences = column + (long) count * Long.BYTES;
+    long positions = differences + (long) count * Long.BYTES;
+    NativeMemory.fillLongs(column, count, 0);
+    for (int index = decodeList(list, 0, positions, differences) - 1; index >= 0; index--) {
+      setLong(column, getInt(positions, index), getLong(differences, index));
+    }
+    return column;
+  }
+
+  private void appendChange(int position, long difference) {
+    long gap = position - nextPosition;
+    int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(difference ^ difference << 1)) >>> 3;
+    long code = gap;
+    int headerBytes = 1;
+    if (gap >= SHORT_GAP_CODE) {
+      code = gap <= Character.MAX_VALUE ? SHORT_GAP_CODE : LONG_GAP_CODE;
+      headerBytes += code == SHORT_GAP_CODE ? Character.BYTES : Integer.BYTES;
+    }
+    setLong(address, 0, gap << Byte.SIZE | code << 4 | width);
+    setLong(address + headerBytes, 0, difference);
+    address += headerBytes + width;
+    nextPosition = position + 1;
+  }
+}
