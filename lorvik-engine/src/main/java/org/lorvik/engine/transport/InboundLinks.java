@@ -94,12 +94,8 @@ final class InboundLinks {
           || deliveredOffset.getAndAccumulate(frameEndOffset, Math::max) < frameEndOffset;
     }
 
-    /**
-     * Acknowledges at once if that frees the sender's payloads or window, else at the next tick.
-     */
     void completeRead() {
-      if ((deliveredOffset != null && frameEndOffset > acknowledgedOffset)
-          || frameEndOffset - acknowledgedOffset >= LinkProtocol.UNSCHEDULED_BYTES / 2) {
+      if (receivedOffset - acknowledgedOffset >= LinkProtocol.ACKNOWLEDGEMENT_INTERVAL_BYTES) {
         sendAcknowledgement();
       }
       scheduleTick();

@@ -20,8 +20,8 @@ final class LinkProtocol {
 
   static final int ACKNOWLEDGEMENT_BYTES = 2 * Long.BYTES;
 
-  /** The unacknowledged bytes that a link may have without a grant. */
-  static final int UNSCHEDULED_BYTES = 64 << 10;
+  /** The received bytes after which an acknowledgement does not wait for the next tick. */
+  static final int ACKNOWLEDGEMENT_INTERVAL_BYTES = 512 << 10;
 
   /** The unacknowledged bytes that a link may have with a grant. Exceeds the largest frame. */
   static final int MAX_GRANT_BYTES = 3 << 20;

@@ -26,7 +26,7 @@ import org.lorvik.engine.transport.SendQueue.SharedFrame;
 /**
  * The sending side of {@link LinkProtocol}: one link per peer incarnation, opened by the first
  * frame. A link to another host replaces a failed connection and retransmits. A link within the
- * host has no network that could fail, so it retains no payloads and needs fewer acknowledgements.
+ * host has no network that could fail, so it retains no payloads.
  */
 final class PeerConnections {
   // Frames beyond this wait in a link's queue, where a new epoch can still drop them.
@@ -95,7 +95,7 @@ final class PeerConnections {
       this.peer = peer;
       this.firstEpoch = firstEpoch;
       this.retransmits = !peer.getHost().equals(localHost);
-      this.queue = new SendQueue(retransmits);
+      this.queue = new SendQueue(retransmits, System::nanoTime);
     }
 
     boolean offerFrame(Frame frame) {

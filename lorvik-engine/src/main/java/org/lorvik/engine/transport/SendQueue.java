@@ -6,6 +6,7 @@ import io.netty.util.AbstractReferenceCounted;
 import io.netty.util.ReferenceCounted;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.protocol.Frame;
 
@@ -33,6 +34,7 @@ final class SendQueue {
   }
 
   private final boolean retransmits;
+  private final SendWindow window;
   private final Deque<SharedFrame> unsentFrames = new ArrayDeque<>();
   private final Deque<SharedFrame> retainedFrames = new ArrayDeque<>();
   private long retainedBytes;
@@ -42,7 +44,8 @@ final class SendQueue {
   private long requestedOffset;
   private boolean isRequestStale;
 
-  SendQueue(boolean retransmits) {
+  SendQueue(boolean retransmits, LongSupplier nanoClock) {
+    this.window = new SendWindow(nanoClock);
     this.retransmits = retransmits;
   }
 
@@ -100,7 +103,7 @@ final class SendQueue {
   }
 
   private long getLimitOffset() {
-    return Math.max(grantedOffset, acknowledgedOffset + LinkProtocol.UNSCHEDULED_BYTES);
+    return Math.max(grantedOffset, acknowledgedOffset + window.getSizeBytes());
   }
 
   /**
@@ -111,6 +114,7 @@ final class SendQueue {
     boolean hasProgress =
         receivedOffset > acknowledgedOffset
             || (receivedOffset == sentOffset && newGrantedOffset <= sentOffset);
+    window.addAcknowledgedBytes(receivedOffset - acknowledgedOffset);
     acknowledgedOffset = receivedOffset;
     grantedOffset = Math.min(newGrantedOffset, requestedOffset);
     while (!retainedFrames.isEmpty()
@@ -129,6 +133,7 @@ final class SendQueue {
     sentOffset -= retainedBytes;
     retainedBytes = 0;
     acknowledgedOffset = sentOffset;
+    window.resetSize();
     grantedOffset = 0;
     requestedOffset = 0;
   }

@@ -122,7 +122,7 @@ class FlowControlTest {
 
   @Test
   void sendsSmallFrameAtOnceAndLargeFrameAfterGrant() {
-    var queue = new SendQueue(false);
+    var queue = new SendQueue(false, () -> nowNanos);
     queue.addFrame(createFrame(1, 1000));
     assertThat(requireNonNull(queue.pollFrame()).release()).isTrue();
     assertThat(queue.pollRequest()).isEqualTo(SendQueue.NO_REQUEST);
@@ -139,8 +139,43 @@ class FlowControlTest {
   }
 
   @Test
+  void needsGrantsOnlyInFirstExchangeAndAfterIdlePeriod() {
+    var queue = new SendQueue(false, () -> nowNanos);
+    for (long round = 1; round <= 20; round++) {
+      queue.addFrame(createFrame(1, 200_000));
+      assertThat(queue.pollRequest()).isEqualTo(round == 1 ? 200_000 : SendQueue.NO_REQUEST);
+      queue.applyAcknowledgement((round - 1) * 200_000, 200_000);
+      requireNonNull(queue.pollFrame()).release();
+      queue.applyAcknowledgement(round * 200_000, 200_000);
+      nowNanos += SECONDS.toNanos(1);
+    }
+
+    nowNanos += SECONDS.toNanos(10);
+    queue.addFrame(createFrame(1, 200_000));
+    assertThat(queue.pollFrame()).isNull();
+    assertThat(queue.pollRequest()).isEqualTo(21 * 200_000);
+    queue.releaseFrames();
+  }
+
+  @Test
+  void acknowledgesOncePerIntervalAndRemainderAtTick() {
+    var receiver = new TestConnection(new InboundLinks(() -> 1000, () -> 0), OPEN_COMMAND, 0);
+    for (int index = 0; index < 25; index++) {
+      receiver.connection.addReceivedBytes(LinkProtocol.ACKNOWLEDGEMENT_INTERVAL_BYTES / 8);
+      receiver.connection.completeFrame();
+      receiver.connection.completeRead();
+    }
+    assertThat(receiver.hasGrant()).isFalse();
+    assertThat(receiver.acknowledgementCount).isEqualTo(3);
+
+    receiver.runTicks(5);
+    assertThat(receiver.hasGrant()).isFalse();
+    assertThat(receiver.acknowledgementCount).isEqualTo(4);
+  }
+
+  @Test
   void cancelsRequestForDiscardedFrames() {
-    var queue = new SendQueue(false);
+    var queue = new SendQueue(false, () -> nowNanos);
     queue.addFrame(createFrame(1, 100_000));
     assertThat(queue.pollRequest()).isEqualTo(100_000);
     queue.addFrame(createFrame(2, 200_000));
