@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -133,48 +134,72 @@ final class GoodputCommand implements Callable<Integer> {
             0.5);
     List<JobTrace> failureFree = readTraces(version, JobKind.DEFAULT);
     failureFree.sort(Comparator.comparingDouble(JobTrace::getSuperstepSeconds));
+    StallTable stalls = new StallTable();
     for (JobKind kind : List.of(JobKind.UNLOGGED, JobKind.DEFAULT, JobKind.FAULTED)) {
-      String name = getSeriesName(version, kind);
-      List<JobTrace> traces = readTraces(version, kind);
-      if (kind == JobKind.FAULTED && !failureFree.isEmpty() && !traces.isEmpty()) {
-        CrashSeries series =
-            new CrashSeries(name + ".losses", failureFree.get(failureFree.size() / 2), report);
-        traces.forEach(trace -> series.addJob(trace, new Metrics()));
-        report.addSeries(series, new Metrics());
+      for (Map.Entry<String, List<JobTrace>> entry : readSeries(version, kind).entrySet()) {
+        if (kind == JobKind.FAULTED && !failureFree.isEmpty()) {
+          JobTrace medianJob = failureFree.get(failureFree.size() / 2);
+          CrashSeries series = new CrashSeries(entry.getKey() + ".losses", medianJob, report);
+          for (JobTrace trace : entry.getValue()) {
+            series.addJob(trace, new Metrics());
+            stalls.addJob(trace, medianJob);
+          }
+          report.addSeries(series, new Metrics());
+        }
+        reportSeries(entry.getKey(), kind, entry.getValue(), unloggedSeconds);
       }
-      for (int index = 0; index < traces.size(); index++) {
-        report.addJob(name + ".job" + (index + 1), traces.get(index).computeMetrics());
-      }
-      double[] seconds = traces.stream().mapToDouble(JobTrace::getSuperstepSeconds).toArray();
-      double median = Metrics.computeQuantile(seconds, 0.5);
-      double worst = Metrics.computeQuantile(seconds, 1);
-      Metrics summary =
-          new Metrics().putNumber("supersteps_s", median).putNumber("worst_supersteps_s", worst);
-      if (kind == JobKind.DEFAULT) {
-        summary
-            .putNumber("overhead_percent", 100 * (median / unloggedSeconds - 1))
-            .putNumber("worst_overhead_percent", 100 * (worst / unloggedSeconds - 1));
-      } else if (kind == JobKind.FAULTED) {
-        summary
-            .putNumber("goodput_percent", 100 * unloggedSeconds / median)
-            .putNumber("worst_goodput_percent", 100 * unloggedSeconds / worst);
-      }
-      report.addSummary(name, summary);
     }
+    stalls.addSummaries(report, version);
+  }
+
+  private void reportSeries(
+      String name, JobKind kind, List<JobTrace> traces, double unloggedSeconds) {
+    for (int index = 0; index < traces.size(); index++) {
+      report.addJob(name + ".job" + (index + 1), traces.get(index).computeMetrics());
+    }
+    double[] seconds = traces.stream().mapToDouble(JobTrace::getSuperstepSeconds).toArray();
+    double median = Metrics.computeQuantile(seconds, 0.5);
+    double worst = Metrics.computeQuantile(seconds, 1);
+    Metrics summary =
+        new Metrics().putNumber("supersteps_s", median).putNumber("worst_supersteps_s", worst);
+    if (kind == JobKind.DEFAULT) {
+      summary
+          .putNumber("overhead_percent", 100 * (median / unloggedSeconds - 1))
+          .putNumber("worst_overhead_percent", 100 * (worst / unloggedSeconds - 1));
+    } else if (kind == JobKind.FAULTED) {
+      summary
+          .putNumber("goodput_percent", 100 * unloggedSeconds / median)
+          .putNumber("worst_goodput_percent", 100 * unloggedSeconds / worst);
+    }
+
+    summary.putValue(
+        "lost_workers",
+        traces.stream().mapToInt(trace -> trace.listEvents("worker_lost").size()).sum());
+    report.addSummary(name, summary);
   }
 
   private List<JobTrace> readTraces(String version, JobKind kind) throws IOException {
-    List<JobTrace> traces = new ArrayList<>();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(options.directory, getSeriesName(version, kind) + ".*.json")) {
-      for (Path file : StreamSupport.stream(files.spliterator(), false).sorted().toList()) {
-        traces.add(JobTrace.readFile(file));
-      }
-    }
-    return traces;
+    return readSeries(version, kind).getOrDefault(getSeriesName(version, kind), new ArrayList<>());
   }
 
-  private static String getSeriesName(String version, JobKind kind) {
+  /** Returns the jobs of one kind by their series' name. Each loss schedule is a series. */
+  private Map<String, List<JobTrace>> readSeries(String version, JobKind kind) throws IOException {
+    Map<String, List<JobTrace>> series = new TreeMap<>();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(options.directory, getSeriesPrefix(version, kind) + "*.*.json")) {
+      for (Path file : StreamSupport.stream(files.spliterator(), false).sorted().toList()) {
+        String name = file.getFileName().toString().replaceFirst("\\.[^.]*\\.json$", "");
+        series.computeIfAbsent(name, _ -> new ArrayList<>()).add(JobTrace.readFile(file));
+      }
+    }
+    return series;
+  }
+
+  private String getSeriesName(String version, JobKind kind) {
+    return getSeriesPrefix(version, kind) + (kind == JobKind.FAULTED ? losses.getNameSuffix() : "");
+  }
+
+  private static String getSeriesPrefix(String version, JobKind kind) {
     return version + "." + kind.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -3,6 +3,8 @@ package org.lorvik.benchmarks;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
@@ -12,14 +14,21 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.client.ClusterStatus;
 import picocli.CommandLine.Option;
 
-/** Removes a random worker at a fixed interval while a job runs, and replaces it after a delay. */
+/** Removes random workers at a fixed interval while a job runs, and replaces them after a delay. */
 final class LossSchedule {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final long DEFAULT_INTERVAL_MILLIS = 60_000;
 
   private record Replacement(Instant time, ClusterStatus.Worker worker) {}
 
   @Option(names = "--loss-interval-ms", description = "The time between two losses.")
-  long intervalMillis = 60_000;
+  long intervalMillis = DEFAULT_INTERVAL_MILLIS;
+
+  @Option(names = "--workers-per-loss", description = "The number of workers in each loss.")
+  int workersPerLoss = 1;
+
+  @Option(names = "--loss-spacing-ms", description = "The time between the workers of one loss.")
+  long spacingMillis;
 
   @Option(names = "--replacement-delay-ms", description = "The time from a loss to the new worker.")
   long replacementDelayMillis = 20_000;
@@ -30,6 +39,12 @@ final class LossSchedule {
           "Is run with 'lose' or 'replace', a worker's id and its host. Without it, a local"
               + " worker is killed, and a given cluster's faults are left to you.")
   @Nullable String program;
+
+  /** Returns what distinguishes this schedule from the standard one, such as "_15000ms_x3". */
+  String getNameSuffix() {
+    return (intervalMillis == DEFAULT_INTERVAL_MILLIS ? "" : "_" + intervalMillis + "ms")
+        + (workersPerLoss == 1 ? "" : "_x" + workersPerLoss);
+  }
 
   /** Injects losses from the job's first superstep until {@code jobEnd} opens. */
   void injectLosses(LaunchedCluster cluster, String jobId, CountDownLatch jobEnd)
@@ -51,14 +66,7 @@ final class LossSchedule {
         }
         replaceWorker(cluster, replacements.remove().worker());
       } else if (waitUntil(nextLoss, jobEnd)) {
-        List<ClusterStatus.Worker> owners =
-            cluster.getClusterStatus().workers().stream()
-                .filter(worker -> worker.alive() && !worker.partitions().isEmpty())
-                .toList();
-        if (!owners.isEmpty()) {
-          ClusterStatus.Worker worker =
-              owners.get(ThreadLocalRandom.current().nextInt(owners.size()));
-          removeWorker(worker);
+        for (ClusterStatus.Worker worker : removeRandomOwners(cluster)) {
           replacements.add(new Replacement(nextLoss.plusMillis(replacementDelayMillis), worker));
         }
         nextLoss = nextLoss.plusMillis(intervalMillis);
@@ -67,6 +75,19 @@ final class LossSchedule {
       }
     }
     replacements.forEach(replacement -> replaceWorker(cluster, replacement.worker()));
+  }
+
+  private List<ClusterStatus.Worker> removeRandomOwners(LaunchedCluster cluster)
+      throws InterruptedException {
+    List<ClusterStatus.Worker> owners = new ArrayList<>(cluster.getClusterStatus().workers());
+    owners.removeIf(worker -> !worker.alive() || worker.partitions().isEmpty());
+    Collections.shuffle(owners);
+    List<ClusterStatus.Worker> targets = owners.stream().limit(workersPerLoss).toList();
+    for (int index = 0; index < targets.size(); index++) {
+      Thread.sleep(index == 0 ? 0 : spacingMillis);
+      removeWorker(targets.get(index));
+    }
+    return targets;
   }
 
   private void removeWorker(ClusterStatus.Worker worker) {

@@ -141,6 +141,36 @@ class BenchmarkCommandTest {
         .contains("current.default.overhead_percent 10\n", "current.faulted.goodput_percent 80\n");
   }
 
+  @Test
+  void reportsGoodputByScheduleAndStallsByCause(@TempDir Path directory) throws IOException {
+    writeEvents(directory.resolve("current.unlogged.1.json"), _ -> 100, Map.of());
+    writeEvents(directory.resolve("current.default.1.json"), _ -> 100, Map.of());
+    writeLoss(directory.resolve("current.faulted.1.json"), "no heartbeat", 500);
+    writeLoss(directory.resolve("current.faulted_15000ms.1.json"), "no heartbeat", 2000);
+    writeLoss(directory.resolve("current.faulted_15000ms.2.json"), "the process has exited", 2000);
+
+    assertThat(runCommand("goodput --directory " + directory)).isZero();
+    assertThat(output.toString())
+        .contains(
+            "current.faulted.goodput_percent 80\n",
+            "current.faulted_15000ms.goodput_percent 50\n",
+            "current.default.lost_workers 0\n",
+            "current.dead_machine.median_stall_ms 1250\n",
+            "current.dead_machine.worst_stall_ms 2000\n",
+            "current.killed_process.median_stall_supersteps 20\n");
+  }
+
+  private static void writeLoss(Path file, String cause, int stallMillis) throws IOException {
+    String events =
+        """
+        {"type":"worker_lost","time_ms":950,"partitions":[1],"cause":"%s"}
+        {"type":"recovery_started","time_ms":960,"target_superstep":9,"predicted_ms":1}
+        {"type":"recovery_completed","time_ms":970,"reload_ms":1,"redo_ms":1}
+        """
+            .formatted(cause);
+    writeEvents(file, superstep -> superstep == 10 ? 100 + stallMillis : 100, Map.of(9, events));
+  }
+
   /** Writes supersteps 0 to 20, each followed by its entry of {@code otherEvents}. */
   private static Path writeEvents(
       Path file, IntUnaryOperator durations, Map<Integer, String> otherEvents) throws IOException {
