@@ -39,9 +39,7 @@ public final class PromiseChecker {
     this.outputs = history.getValues(History.Kind.OUTPUT, OutputSnapshot.class);
     this.lastStatus = statuses.getLast();
     this.isCompleted = statuses.stream().anyMatch(status -> status.state() == JobState.COMPLETED);
-    this.hasDamagedCheckpoint =
-        history.getValues(History.Kind.FAULT, History.Fault.class).stream()
-            .anyMatch(fault -> fault.type().equals(History.Fault.DAMAGE_CHECKPOINT));
+    this.hasDamagedCheckpoint = hasFault(History.Fault.DAMAGE_CHECKPOINT);
     for (JobEvent event : history.getEvents("worker_lost")) {
       event.getPartitions("partitions").forEach(id -> lossCounts.merge(id, 1, Integer::sum));
     }
@@ -89,8 +87,14 @@ public final class PromiseChecker {
     Set<Integer> lostPartitions = new HashSet<>();
     Set<Integer> recoveringPartitions = new HashSet<>();
     boolean hasMemoryShortage = false;
+    var rollbacks = new PeerRollbacks(expected.computeCounts().size(), hasFault("DAMAGE_LOG"));
     long checkpoint = -1;
     for (JobEvent event : history.getEvents()) {
+      for (int id : rollbacks.addEvent(event)) {
+        if (lostPartitions.add(id)) {
+          lossCounts.merge(id, 1, Integer::sum);
+        }
+      }
       switch (event.getType()) {
         case "checkpoint_committed" -> checkpoint = event.getLong("superstep");
         case "state_changed" ->
@@ -308,7 +312,12 @@ public final class PromiseChecker {
     }
   }
 
-  private static List<Integer> listAssignedPartitions(JobEvent recovery) {
+  private boolean hasFault(String type) {
+    return history.getValues(History.Kind.FAULT, History.Fault.class).stream()
+        .anyMatch(fault -> fault.type().equals(type));
+  }
+
+  static List<Integer> listAssignedPartitions(JobEvent recovery) {
     JobEvent assignments = new JobEvent(recovery.json().getAsJsonObject("assignments"));
     return assignments.json().keySet().stream()
         .flatMap(worker -> assignments.getPartitions(worker).stream())

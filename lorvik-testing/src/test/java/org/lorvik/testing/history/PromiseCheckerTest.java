@@ -131,6 +131,32 @@ final class PromiseCheckerTest {
         .hasSize(isAccepted ? 0 : 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, false, 1, true", "2, false, 1, false", "3, true, 1, false", "3, false, 0, false"})
+  void acceptsRollbackOnlyOfPartitionFromPeersAfterLossesBeyondParity(
+      int laterLossCount, boolean hasStorageCheckpoint, int partition, boolean isAccepted)
+      throws IOException {
+    String events =
+        """
+        {"type":"peer_checkpoint_committed","superstep":1}
+        {"type":"worker_lost","worker":"w1","partitions":[1]}
+        {"type":"recovery_started","checkpoint_superstep":0,"peer_checkpoint_superstep":1,\
+        "assignments":{"w0":[1]}}
+        """
+            + (hasStorageCheckpoint ? "{\"type\":\"checkpoint_committed\",\"superstep\":0}\n" : "")
+            + "{\"type\":\"worker_lost\",\"worker\":\"w1\",\"partitions\":[]}\n"
+                .repeat(laterLossCount)
+            + """
+            {"type":"recovery_started","checkpoint_superstep":0,"assignments":{"w0":[%d]}}
+            """
+                .formatted(partition);
+    List<String> lines = createLines();
+    events.lines().forEach(event -> lines.add(formatEntry(99, "EVENT", event)));
+    assertThat(findViolations(lines))
+        .filteredOn(violation -> violation.claim() == Violation.Claim.CONFINED_RECOVERY)
+        .hasSize(isAccepted ? 0 : 1);
+  }
+
   @Test
   void namesMalformedLine() {
     assertThatThrownBy(() -> findViolations(List.of(createLines().getFirst(), "{\"kind\":")))

@@ -1,0 +1,72 @@
+package org.lorvik.testing.history;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.lorvik.client.JobEvent;
+
+/**
+ * Follows a job's events, and tells which healthy partitions a recovery may roll back: those that
+ * were restored from peers after the last storage checkpoint, once losses exceed the parity.
+ */
+final class PeerRollbacks {
+  private static final int TOLERATED_LOSS_COUNT = 3;
+
+  private final int partitionCount;
+  private final boolean hasDamagedDisk;
+  private final Set<Integer> restoredPartitions = new HashSet<>();
+  // Both count from the last peer checkpoint.
+  private final Set<Integer> lostPartitions = new HashSet<>();
+  private int lossCount;
+  private boolean isPeerCheckpointLast;
+
+  PeerRollbacks(int partitionCount, boolean hasDamagedDisk) {
+    this.partitionCount = partitionCount;
+    this.hasDamagedDisk = hasDamagedDisk;
+  }
+
+  /** Takes the next event, and returns the partitions that it may roll back. */
+  Set<Integer> addEvent(JobEvent event) {
+    switch (event.getType()) {
+      case "checkpoint_committed" -> {
+        restoredPartitions.clear();
+        isPeerCheckpointLast = false;
+      }
+      case "peer_checkpoint_committed" -> {
+        lostPartitions.clear();
+        lossCount = 0;
+        isPeerCheckpointLast = true;
+      }
+      case "worker_lost" -> {
+        lostPartitions.addAll(event.getPartitions("partitions"));
+        lossCount++;
+      }
+      case "partitions_moved" -> {
+        if (isPeerCheckpointLast) {
+          // The old owner no longer has the states.
+          lossCount++;
+          restoredPartitions.addAll(PromiseChecker.listAssignedPartitions(event));
+        }
+      }
+      case "recovery_started" -> {
+        return startRecovery(event);
+      }
+      default -> {}
+    }
+    return Set.of();
+  }
+
+  private Set<Integer> startRecovery(JobEvent event) {
+    if (event.hasField("peer_checkpoint_superstep")) {
+      restoredPartitions.addAll(PromiseChecker.listAssignedPartitions(event));
+      return Set.of();
+    }
+    boolean exceedsParity =
+        lossCount > TOLERATED_LOSS_COUNT
+            || lostPartitions.size() == partitionCount
+            || hasDamagedDisk;
+    Set<Integer> partitions = exceedsParity ? Set.copyOf(restoredPartitions) : Set.of();
+    restoredPartitions.clear();
+    isPeerCheckpointLast = false;
+    return partitions;
+  }
+}
