@@ -1,15 +1,14 @@
 package org.lorvik.engine.checkpoint;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static org.lorvik.engine.memory.NativeMemory.getByte;
-import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setByte;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.memory.NativeMemory;
 
 /**
  * RAID 6 parity. In GF(256), parity row r is the sum over i of data block i times 2^(r i). Data
@@ -19,24 +18,35 @@ import org.lorvik.engine.memory.NativeMemory;
 final class ParityCodec {
   static final int MAX_PARITY_COUNT = 2;
 
-  // The field's polynomial, without its highest term.
-  private static final int POLYNOMIAL = 0x1d;
+  // The field's polynomial, without its highest term, in each byte.
+  private static final long POLYNOMIALS = 0x1d1d_1d1d_1d1d_1d1dL;
+  // Three arrays of this length fit in the L1 cache.
+  private static final int TILE_LENGTH = 1024;
   private static final int FIELD_SIZE = 256;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
   private ParityCodec() {}
 
-  /** Writes parity row {@code row} to {@code target}. A null block counts as zeros. */
-  static void encodeParity(@Nullable NativeBuffer[] data, int row, NativeBuffer target) {
-    int wordCount = (int) (target.getSize() / Long.BYTES);
-    NativeMemory.fillLongs(target.getAddress(), wordCount, 0);
-    for (int index = data.length - 1; index >= 0; index--) {
-      if (row == 1) {
-        doubleWords(target.getAddress(), wordCount);
+  /**
+   * Writes row r to {@code parity[r]}. The rows have one size, and a null block counts as zeros.
+   * Each block is read once, and the loops run on heap arrays, which the JIT compiler vectorizes.
+   */
+  static void encodeParity(@Nullable NativeBuffer[] data, NativeBuffer[] parity) {
+    long size = parity[0].getSize();
+    int tileLength = (int) Math.min(TILE_LENGTH, size / Long.BYTES);
+    long[] words = new long[tileLength];
+    long[][] rows = new long[MAX_PARITY_COUNT][tileLength];
+    long tileBytes = (long) tileLength * Long.BYTES;
+    for (long offset = 0; offset < size; offset += tileBytes) {
+      for (int index = data.length - 1; index >= 0; index--) {
+        readTile(data[index], offset, words);
+        addTile(words, rows[0], rows[1]);
       }
-      NativeBuffer block = data[index];
-      if (block != null) {
-        addBlock(block, target.getAddress());
+      for (int row = 0; row < parity.length; row++) {
+        int length = (int) Math.min(tileLength, (size - offset) / Long.BYTES);
+        MemorySegment.copy(
+            rows[row], 0, parity[row].getSegment(), JAVA_LONG_UNALIGNED, offset, length);
+        Arrays.fill(rows[row], 0);
       }
     }
   }
@@ -53,13 +63,15 @@ final class ParityCodec {
       BufferPool pool) {
     int[] factors = solveFactors(data, parity[0] != null, lostIndex);
     target.fill((byte) 0);
-    for (int row = 0; row < parity.length; row++) {
-      NativeBuffer stored = parity[row];
-      if (stored != null && factors[row] != 0) {
-        try (NativeBuffer syndrome = pool.acquireBuffer(stored.getSize())) {
-          encodeParity(data, row, syndrome);
-          addBlock(stored, syndrome.getAddress());
-          addProduct(syndrome.getAddress(), factors[row], target);
+    long size = Math.ceilDiv(target.byteSize(), Long.BYTES) * Long.BYTES;
+    try (NativeBuffer first = pool.acquireBuffer(size);
+        NativeBuffer second = pool.acquireBuffer(size)) {
+      NativeBuffer[] syndromes = {first, second};
+      encodeParity(data, syndromes);
+      for (int row = 0; row < parity.length; row++) {
+        NativeBuffer stored = parity[row];
+        if (stored != null && factors[row] != 0) {
+          addProduct(syndromes[row].getAddress(), stored.getAddress(), factors[row], target);
         }
       }
     }
@@ -79,18 +91,28 @@ final class ParityCodec {
     return hasFirstRow ? new int[] {1, 0} : new int[] {0, invertElement(coefficient)};
   }
 
-  private static void addBlock(NativeBuffer block, long target) {
-    long source = block.getAddress();
-    int wordCount = (int) (block.getSize() / Long.BYTES);
-    for (int word = 0; word < wordCount; word++) {
-      setLong(target, word, getLong(target, word) ^ getLong(source, word));
+  private static void readTile(@Nullable NativeBuffer block, long offset, long[] words) {
+    MemorySegment tile = MemorySegment.ofArray(words);
+    long size = block == null ? 0 : Math.min(block.getSize() - offset, tile.byteSize());
+    if (size < tile.byteSize()) {
+      Arrays.fill(words, 0);
     }
-    for (long offset = (long) wordCount * Long.BYTES; offset < block.getSize(); offset++) {
-      setByte(target, offset, (byte) (getByte(target, offset) ^ getByte(source, offset)));
+    if (block != null && size > 0) {
+      MemorySegment.copy(block.getSegment(), offset, tile, 0, size);
     }
   }
 
-  private static void addProduct(long source, int factor, MemorySegment target) {
+  /** Runs one step of Horner's method for both rows. */
+  private static void addTile(long[] words, long[] firstRow, long[] secondRow) {
+    for (int index = 0; index < words.length; index++) {
+      long word = words[index];
+      firstRow[index] ^= word;
+      secondRow[index] = doubleElements(secondRow[index]) ^ word;
+    }
+  }
+
+  /** Adds {@code factor} times the sum of the bytes at {@code left} and {@code right}. */
+  private static void addProduct(long left, long right, int factor, MemorySegment target) {
     byte[] products = new byte[FIELD_SIZE];
     for (int element = 0; element < FIELD_SIZE; element++) {
       products[element] = (byte) multiplyElements(element, factor);
@@ -98,21 +120,15 @@ final class ParityCodec {
     long address = target.address();
     int size = (int) target.byteSize();
     for (int offset = 0; offset < size; offset++) {
-      byte product = products[Byte.toUnsignedInt(getByte(source, offset))];
+      byte product = products[(getByte(left, offset) ^ getByte(right, offset)) & (FIELD_SIZE - 1)];
       setByte(address, offset, (byte) (getByte(address, offset) ^ product));
-    }
-  }
-
-  private static void doubleWords(long address, int wordCount) {
-    for (int word = 0; word < wordCount; word++) {
-      setLong(address, word, doubleElements(getLong(address, word)));
     }
   }
 
   /** Multiplies each of the word's eight bytes by 2. */
   private static long doubleElements(long word) {
     long carries = word & HIGH_BITS;
-    return ((word ^ carries) << 1) ^ ((carries >>> 7) * POLYNOMIAL);
+    return ((word ^ carries) << 1) ^ ((carries - (carries >>> 7)) & POLYNOMIALS);
   }
 
   private static int multiplyElements(int left, int right) {

@@ -134,13 +134,13 @@ public final class PeerSnapshot implements AutoCloseable {
         stripe.data().stream()
             .map(block -> slices.get(block.sliceIndex()).createSlice(block.offset(), block.size()))
             .toArray(NativeBuffer[]::new);
-    try {
+    int parityBytes = stripe.parity().isEmpty() ? 0 : stripe.parity().getFirst().size();
+    try (NativeBuffer first = pool.acquireBuffer(parityBytes);
+        NativeBuffer second = pool.acquireBuffer(parityBytes)) {
+      NativeBuffer[] parity = {first, second};
+      ParityCodec.encodeParity(data, parity);
       for (int row = 0; row < stripe.parity().size(); row++) {
-        StripeLayout.Block block = stripe.parity().get(row);
-        try (NativeBuffer parity = pool.acquireBuffer(block.size())) {
-          ParityCodec.encodeParity(data, row, parity);
-          sendBlock.accept(block, parity);
-        }
+        sendBlock.accept(stripe.parity().get(row), parity[row]);
       }
       for (int index = 0; index < data.length; index++) {
         sendBlock.accept(stripe.data().get(index), data[index]);
