@@ -26,7 +26,7 @@ public final class LogSegment {
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 16;
 
-  // Aligned writes of this size cost the kernel less than one write per chunk.
+  // Writes of this size cost the kernel less than one write per chunk.
   private static final int BLOCK_BYTES = 256 << 10;
 
   private final int shard;
@@ -59,10 +59,12 @@ public final class LogSegment {
         return address;
       }
     }
-    LogDisk.LogFile source = Objects.requireNonNull(extent).getFile();
+    LogSpace.Extent source = Objects.requireNonNull(extent);
     source.readBytes(chunk.offset, destination);
     if (NativeMemory.computeChecksum(destination) != chunk.checksum) {
-      throw new CorruptFileException(source.getName(), "wrong checksum at offset " + chunk.offset);
+      throw new CorruptFileException(
+          source.getFileNames(chunk.offset, chunk.size),
+          "wrong checksum in the log of superstep " + superstep);
     }
     return address;
   }
@@ -78,13 +80,13 @@ public final class LogSegment {
       return;
     }
     long size = HEADER_BYTES + getSize();
-    LogSpace.Extent target = space.allocateExtent(size);
+    LogSpace.Extent target = space.allocateExtent(superstep, size);
     extent = target;
     try (Arena arena = Arena.ofConfined()) {
-      // The header may cross the end of an aligned block.
-      MemorySegment block = arena.allocate(Math.min(HEADER_BYTES + BLOCK_BYTES, size));
+
+      MemorySegment block = arena.allocate(Math.min(BLOCK_BYTES, size));
       block.asByteBuffer().putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
-      writeChunks(target.getFile(), target.offset(), block);
+      writeChunks(target, block);
     }
   }
 
@@ -98,11 +100,10 @@ public final class LogSegment {
   }
 
   /** Writes the header, which {@code block} starts with, and the chunks. */
-  private void writeChunks(LogDisk.LogFile target, long startOffset, MemorySegment block)
-      throws IOException {
+  private void writeChunks(LogSpace.Extent target, MemorySegment block) throws IOException {
     List<Chunk> copiedChunks = new ArrayList<>();
-    long writtenOffset = startOffset;
-    long offset = startOffset + HEADER_BYTES;
+    long writtenOffset = 0;
+    long offset = HEADER_BYTES;
     for (Chunk chunk : chunks.values()) {
       MemorySegment content = Objects.requireNonNull(chunk.content).getSegment();
       chunk.offset = offset;

@@ -23,6 +23,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 
 class LogSegmentTest {
   private static final int HEADER_BYTES = 16;
+  private static final long FILE_BYTES = 8 << 20;
 
   @TempDir Path directory;
 
@@ -79,8 +80,7 @@ class LogSegmentTest {
         segment.writeToDisk(space);
       }
 
-      ByteBuffer header = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("segment-0")));
-      assertThat(header.getInt(HEADER_BYTES - Integer.BYTES)).as("superstep").isPositive();
+      assertThat(readFirstSuperstep()).isNotZero();
       for (Map.Entry<LogSegment, List<byte[]>> entry : segments.entrySet()) {
         checkChunks(entry.getKey(), entry.getValue());
         entry.getKey().releaseSegment();
@@ -88,6 +88,19 @@ class LogSegmentTest {
     }
     disk.deleteUnusedFiles();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void keepsSegmentsAfterRestoreSuperstepCached() throws IOException {
+    LogSpace space = new LogSpace(new FileLogDisk(directory), /* cacheBytes= */ FILE_BYTES);
+    for (int superstep = 0; superstep < 2; superstep++) {
+      writeWholeFile(space, superstep);
+    }
+    assertThat(readFirstSuperstep()).isZero();
+
+    space.setRestoreSuperstep(1);
+    writeWholeFile(space, 2);
+    assertThat(readFirstSuperstep()).isEqualTo(2);
   }
 
   @Test
@@ -124,6 +137,18 @@ class LogSegmentTest {
         .isInstanceOf(IOException.class);
     checkChunks(segment, chunks);
     segment.releaseSegment();
+  }
+
+  /** Returns the superstep field at the start of the first cached file. */
+  private int readFirstSuperstep() throws IOException {
+    return ByteBuffer.wrap(Files.readAllBytes(directory.resolve("segment-0")))
+        .getInt(HEADER_BYTES - Integer.BYTES);
+  }
+
+  private static void writeWholeFile(LogSpace space, int superstep) throws IOException {
+    LogSegment segment = new LogSegment(0, superstep);
+    segment.addChunk(0, NativeBuffer.allocate(FILE_BYTES - HEADER_BYTES));
+    segment.writeToDisk(space);
   }
 
   private static List<byte[]> addChunks(LogSegment segment, Random random, int sizeBound) {
