@@ -105,6 +105,13 @@ final class FaultInjector {
       }
       case DAMAGE_LOG ->
           IntStream.range(0, 3 * directions).forEach(_ -> worker.disk.damageFile(queue));
+      case DAMAGE_COPIES -> {
+        worker.disk.damageCopies(queue.drawElement(List.of(SimulatedLogDisk.CopyDamage.values())));
+        // Only a recovery reads the copies.
+        if (directions > 1) {
+          restartWorker(queue.drawElement(cluster.workers), duration);
+        }
+      }
       case KILL_COORDINATOR -> restartCoordinator(member, duration);
       case PAUSE_COORDINATOR -> member.process.pauseProcess(duration);
       case ISOLATE_COORDINATOR ->

@@ -88,7 +88,8 @@ final class PeerCheckpointHistory {
                 .distinct()
                 .filter(worker -> !owners.contains(worker))
                 .count()
-            + (isMoving ? 1 : 0);
+            + (isMoving ? 1 : 0)
+            + cluster.getEventCount(Fault.DAMAGE_COPIES.name());
     checkThat(
         lossCount > Math.min(TOLERATED_LOSS_COUNT, holders.size() - 1)
             // That strategy also restores the live owners, whose own states the parity omits.

@@ -2,6 +2,7 @@ package org.lorvik.testing.simulator;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +10,16 @@ import org.lorvik.engine.log.LogDisk;
 
 /** Log files on the heap, which can be full or damaged. */
 final class SimulatedLogDisk implements LogDisk {
+  /** What happens to the peer and standby copies. */
+  enum CopyDamage {
+    /** A reused file has its previous content again. */
+    STALE,
+    LOST,
+    CORRUPT
+  }
+
+  private static final byte[] LOG_MAGIC = "LVKL".getBytes(StandardCharsets.US_ASCII);
+
   private final List<HeapFile> files = new ArrayList<>();
   private int createdFileCount;
 
@@ -27,6 +38,20 @@ final class SimulatedLogDisk implements LogDisk {
     }
   }
 
+  /** Damages every file except those of the message log. */
+  void damageCopies(CopyDamage damage) {
+    for (HeapFile file : files) {
+      if (!Arrays.equals(Arrays.copyOf(file.content, LOG_MAGIC.length), LOG_MAGIC)) {
+        file.content =
+            switch (damage) {
+              case STALE -> file.previousContent;
+              case LOST -> new byte[0];
+              case CORRUPT -> new byte[file.content.length];
+            };
+      }
+    }
+  }
+
   @Override
   public LogFile acquireFile() {
     files.add(new HeapFile("segment-" + createdFileCount++));
@@ -41,6 +66,7 @@ final class SimulatedLogDisk implements LogDisk {
   private final class HeapFile implements LogFile {
     private final String name;
     private byte[] content = new byte[0];
+    private byte[] previousContent = content;
     private boolean isReleased;
 
     HeapFile(String name) {
@@ -57,6 +83,7 @@ final class SimulatedLogDisk implements LogDisk {
       if (fullDiskFaultCount > 0 && offset > 0) {
         throw new IOException("cannot write log file " + name + ": no space left on device");
       }
+      previousContent = offset == 0 ? content : previousContent;
       content = Arrays.copyOf(content, (int) Math.max(content.length, offset + source.byteSize()));
       MemorySegment.ofArray(content).asSlice(offset).copyFrom(source);
     }

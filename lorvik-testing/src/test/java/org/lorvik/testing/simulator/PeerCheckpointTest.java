@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lorvik.engine.protocol.Scheduler;
 
@@ -85,6 +86,36 @@ class PeerCheckpointTest {
         cluster -> runAfterEvent(cluster, "WRITING_OUTPUT", () -> interruptLongOutput(cluster));
 
     assertThat(runJob(seed, faults)).containsKeys(RECOVERY, "full checkpoint");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void parityReplacesDamagedCopiesOfTwoHolders(SimulatedLogDisk.CopyDamage damage) {
+    assertThat(runJob(0, cluster -> damageCopiesAndKillWorker(cluster, damage, 2)))
+        .containsKeys(RECOVERY, "BLOCK_MISSING")
+        .doesNotContainKey(FALLBACK);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedCopiesOfAllHoldersFallBackToStorage(SimulatedLogDisk.CopyDamage damage) {
+    assertThat(runJob(0, cluster -> damageCopiesAndKillWorker(cluster, damage, WORKER_COUNT - 1)))
+        .containsKey(FALLBACK);
+  }
+
+  /** Waits for the third checkpoint, which reuses the files of the first. */
+  private static void damageCopiesAndKillWorker(
+      Cluster cluster, SimulatedLogDisk.CopyDamage damage, int holderCount) {
+    SecondFaultTest.runWhen(
+        cluster,
+        _ -> cluster.getEventCount(CHECKPOINT) >= 3,
+        () -> {
+          for (WorkerNode holder : cluster.workers.subList(1, 1 + holderCount)) {
+            cluster.countEvent(Fault.DAMAGE_COPIES.name());
+            holder.disk.damageCopies(damage);
+          }
+          cluster.workers.getFirst().killProcess();
+        });
   }
 
   /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
