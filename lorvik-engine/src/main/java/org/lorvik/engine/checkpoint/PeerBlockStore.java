@@ -2,9 +2,8 @@ package org.lorvik.engine.checkpoint;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.lorvik.engine.log.LogDisk;
@@ -24,12 +23,20 @@ public final class PeerBlockStore implements AutoCloseable {
   private record Extent(LogDisk.LogFile file, long offset, long size, int checksum) {}
 
   private final LogDisk disk;
+  private final long maxDiskBytes;
   private final Map<BlockKey, Extent> extents = new HashMap<>();
   private final Map<Integer, Extent> lastExtentsBySuperstep = new HashMap<>();
-  private final List<LogDisk.LogFile> files = new ArrayList<>();
+  private final Map<LogDisk.LogFile, Long> fileSizes = new LinkedHashMap<>();
+  private volatile long diskBytes;
 
-  public PeerBlockStore(LogDisk disk) {
+  public PeerBlockStore(LogDisk disk, long maxDiskBytes) {
     this.disk = disk;
+    this.maxDiskBytes = maxDiskBytes;
+  }
+
+  /** Returns the total size of the files, without waiting for a write. */
+  public long getDiskBytes() {
+    return diskBytes;
   }
 
   /** Appends {@code content} to the file of the key's superstep. */
@@ -41,6 +48,7 @@ public final class PeerBlockStore implements AutoCloseable {
             last == null ? 0 : last.offset + last.size,
             content.byteSize(),
             NativeMemory.computeChecksum(content));
+    reserveSpace(extent);
     extent.file.writeBytes(extent.offset, content);
     extents.put(key, extent);
     lastExtentsBySuperstep.put(key.superstep, extent);
@@ -69,16 +77,30 @@ public final class PeerBlockStore implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    files.forEach(LogDisk.LogFile::releaseFile);
+    fileSizes.keySet().forEach(LogDisk.LogFile::releaseFile);
+  }
+
+  private void reserveSpace(Extent extent) throws IOException {
+    long endOffset = extent.offset + extent.size;
+    long requiredBytes =
+        diskBytes + Math.max(0, endOffset - fileSizes.getOrDefault(extent.file, 0L));
+    if (requiredBytes > maxDiskBytes) {
+      throw new IOException(
+          "peer copies require %d bytes, but their share of the log budget is %d bytes"
+              .formatted(requiredBytes, maxDiskBytes));
+    }
+    fileSizes.merge(extent.file, endOffset, Math::max);
+    diskBytes = requiredBytes;
   }
 
   private LogDisk.LogFile findUnusedFile() throws IOException {
-    for (LogDisk.LogFile file : files) {
+    for (LogDisk.LogFile file : fileSizes.keySet()) {
       if (lastExtentsBySuperstep.values().stream().noneMatch(last -> last.file.equals(file))) {
         return file;
       }
     }
-    files.add(disk.acquireFile());
-    return files.getLast();
+    LogDisk.LogFile file = disk.acquireFile();
+    fileSizes.put(file, 0L);
+    return file;
   }
 }

@@ -5,6 +5,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionCodec;
@@ -43,13 +45,33 @@ public final class ShardSnapshot implements AutoCloseable {
   /** Writes one durable file for all {@code snapshots}, and returns their manifest entries. */
   public static List<CheckpointBlock> writeFile(
       List<ShardSnapshot> snapshots, Storage storage, TakeCheckpoint request) throws IOException {
+    return writeFile(snapshots, storage, request, _ -> {});
+  }
+
+  /** Also passes the fraction that is written to {@code onProgress}, which may block. */
+  public static List<CheckpointBlock> writeFile(
+      List<ShardSnapshot> snapshots,
+      Storage storage,
+      TakeCheckpoint request,
+      DoubleConsumer onProgress)
+      throws IOException {
+    double totalBytes =
+        snapshots.stream()
+            .flatMap(snapshot -> Stream.of(snapshot.states))
+            .mapToDouble(state -> (double) state.getSize())
+            .sum();
     int fileNumber = snapshots.getFirst().firstPartition;
     String location = CheckpointFormat.getLocation(request.getDirectory(), fileNumber);
     List<CheckpointBlock> blocks = new ArrayList<>();
     try (StorageOutput output = storage.createFile(location, Durability.DURABLE)) {
       long offset = 0;
       for (ShardSnapshot snapshot : snapshots) {
-        CheckpointBlock.Builder block = snapshot.writeBlock(output, request);
+        long blockOffset = offset;
+        CheckpointBlock.Builder block =
+            snapshot.writeBlock(
+                output,
+                request,
+                byteCount -> onProgress.accept((double) (blockOffset + byteCount) / totalBytes));
         blocks.add(block.setFileNumber(fileNumber).setOffset(offset).build());
         offset += block.getSize();
       }
@@ -58,8 +80,8 @@ public final class ShardSnapshot implements AutoCloseable {
     return blocks;
   }
 
-  private CheckpointBlock.Builder writeBlock(StorageOutput output, TakeCheckpoint request)
-      throws IOException {
+  private CheckpointBlock.Builder writeBlock(
+      StorageOutput output, TakeCheckpoint request, LongConsumer onProgress) throws IOException {
     CheckpointBlock.Builder block =
         CheckpointBlock.newBuilder()
             .setFirstPartition(firstPartition)
@@ -76,8 +98,11 @@ public final class ShardSnapshot implements AutoCloseable {
       offset += state.getSize();
     }
     output.write(MemorySegment.ofBuffer(prefix.flip()));
+    long writtenBytes = 0;
     for (NativeBuffer state : states) {
+      onProgress.accept(writtenBytes);
       output.write(state.getSegment());
+      writtenBytes += state.getSize();
     }
     return block.setSize(offset);
   }

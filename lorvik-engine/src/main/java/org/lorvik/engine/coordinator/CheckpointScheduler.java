@@ -22,6 +22,10 @@ final class CheckpointScheduler {
   private static final double WAITING_PRESSURE = 0.5;
   // After this time, supersteps go on without the upload until the log budget is spent.
   private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
+  // A paced upload takes this multiple of its cost, so that it can use the time in which workers
+  // and storage servers would be idle (journal/checkpoint-after-recovery.md).
+  private static final double PACING_FACTOR = 8;
+  private static final double MAX_PACING_MILLIS = 8000;
   // Limits the work that an automatic interval loses if every worker stops.
   private static final double MAX_INTERVAL_MILLIS = 300_000;
   // The cost before the first measurement. It is low, so that a measurement follows early.
@@ -36,6 +40,7 @@ final class CheckpointScheduler {
   private CheckpointManifest.@Nullable Builder pending;
   private long pendingStartMillis;
   private boolean isFailing;
+  private boolean isPaced;
   private boolean hasPartialLog;
   private int lastStartedSuperstep;
   private double logPressure;
@@ -109,7 +114,7 @@ final class CheckpointScheduler {
             || moves.needsCheckpoint()
             || job.revocations.needsCheckpoint()
             || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
-      startCheckpoint(superstep);
+      startCheckpoint(superstep, isAutomatic && canPaceUpload());
       moves.countCheckpoint();
       isDue = false;
     }
@@ -140,7 +145,11 @@ final class CheckpointScheduler {
 
   /** Called once {@link #passBarrier} has returned true. */
   void leaveBarrier(int superstep) {
-    peers.startIfDue(superstep, /* isUploading= */ pending != null);
+    peers.startIfDue(
+        superstep, isOverdue() ? job.replicated.getCheckpointSuperstep() : lastStartedSuperstep);
+    if (pending != null) {
+      job.peerTrigger.cancelMeasurement();
+    }
     if (peers.isPending()) {
       delayCause = TimeCategory.TIME_CHECKPOINTS;
     }
@@ -149,7 +158,7 @@ final class CheckpointScheduler {
   /** Called before the output, which would otherwise leave a partial log until the job's end. */
   void leaveLastBarrier(int superstep) {
     if (hasPartialLog) {
-      startCheckpoint(superstep);
+      startCheckpoint(superstep, /* shouldPace= */ false);
     }
   }
 
@@ -173,8 +182,10 @@ final class CheckpointScheduler {
         () -> {
           pending = null;
           logPressure = 0;
-          job.moveCosts.setCheckpointMillis(
-              (double) (job.context.getNowMillis() - pendingStartMillis));
+          if (!isPaced) {
+            job.moveCosts.setCheckpointMillis(
+                (double) (job.context.getNowMillis() - pendingStartMillis));
+          }
           if (job.data.getCheckpoint().equals(manifest)) {
             owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
             CheckpointRetention.deleteObsoleteCheckpoints(job);
@@ -213,7 +224,16 @@ final class CheckpointScheduler {
             / (isOnOneHost ? LOCAL_VERTICES_PER_MILLI : REMOTE_VERTICES_PER_MILLI);
   }
 
-  private void startCheckpoint(int superstep) {
+  /** Returns whether neither a barrier nor the length of a redo depends on the upload's end. */
+  private boolean canPaceUpload() {
+    return peers.boundsRedo()
+        && !moves.needsCheckpoint()
+        && moves.getPreparedMove().isEmpty()
+        && !job.revocations.needsCheckpoint()
+        && logPressure <= EARLY_CHECKPOINT_PRESSURE;
+  }
+
+  private void startCheckpoint(int superstep, boolean shouldPace) {
     String directory = CheckpointRetention.getDirectory(job, owners.getEpoch(), superstep);
     pending = CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
     pendingStartMillis = job.context.getNowMillis();
@@ -221,9 +241,15 @@ final class CheckpointScheduler {
     hasPartialLog = false;
     lastStartedSuperstep = superstep;
     job.redo.markCheckpoint();
-    job.storageTrigger.startMeasurement();
+    isPaced = shouldPace;
     TakeCheckpoint.Builder request =
         TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory);
+    if (isPaced) {
+      request.setPacingMs(
+          (long) Math.min(MAX_PACING_MILLIS, PACING_FACTOR * job.storageTrigger.getCostMillis()));
+    } else {
+      job.storageTrigger.startMeasurement();
+    }
     CheckpointManifest base = CheckpointRetention.selectBase(job.data);
     if (base != null) {
       pending.setBase(base);

@@ -27,6 +27,7 @@ final class EpochDriver {
   private final RecordSequence records;
   private MoveScheduler moves;
   private final PeerFaults peerFaults = new PeerFaults();
+  private final SpeculativeLoads speculativeLoads;
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
   private String damagedCheckpoint = "";
@@ -37,6 +38,7 @@ final class EpochDriver {
     this.job = job;
     this.records = new RecordSequence(job, master);
     this.moves = new MoveScheduler(job);
+    this.speculativeLoads = new SpeculativeLoads(job);
   }
 
   void advanceEpochs() {
@@ -44,6 +46,7 @@ final class EpochDriver {
       barrier = null;
     }
     if (barrier != null) {
+      speculativeLoads.requestLoads();
       advanceBarrier(barrier);
     } else if (!isEpochProposed) {
       planEpoch();
@@ -102,6 +105,10 @@ final class EpochDriver {
             && !moves.hasPreloads()
             && job.getOtherJobsBytes() == 0;
     if (current.isRecovering() && job.revocations.revokeRecoveringShards(worker)) {
+      barrier = null;
+    } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT
+        && speculativeLoads.disableLoads(worker.getIncarnation())) {
+      // The next epoch drops the worker's speculative loads.
       barrier = null;
     } else if (isFirstPlacement || failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
       job.failJob(failure.getMessage());

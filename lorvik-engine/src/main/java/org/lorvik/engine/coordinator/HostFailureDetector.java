@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
@@ -63,6 +64,7 @@ final class HostFailureDetector {
   // By incarnation. The worker that was heard last is last.
   private final SequencedMap<Long, Target> targets = new LinkedHashMap<>();
   private long lastSuspicionId;
+  private Set<Long> suspects = Set.of();
 
   /** {@code onUnreachable} receives a worker to evict, and the cause. */
   HostFailureDetector(
@@ -106,8 +108,14 @@ final class HostFailureDetector {
     }
   }
 
+  /** Returns the incarnations that will be evicted unless their hosts answer a pending probe. */
+  Set<Long> getSuspects() {
+    return suspects;
+  }
+
   /** Called every {@link #TICK_MILLIS}. */
   void checkHosts() {
+    suspects = Set.of();
     ReplicatedJob job = context.state.getActiveJob();
     if (job == null || job.getData().getShardsCount() == 0) {
       // No barrier waits for a dead host yet, and an import makes healthy hosts slowest to answer.
@@ -119,6 +127,13 @@ final class HostFailureDetector {
         targets.values().stream().filter(target -> isOverdue(target, hasSuspicion)).toList();
     boolean isNetworkFault = overdueTargets.size() > MAX_SILENT_HOST_COUNT && areManyHostsSilent();
     overdueTargets.forEach(target -> advanceSuspicion(target, isNetworkFault));
+    if (!overdueTargets.isEmpty() && !areManyHostsSilent()) {
+      suspects =
+          targets.values().stream()
+              .filter(HostFailureDetector::isSilent)
+              .map(target -> target.worker.getIncarnation())
+              .collect(Collectors.toSet());
+    }
   }
 
   private void advanceSuspicion(Target target, boolean isNetworkFault) {

@@ -250,10 +250,14 @@ final class Membership {
     backoff.recordEviction(worker, context.getNowMillis());
     evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
     if (unreachableHosts.addHost(worker.getHost())) {
-      // The workers need the list before the recovery's first read.
-      CoordinatorMessage heartbeat = unreachableHosts.createHeartbeat();
-      members.keySet().forEach(incarnation -> sendMessage(incarnation, heartbeat));
+      broadcastUnreachableHosts();
     }
+  }
+
+  /** The workers need the list before their first read of a lost worker's partitions. */
+  private void broadcastUnreachableHosts() {
+    CoordinatorMessage heartbeat = unreachableHosts.createHeartbeat();
+    members.keySet().forEach(incarnation -> sendMessage(incarnation, heartbeat));
   }
 
   private void closeConnection(Member member) {
@@ -310,6 +314,12 @@ final class Membership {
       }
     }
     hostDetector.checkHosts();
+    if (unreachableHosts.setSuspectedHosts(
+        hostDetector.getSuspects().stream()
+            .map(incarnation -> Objects.requireNonNull(members.get(incarnation)).info.getHost())
+            .toList())) {
+      broadcastUnreachableHosts();
+    }
     unreachableHosts.removeExpiredHosts();
     if (quarantineEndMillis.values().removeIf(endMillis -> endMillis <= now)) {
       version++;

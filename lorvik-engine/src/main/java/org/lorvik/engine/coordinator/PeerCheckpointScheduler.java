@@ -5,6 +5,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.EndPeerCheckpoint;
 import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.PeerCopy;
+import org.lorvik.engine.proto.PeerSlice;
 
 /**
  * Starts and commits the peer checkpoints of one epoch. No barrier waits for one. See
@@ -20,7 +21,8 @@ final class PeerCheckpointScheduler {
   private PeerCheckpoint.@Nullable Builder pending;
   private long pendingStartMillis;
   private int lastStartedSuperstep;
-  private boolean needsRenewal;
+  // Of the last started checkpoint.
+  private long lostHolderCount;
   private boolean hasFailed;
 
   PeerCheckpointScheduler(ActiveJob job, EpochOwners owners) {
@@ -29,7 +31,13 @@ final class PeerCheckpointScheduler {
     this.interval =
         owners.getIncarnations().size() > 1 ? job.getRun().getPeerCheckpointInterval() : 0;
     this.lastStartedSuperstep = job.replicated.getRestoreSuperstep();
-    this.needsRenewal = job.data.hasPeerCheckpoint() && job.data.getRecoveringShardsCount() > 0;
+    this.lostHolderCount =
+        job.data.getPeerCheckpoint().getCopiesList().stream()
+            .flatMap(copy -> copy.getSlicesList().stream())
+            .map(PeerSlice::getHolder)
+            .filter(holder -> !owners.getIncarnations().contains(holder))
+            .distinct()
+            .count();
     job.peerTrigger.initializeCost(INITIAL_COST_FACTOR * job.storageTrigger.getCostMillis());
     job.peerTrigger.cancelMeasurement();
   }
@@ -46,14 +54,11 @@ final class PeerCheckpointScheduler {
   /**
    * Called while every shard waits after {@code superstep}.
    *
-   * @param isUploading whether a storage checkpoint is being written
+   * @param storageSuperstep the last storage checkpoint that has committed or is expected to soon
    */
-  void startIfDue(int superstep, boolean isUploading) {
-    if (pending == null && superstep > lastStartedSuperstep && isDue(superstep)) {
+  void startIfDue(int superstep, int storageSuperstep) {
+    if (pending == null && superstep > lastStartedSuperstep && isDue(superstep, storageSuperstep)) {
       startCheckpoint(superstep);
-    }
-    if (isUploading) {
-      job.peerTrigger.cancelMeasurement();
     }
   }
 
@@ -85,20 +90,24 @@ final class PeerCheckpointScheduler {
     pending = PeerCheckpoint.newBuilder().setSuperstep(superstep).setEpoch(owners.getEpoch());
     pendingStartMillis = job.context.getNowMillis();
     lastStartedSuperstep = superstep;
-    needsRenewal = false;
+    lostHolderCount = 0;
     job.redo.markCheckpoint();
     job.peerTrigger.startMeasurement();
     owners.broadcastMessage(job.createMessage().setTakePeerCheckpoint(superstep));
   }
 
-  private boolean isDue(int superstep) {
-    if (interval == 0 || needsRenewal) {
-      return interval != 0;
+  private boolean isDue(int superstep, int storageSuperstep) {
+    if (interval == 0) {
+      return false;
+    }
+    // After one loss the copies still survive two more, so they can wait for a storage checkpoint.
+    if (lostHolderCount > (storageSuperstep >= lastStartedSuperstep ? 1 : 0)) {
+      return true;
     }
     if (interval > 0) {
       return superstep / interval > Math.max(0, lastStartedSuperstep) / interval;
     }
-    int lastSuperstep = Math.max(lastStartedSuperstep, job.replicated.getCheckpointSuperstep());
+    int lastSuperstep = Math.max(lastStartedSuperstep, storageSuperstep);
     return isCheaperThanStorage()
         && job.peerTrigger.isDue(job.redo.getWorkSince(lastSuperstep), job.data.getEventTotals());
   }

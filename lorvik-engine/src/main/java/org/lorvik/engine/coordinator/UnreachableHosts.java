@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -15,6 +16,7 @@ final class UnreachableHosts {
 
   private final LeaderContext context;
   private final Map<String, Long> expiryMillisByHost = new LinkedHashMap<>();
+  private List<String> suspectedHosts = List.of();
 
   UnreachableHosts(LeaderContext context) {
     this.context = context;
@@ -26,6 +28,13 @@ final class UnreachableHosts {
     boolean isNew = expiryMillisByHost.put(host, context.getNowMillis() + EXPIRY_MILLIS) == null;
     updateStorage();
     return isNew;
+  }
+
+  /** Replaces the hosts that workers avoid during a suspicion. Returns whether they changed. */
+  boolean setSuspectedHosts(List<String> hosts) {
+    boolean hasChanged = !hosts.equals(suspectedHosts);
+    suspectedHosts = hosts;
+    return hasChanged;
   }
 
   void removeHost(String host) {
@@ -46,6 +55,7 @@ final class UnreachableHosts {
         .setTerm(context.term)
         .setHeartbeat(true)
         .addAllUnreachableHosts(expiryMillisByHost.keySet())
+        .addAllUnreachableHosts(suspectedHosts)
         .build();
   }
 

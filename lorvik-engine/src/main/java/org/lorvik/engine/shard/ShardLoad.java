@@ -101,7 +101,7 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /** Gives a preloaded shard its id. {@code newAssignment} has the same range. */
-  void setAssignment(ShardAssignment newAssignment) {
+  public void setAssignment(ShardAssignment newAssignment) {
     assignment = newAssignment;
     if (exchange != null) {
       exchange.setShard(newAssignment);

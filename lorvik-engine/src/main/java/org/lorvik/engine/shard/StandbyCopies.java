@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * Copies of other workers' graph sections on the local disk, which save an adopter the reads from
  * storage. Storage serves whatever is missing or damaged here.
  *
- * <p>{@link #readRange} is thread-safe. The other methods run one at a time.
+ * <p>{@link #readRange} and {@link #getDiskBytes} are thread-safe. The other methods run one at a
+ * time.
  */
 public final class StandbyCopies implements SectionSource, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StandbyCopies.class);
@@ -46,6 +47,7 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
   private final ReadWriteLock releaseLock = new ReentrantReadWriteLock();
   private final List<StandbyFile> files = new ArrayList<>();
   private final Queue<StandbyFile> incompleteFiles = new ArrayDeque<>();
+  private volatile long diskBytes;
 
   public StandbyCopies(Storage storage, LogDisk disk, long maxDiskBytes) {
     this.storage = storage;
@@ -68,7 +70,7 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
       }
     }
     retainFiles(usefulFiles);
-    long freeBytes = maxDiskBytes - files.stream().mapToLong(StandbyFile::getWrittenBytes).sum();
+    long freeBytes = maxDiskBytes - diskBytes;
     for (List<SectionRange> run : runs) {
       StandbyFile file =
           new StandbyFile(
@@ -101,7 +103,12 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
       writeChunk(file, content);
     }
     incompleteFiles.removeIf(StandbyFile::isComplete);
+    updateDiskBytes();
     return chunk.size();
+  }
+
+  public long getDiskBytes() {
+    return diskBytes;
   }
 
   @Override
@@ -115,6 +122,10 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
   @Override
   public void close() {
     retainFiles(Set.of());
+  }
+
+  private void updateDiskBytes() {
+    diskBytes = files.stream().mapToLong(StandbyFile::getWrittenBytes).sum();
   }
 
   private void writeChunk(StandbyFile file, MemorySegment content) {
@@ -141,6 +152,7 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
           .filter(file -> !retainedFiles.contains(file))
           .forEach(StandbyFile::releaseFile);
       files.retainAll(retainedFiles);
+      updateDiskBytes();
     } finally {
       releaseLock.writeLock().unlock();
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.LogSpace;
@@ -28,7 +29,7 @@ final class LogWriter implements LogSink {
 
   private final JobChannel channel;
   private final LogSpace space;
-  private final long budgetBytes;
+  private final LongSupplier budgetBytes;
   private final Runnable onBatchDone;
   // Filled by the compute lane.
   private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
@@ -36,8 +37,10 @@ final class LogWriter implements LogSink {
   private final Set<LogSegment> unwrittenSegments = new HashSet<>();
   private long usedBytes;
   private int pendingBatchCount;
+  private volatile int restoreSuperstep = -1;
 
-  LogWriter(JobChannel channel, LogDisk disk, long budgetBytes, Runnable onBatchDone) {
+  /** {@code budgetBytes} gives the positive number of bytes that the log may use now. */
+  LogWriter(JobChannel channel, LogDisk disk, LongSupplier budgetBytes, Runnable onBatchDone) {
     this.channel = channel;
     this.space = new LogSpace(disk, NativeAllocator.getLimitBytes() / MEMORY_PER_CACHED_BYTE);
     this.budgetBytes = budgetBytes;
@@ -54,13 +57,18 @@ final class LogWriter implements LogSink {
     requests.add(new Request(segment, true));
   }
 
+  /** Sets the superstep from which a recovery would replay, whose segments stay cached. */
+  void setRestoreSuperstep(int superstep) {
+    restoreSuperstep = superstep;
+  }
+
   long getUsedBytes() {
     return usedBytes;
   }
 
   /** Returns the used fraction of the budget. Segments that the disk refused count as all of it. */
   double getPressure() {
-    return unwrittenSegments.isEmpty() ? (double) usedBytes / budgetBytes : 1;
+    return unwrittenSegments.isEmpty() ? (double) usedBytes / budgetBytes.getAsLong() : 1;
   }
 
   /** Returns whether the disk is so far behind that the next superstep must wait. */
@@ -99,6 +107,7 @@ final class LogWriter implements LogSink {
 
   /** Returns the segments that stay in memory because the disk refused them. */
   private List<LogSegment> runBatch(List<Request> batch) {
+    space.setRestoreSuperstep(restoreSuperstep);
     List<LogSegment> failedSegments = new ArrayList<>();
     for (Request request : batch) {
       if (request.isRelease()) {

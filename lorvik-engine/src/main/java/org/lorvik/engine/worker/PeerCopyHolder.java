@@ -38,6 +38,7 @@ final class PeerCopyHolder {
 
   /** Drops the checkpoints up to {@code lastSuperstep}, except the committed one. */
   void releaseCheckpoints(int lastSuperstep, int committedSuperstep) {
+    job.logWriter.setRestoreSuperstep(committedSuperstep);
     job.channel.submitWork(
         Scheduler.Lane.LOG,
         () -> {

@@ -20,9 +20,15 @@ import org.lorvik.engine.shard.ShardLoad;
  * Loads adopted shards in the background and across epochs. A shard subscribes as soon as its
  * imports are read, so the replay overlaps the rest of its load (journal/recovery-path.md).
  *
+ * <p>A <i>speculative</i> load starts while a worker is only suspected. It reads no state, and
+ * becomes an adoption if the next epoch assigns its range to this worker.
+ *
  * <p>A failure is ignored here. The compute lane repeats that step, with retries and reports.
  */
 final class ShardLoader {
+  // Several times the delay from a suspicion to the epoch that follows an eviction.
+  private static final long SPECULATION_TIMEOUT_MILLIS = 2000;
+
   @FunctionalInterface
   private interface Step {
     void run() throws IOException;
@@ -30,19 +36,28 @@ final class ShardLoader {
 
   private static final class Adoption {
     final ShardLoad load;
-    final @Nullable CheckpointReader reader;
     final AtomicBoolean isObsolete;
+    // Null while the load is speculative.
+    @Nullable ShardAssignment shard;
+    @Nullable CheckpointReader reader;
     boolean isBuildingExchange = true;
+    boolean hasTopologies;
     int runningStepCount;
 
-    Adoption(ShardLoad load, @Nullable CheckpointReader reader, AtomicBoolean isObsolete) {
+    Adoption(ShardLoad load, AtomicBoolean isObsolete) {
       this.load = load;
-      this.reader = reader;
       this.isObsolete = isObsolete;
     }
 
     boolean isRunning() {
       return runningStepCount > 0;
+    }
+
+    /** Gives the load its shard id, unless a step is creating the exchange with the old one. */
+    void updateAssignment() {
+      if (shard != null && !isBuildingExchange) {
+        load.setAssignment(shard);
+      }
     }
 
     void freeMemory() {
@@ -55,6 +70,7 @@ final class ShardLoader {
 
   private final WorkerJob job;
   private final Map<ShardAssignment, Adoption> adoptions = new LinkedHashMap<>();
+  private final Map<PartitionRange, Adoption> speculativeLoads = new LinkedHashMap<>();
 
   ShardLoader(WorkerJob job) {
     this.job = job;
@@ -62,32 +78,43 @@ final class ShardLoader {
 
   /** Starts to load {@code shard}, unless the job has never been configured on this worker. */
   void startLoad(ShardAssignment shard, Configure configuration) {
-    AtomicBoolean isObsolete = new AtomicBoolean();
-    ShardLoad load = job.shards.createLoad(shard, isObsolete::get);
-    if (load == null) {
+    Adoption started = speculativeLoads.remove(PartitionRange.of(shard));
+    Adoption adoption = started == null ? startAdoption(shard) : started;
+    if (adoption == null) {
       return;
     }
-    // States from peers are in memory, and the load's last step decodes them.
-    boolean usesPeers = configuration.getPeerCheckpoint().getCopiesCount() > 0;
-    CheckpointReader reader =
-        configuration.hasCheckpoint() && !usesPeers
-            ? new CheckpointReader(job.resources.storage(), configuration.getCheckpoint())
-            : null;
-    Adoption adoption = new Adoption(load, reader, isObsolete);
     adoptions.put(shard, adoption);
-    runStep(
-        adoption,
-        load::readImports,
-        hasImports -> {
-          adoption.isBuildingExchange = hasImports;
-          if (hasImports) {
-            buildExchange(
-                adoption, usesPeers ? load::readTopologies : () -> load.readPartitions(reader));
-          }
-        });
-    if (reader != null) {
+    adoption.shard = shard;
+    adoption.updateAssignment();
+    // States from peers are in memory, and the load's last step decodes them.
+    if (configuration.hasCheckpoint() && configuration.getPeerCheckpoint().getCopiesCount() == 0) {
+      CheckpointReader reader =
+          new CheckpointReader(job.resources.storage(), configuration.getCheckpoint());
+      adoption.reader = reader;
       runStep(adoption, () -> reader.prefetchStates(PartitionRange.of(shard)), _ -> {});
+      readStatesIfReady(adoption);
     }
+  }
+
+  /** Starts to load the topology of {@code shard}, which has no id. */
+  void startSpeculativeLoad(ShardAssignment shard) {
+    PartitionRange range = PartitionRange.of(shard);
+    Adoption adoption = speculativeLoads.containsKey(range) ? null : startAdoption(shard);
+    if (adoption != null) {
+      speculativeLoads.put(range, adoption);
+      job.channel.scheduler.scheduleCallback(
+          SPECULATION_TIMEOUT_MILLIS,
+          () -> {
+            if (speculativeLoads.remove(range, adoption)) {
+              cancelAdoption(adoption);
+            }
+          });
+    }
+  }
+
+  void cancelSpeculativeLoads() {
+    speculativeLoads.values().forEach(this::cancelAdoption);
+    speculativeLoads.clear();
   }
 
   /** Cancels the loads of all other shards. */
@@ -102,8 +129,7 @@ final class ShardLoader {
   void removeLoad(ShardAssignment shard) {
     Adoption adoption = adoptions.remove(shard);
     if (adoption != null) {
-      adoption.isObsolete.set(true);
-      freeIfUnused(adoption);
+      cancelAdoption(adoption);
     }
   }
 
@@ -136,17 +162,49 @@ final class ShardLoader {
   }
 
   /**
-   * Builds the inboxes, and then runs {@code readStep}. Every survivor's replay waits for the
-   * subscriptions, so concurrent reads would take the cores from the critical path.
+   * Builds the inboxes, and then reads the rest of the topology. Every survivor's replay waits for
+   * the subscriptions, so concurrent reads would take the cores from the critical path.
    */
-  private void buildExchange(Adoption adoption, Step readStep) {
+  private @Nullable Adoption startAdoption(ShardAssignment shard) {
+    AtomicBoolean isObsolete = new AtomicBoolean();
+    ShardLoad load = job.shards.createLoad(shard, isObsolete::get);
+    if (load == null) {
+      return null;
+    }
+    Adoption adoption = new Adoption(load, isObsolete);
     runStep(
         adoption,
-        adoption.load::buildExchange,
-        _ -> {
+        load::buildExchange,
+        hasExchange -> {
           adoption.isBuildingExchange = false;
-          runStep(adoption, readStep, _ -> {});
+          adoption.updateAssignment();
+          if (hasExchange) {
+            readTopologies(adoption);
+          }
         });
+    return adoption;
+  }
+
+  private void readTopologies(Adoption adoption) {
+    runStep(
+        adoption,
+        adoption.load::readTopologies,
+        hasSucceeded -> {
+          adoption.hasTopologies = hasSucceeded;
+          readStatesIfReady(adoption);
+        });
+  }
+
+  private void readStatesIfReady(Adoption adoption) {
+    CheckpointReader reader = adoption.reader;
+    if (reader != null && adoption.hasTopologies) {
+      runStep(adoption, () -> adoption.load.readPartitions(reader), _ -> {});
+    }
+  }
+
+  private void cancelAdoption(Adoption adoption) {
+    adoption.isObsolete.set(true);
+    freeIfUnused(adoption);
   }
 
   /** Runs {@code step} in the background, and then passes {@code onEnd} whether it succeeded. */

@@ -28,7 +28,7 @@ final class StandbyCopier {
   private static final long CHUNK_BYTES = 2 << 20;
   // The delay after a full chunk, as a multiple of its duration, so that a busy cluster copies more
   // slowly. A smaller chunk's duration is mostly latency, and its delay is reduced in proportion.
-  private static final long DELAY_FACTOR = 4;
+  private static final long DELAY_FACTOR = 16;
   private static final long MAX_DELAY_MILLIS = 1000;
 
   private final WorkerJob job;

@@ -9,10 +9,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.exchange.PayloadSink;
-import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.EndPeerCheckpoint;
@@ -20,11 +18,9 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
-import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.protocol.Frame;
-import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardLoad;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +42,7 @@ final class WorkerEpoch {
   private final SuspendedSupersteps suspended;
   private final SuperstepQueue supersteps;
   private final Round subscriptionRound;
+  private final CheckpointUploader uploader;
   private final PeerCopySender copySender;
   private final PeerCopyHolder copyHolder;
   private final PeerRestore restore;
@@ -65,6 +62,7 @@ final class WorkerEpoch {
     this.supersteps =
         new SuperstepQueue(
             job, peers, receiver, steps, suspended, configuration.getRun().getMinSuperstepMs());
+    this.uploader = new CheckpointUploader(job, peers, steps);
     this.copySender = new PeerCopySender(job, configuration, peers, steps);
     this.copyHolder = new PeerCopyHolder(job, new PeerFrames(peers));
     this.restore = new PeerRestore(job, peers, steps, configuration.getPeerCheckpoint());
@@ -219,7 +217,7 @@ final class WorkerEpoch {
         && !commands.isEmpty()) {
       CoordinatorMessage command = commands.remove();
       if (command.hasTakeCheckpoint()) {
-        takeCheckpoint(command.getTakeCheckpoint());
+        uploader.takeCheckpoint(command.getTakeCheckpoint());
       } else if (command.hasTakePeerCheckpoint()) {
         copySender.takeCheckpoint(command.getTakePeerCheckpoint());
       } else {
@@ -255,37 +253,8 @@ final class WorkerEpoch {
     }
   }
 
-  private void takeCheckpoint(TakeCheckpoint request) {
-    steps.runStep(
-        () -> job.shards.getSupersteps().takeSnapshots(request),
-        snapshots -> uploadCheckpoint(request, snapshots, 1));
-  }
-
-  private void uploadCheckpoint(
-      TakeCheckpoint request, List<ShardSnapshot> snapshots, int attemptCount) {
-    Runnable freeSnapshots = () -> snapshots.forEach(ShardSnapshot::close);
-    if (steps.isClosed()) {
-      freeSnapshots.run();
-      return;
-    }
-    job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
-        () ->
-            CheckpointManifest.newBuilder()
-                .addAllBlocks(ShardSnapshot.writeFile(snapshots, job.resources.storage(), request)),
-        manifest -> {
-          freeSnapshots.run();
-          steps.sendMessage(WorkerMessage.newBuilder().setCheckpointWritten(manifest));
-        },
-        throwable -> {
-          Runnable retry = () -> uploadCheckpoint(request, snapshots, attemptCount + 1);
-          if (!steps.scheduleRetry(throwable, attemptCount, retry)) {
-            freeSnapshots.run();
-          }
-        });
-  }
-
   private void writeOutput(WriteOutput command) {
+    uploader.stopPacing();
     steps.runStep(
         () -> job.shards.writeOutput(command),
         staged -> steps.sendMessage(WorkerMessage.newBuilder().setOutputWritten(staged)));

@@ -25,6 +25,9 @@ import org.lorvik.engine.shard.StandbyCopies;
 
 /** What a worker keeps of one job across epochs: shards, log, subscriptions and recent records. */
 final class WorkerJob {
+  // Peer copies and standby copies may each take this share of the log budget from the log.
+  private static final int COPY_BUDGET_DIVISOR = 4;
+
   final JobChannel channel;
   final WorkerResources resources;
   final LogWriter logWriter;
@@ -51,11 +54,14 @@ final class WorkerJob {
     this.resources = resources;
     this.gate = gate;
     this.taskExecutor = new TaskExecutor(channel, resources);
-    this.peerBlocks = new PeerBlockStore(resources.logDisk());
-    this.logWriter =
-        new LogWriter(channel, resources.logDisk(), config.logBudgetBytes(), this::advanceEpoch);
+    long budgetBytes = config.logBudgetBytes();
+    this.peerBlocks = new PeerBlockStore(resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
     this.standbyCopies =
-        new StandbyCopies(resources.storage(), resources.logDisk(), config.logBudgetBytes() / 2);
+        new StandbyCopies(
+            resources.storage(), resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
+    this.logWriter =
+        new LogWriter(
+            channel, resources.logDisk(), () -> budgetBytes - getCopyBytes(), this::advanceEpoch);
     this.standbyCopier = new StandbyCopier(this, standbyCopies);
     this.shards =
         new ShardSet(
@@ -109,6 +115,8 @@ final class WorkerJob {
     } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
       if (message.hasReleaseLog()) {
         runCleanup(() -> shards.releaseLog(message.getReleaseLog()));
+      } else if (message.hasSpeculativeLoad()) {
+        message.getSpeculativeLoad().getShardsList().forEach(loader::startSpeculativeLoad);
       } else {
         keepRecord(message.getRunSuperstep());
         epoch.enqueueCommand(message);
@@ -169,6 +177,7 @@ final class WorkerJob {
 
   /** Ends the epoch for another job's sake. The shards and the log stay for the next epoch. */
   void deactivateJob() {
+    loader.cancelSpeculativeLoads();
     overdrafts.disableOverdraft();
     closeEpoch();
     preloader.retainPreloads(List.of());
@@ -196,9 +205,14 @@ final class WorkerJob {
     closeEpoch();
     retainSubscriptions(new BitSet());
     loader.retainLoads(List.of());
+    loader.cancelSpeculativeLoads();
     preloader.retainPreloads(List.of());
     overdrafts.disableOverdraft();
     runCleanup(shards::close);
+  }
+
+  private long getCopyBytes() {
+    return peerBlocks.getDiskBytes() + standbyCopies.getDiskBytes();
   }
 
   /** Takes tens of milliseconds, so the job's end does not wait for it. */
@@ -229,6 +243,7 @@ final class WorkerJob {
         loader.startLoad(shard, message.getConfigure());
       }
     }
+    loader.cancelSpeculativeLoads();
     preloader.retainPreloads(message.getConfigure().getFutureShardsList());
     // Suspends a running superstep, which would take the cores from the new inboxes.
     runStep(() -> true, _ -> {}, WorkerJob::rethrowFailure);

@@ -41,7 +41,7 @@ class StandbyRecoveryTest {
     assertThat(result.eventCounts).containsEntry("recovery", 2).containsKeys("move", "COMPLETED");
   }
 
-  private static Scenario createScenario(Workload.Program program) {
+  static Scenario createScenario(Workload.Program program) {
     return Scenario.createWithoutFaults(
         /* workerCount= */ 4,
         MILLISECOND,
@@ -61,12 +61,16 @@ class StandbyRecoveryTest {
   }
 
   private static void killWorkerWithoutGraph(Cluster cluster) {
+    deleteGraphFiles(cluster);
+    cluster.workers.getFirst().killProcess();
+  }
+
+  static void deleteGraphFiles(Cluster cluster) {
     var locations =
         cluster.storage.files.listAllFiles().stream()
             .filter(location -> location.matches(".*-(ids|edges|exports|rows)-\\d{5}-[^/]*"))
             .toList();
     assertThat(locations).isNotEmpty();
     locations.forEach(cluster.storage.files::deleteRecursively);
-    cluster.workers.getFirst().killProcess();
   }
 }

@@ -1,0 +1,85 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.placement.AdopterMap;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.SpeculativeLoad;
+import org.lorvik.engine.proto.WorkerInfo;
+
+/**
+ * Tells the adopters of a suspected owner to load its topology while the failure detector waits for
+ * its timeout. Nothing computes before the eviction. See journal/speculative-loads.md.
+ */
+final class SpeculativeLoads {
+  private final ActiveJob job;
+
+  private final Set<Long> loadingWorkers = new HashSet<>();
+  private final Set<Long> disabledWorkers = new HashSet<>();
+  private Set<Long> suspects = Set.of();
+
+  SpeculativeLoads(ActiveJob job) {
+    this.job = job;
+  }
+
+  /**
+   * Sends no further loads to a worker that lacks memory. Returns whether one may be the cause,
+   * which is so at most once.
+   */
+  boolean disableLoads(long incarnation) {
+    return disabledWorkers.add(incarnation) && loadingWorkers.contains(incarnation);
+  }
+
+  /** Requests the loads if there is a new suspect. */
+  void requestLoads() {
+    Set<Long> previousSuspects = suspects;
+    suspects = job.membership.hostDetector.getSuspects();
+    RecoveryStrategy strategy = job.getRun().getRecoveryStrategy();
+    if (!previousSuspects.containsAll(suspects)
+        && (strategy == RecoveryStrategy.PLANNED || strategy == RecoveryStrategy.STANDBY)) {
+      planLoads().forEach(this::sendLoad);
+    }
+  }
+
+  private Map<Long, SpeculativeLoad.Builder> planLoads() {
+    BitSet partitions = new BitSet();
+    for (ShardAssignment shard : job.data.getShardsList()) {
+      partitions.set(
+          shard.getFirstPartition(),
+          PartitionRange.of(shard).end(),
+          suspects.contains(shard.getIncarnation()));
+    }
+    Map<Long, SpeculativeLoad.Builder> loadsByAdopter = new LinkedHashMap<>();
+    for (ShardAssignment run : AdopterMap.listRuns(job.data.getAdopters())) {
+      int runEnd = PartitionRange.of(run).end();
+      int first = partitions.nextSetBit(run.getFirstPartition());
+      while (first >= 0 && first < runEnd && !suspects.contains(run.getIncarnation())) {
+        int end = Math.min(runEnd, partitions.nextClearBit(first));
+        loadsByAdopter
+            .computeIfAbsent(run.getIncarnation(), _ -> SpeculativeLoad.newBuilder())
+            .addShards(run.toBuilder().setFirstPartition(first).setPartitionCount(end - first));
+        first = partitions.nextSetBit(end);
+      }
+    }
+    return loadsByAdopter;
+  }
+
+  private void sendLoad(long adopter, SpeculativeLoad.Builder load) {
+    WorkerInfo worker = job.context.state.getWorkers().get(adopter);
+    long requiredBytes =
+        job.replicated.getMemoryBytesOn(adopter) + job.getMemoryBytes(load.getShardsList());
+    if (worker != null
+        && !disabledWorkers.contains(adopter)
+        && requiredBytes <= job.getMemoryLimit(worker)) {
+      loadingWorkers.add(adopter);
+      job.membership.sendMessage(
+          adopter,
+          job.createMessage().setEpoch(job.data.getEpoch()).setSpeculativeLoad(load).build());
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.lorvik.engine.worker;
+
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.lorvik.engine.checkpoint.ShardSnapshot;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.TakeCheckpoint;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Scheduler;
+
+/** Writes one epoch's storage checkpoints while later supersteps run. */
+final class CheckpointUploader {
+  private static final long MAX_SLEEP_MILLIS = 100;
+
+  private final WorkerJob job;
+  private final EpochPeers peers;
+  private final EpochSteps steps;
+  private volatile boolean allowsPacing = true;
+
+  CheckpointUploader(WorkerJob job, EpochPeers peers, EpochSteps steps) {
+    this.job = job;
+    this.peers = peers;
+    this.steps = steps;
+  }
+
+  /** Starts a step. Every shard must have completed the request's superstep. */
+  void takeCheckpoint(TakeCheckpoint request) {
+    steps.runStep(
+        () -> job.shards.getSupersteps().takeSnapshots(request),
+        snapshots -> uploadCheckpoint(request, snapshots, 1));
+  }
+
+  /** Called once no superstep follows. */
+  void stopPacing() {
+    allowsPacing = false;
+  }
+
+  private void uploadCheckpoint(
+      TakeCheckpoint request, List<ShardSnapshot> snapshots, int attemptCount) {
+    Runnable freeSnapshots = () -> snapshots.forEach(ShardSnapshot::close);
+    if (steps.isClosed()) {
+      freeSnapshots.run();
+      return;
+    }
+    long startMillis = job.channel.scheduler.getMonotonicMillis();
+    double pacingMillis = attemptCount == 1 ? (double) request.getPacingMs() : 0;
+    job.channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () ->
+            ShardSnapshot.writeFile(
+                snapshots,
+                job.resources.storage(),
+                request,
+                fraction -> waitUntil(startMillis + (long) (fraction * pacingMillis))),
+        blocks -> {
+          freeSnapshots.run();
+          steps.sendMessage(
+              WorkerMessage.newBuilder()
+                  .setCheckpointWritten(CheckpointManifest.newBuilder().addAllBlocks(blocks)));
+        },
+        throwable -> {
+          Runnable retry = () -> uploadCheckpoint(request, snapshots, attemptCount + 1);
+          if (!steps.scheduleRetry(throwable, attemptCount, retry)) {
+            freeSnapshots.run();
+          }
+        });
+  }
+
+  /** Runs on the uploading thread. A checkpoint of an ended epoch cannot commit, so it stops. */
+  private void waitUntil(long endMillis) {
+    Scheduler scheduler = job.channel.scheduler;
+    long delayMillis;
+    do {
+      if (peers.hasEpochEnded()) {
+        throw new CancellationException();
+      }
+      delayMillis = Math.min(MAX_SLEEP_MILLIS, endMillis - scheduler.getMonotonicMillis());
+    } while (delayMillis > 0 && allowsPacing && scheduler.sleepInWork(delayMillis));
+  }
+}
