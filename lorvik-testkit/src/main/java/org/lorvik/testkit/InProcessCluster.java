@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -20,6 +21,7 @@ import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.shard.LogSink;
+import org.lorvik.engine.shard.OutputStager;
 import org.lorvik.engine.shard.ShardResources;
 import org.lorvik.engine.shard.ShardSet;
 import org.lorvik.engine.shard.ShardSupersteps;
@@ -98,10 +100,23 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void writeOutput(String directory) {
-    for (boolean isSecondRound : List.of(false, true)) {
-      WriteOutput command =
-          WriteOutput.newBuilder().setDirectory(directory).setIsSecondRound(isSecondRound).build();
-      workers.forEach(worker -> worker.writeOutput(command));
+    WriteOutput command = WriteOutput.newBuilder().setDirectory(directory).build();
+    Map<Integer, List<NativeBuffer>> rows = new HashMap<>();
+    List<OutputStager> stagers = new ArrayList<>();
+    try {
+      for (ShardSet worker : workers) {
+        stagers.add(
+            worker.startOutput(
+                command,
+                configuration.getShardsList(),
+                (_, target, _, payload) -> getBuffers(rows, target.getId()).add(payload)));
+      }
+      rows.forEach((worker, payloads) -> payloads.forEach(stagers.get(worker)::addRows));
+      rows.clear();
+      stagers.forEach(stager -> stager.writeCompleteFiles(_ -> {}));
+    } finally {
+      rows.values().forEach(InProcessCluster::closeBuffers);
+      stagers.forEach(OutputStager::close);
     }
   }
 
@@ -160,12 +175,35 @@ final class InProcessCluster implements AutoCloseable {
         int id = target.getId();
         ShardSupersteps supersteps = workers.get(id).getSupersteps();
         supersteps.startSuperstep(id, previous, getBuffers(inputs, id), null);
-        reports.addAll(supersteps.continueSupersteps(List.of(id), () -> false));
+        reports.add(finishSuperstep(id));
       }
       return reports;
     } finally {
       inputs.values().forEach(InProcessCluster::closeBuffers);
     }
+  }
+
+  private ShardReport finishSuperstep(int worker) {
+    ShardSupersteps supersteps = workers.get(worker).getSupersteps();
+    List<ShardReport> reports = supersteps.continueSupersteps(List.of(worker), () -> false);
+    if (!reports.isEmpty()) {
+      return reports.getFirst();
+    }
+    List<NativeBuffer> responses = new ArrayList<>();
+    try {
+      IndexLookup lookup =
+          supersteps.requestIndexes(
+              worker,
+              configuration.getShardsList(),
+              (_, target, _, payload) -> {
+                responses.add(payload);
+                workers.get(target.getId()).answerIndexRequests(List.of(payload));
+              });
+      supersteps.applyIndexes(lookup, responses::get);
+    } finally {
+      closeBuffers(responses);
+    }
+    return finishSuperstep(worker);
   }
 
   private static List<NativeBuffer> getBuffers(

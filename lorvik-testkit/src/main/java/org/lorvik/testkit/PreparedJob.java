@@ -84,9 +84,6 @@ record PreparedJob(Storage storage, RunSpec run, ProgramClass programClass, Prep
   private SortedMap<Long, String> readValues(String directory) throws IOException {
     SortedMap<Long, String> values = new TreeMap<>();
     for (FileStatus file : storage.listDirectory(directory)) {
-      if (file.getName().startsWith("_")) {
-        continue;
-      }
       new String(storage.readFile(file.location()), UTF_8)
           .lines()
           .map(line -> line.split("\t", 2))

@@ -3,22 +3,18 @@ package org.lorvik.benchmarks.check;
 import static org.lorvik.benchmarks.check.PageRankCheck.DAMPING;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import org.lorvik.client.Sha256;
 import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.graph.OutputFiles;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.storage.FileStatus;
-import org.lorvik.storage.Storage;
 
 /**
- * Sums over some part files of an output, which are stored as JSON and added up. The PageRank terms
- * come from a stored graph's out-edges, without the engine's layouts, messages or vertex programs.
+ * Hashes of some part files and sums over some partitions, which are stored as JSON and added up.
+ * The PageRank terms come from a stored graph's out-edges, without the engine's layouts, messages
+ * or vertex programs.
  */
 final class OutputSlice {
   private static final int SAMPLE_COUNT = 10_007;
@@ -32,17 +28,21 @@ final class OutputSlice {
   private double rankSum;
   private double danglingRankSum;
 
-  /** Adds a part file's hash and, with a {@code graph}, its PageRank terms. */
-  void addFile(Storage storage, FileStatus file, @Nullable StoredGraph graph) throws IOException {
-    byte[] content = storage.readFile(file.location());
-    hashesByFileName.put(file.getName(), Sha256.computeHex(content));
-    if (graph != null) {
-      double[] ranks =
-          new String(content, StandardCharsets.UTF_8)
-              .lines()
-              .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf('\t') + 1)))
-              .toArray();
-      addFileRanks(graph, Integer.parseInt(file.getName().substring("part-".length())), ranks);
+  void addHash(String fileName, String hash) {
+    hashesByFileName.put(fileName, hash);
+  }
+
+  /** Adds the PageRank terms of {@code partitions}. */
+  void addPartitions(StoredOutput output, StoredGraph graph, PartitionRange partitions)
+      throws IOException {
+    long[] firstIndexes = graph.getFirstVertexIndexes();
+    RankReader reader = new RankReader(graph, partitions);
+    for (FileStatus file : output.listPartFiles()) {
+      vertexCount += reader.readFile(output, file);
+    }
+    for (int partition = partitions.first(); partition < partitions.end(); partition++) {
+      addRanks(
+          graph, partition, reader.getRanks(firstIndexes[partition], firstIndexes[partition + 1]));
     }
   }
 
@@ -66,8 +66,7 @@ final class OutputSlice {
    * Returns the SHA-256 of the files' hashes in name order, which the slice count cannot change.
    */
   String computeHash() {
-    return Sha256.computeHex(
-        String.join("", hashesByFileName.values()).getBytes(StandardCharsets.UTF_8));
+    return StoredOutput.combineHashes(hashesByFileName.values());
   }
 
   /** Checks the sum of all slices, and returns a summary or throws {@link WrongAnswerException}. */
@@ -95,29 +94,9 @@ final class OutputSlice {
         .formatted(rankSum, sampleCount, maxError);
   }
 
-  private void addFileRanks(StoredGraph graph, int file, double[] ranks) throws IOException {
-    long[] firstIndexes = graph.getFirstVertexIndexes();
-    int[] firstPartitions = OutputFiles.computeFirstPartitions(firstIndexes);
-    long expectedCount =
-        file + 1 < firstPartitions.length
-            ? firstIndexes[firstPartitions[file + 1]] - firstIndexes[firstPartitions[file]]
-            : 0;
-    if (ranks.length != expectedCount) {
-      throw new WrongAnswerException(
-          "part file %d has %d rows, expected %d".formatted(file, ranks.length, expectedCount));
-    }
-    for (int offset = 0, row = 0; row < ranks.length; offset++) {
-      int partition = firstPartitions[file] + offset;
-      int endRow = row + (int) (firstIndexes[partition + 1] - firstIndexes[partition]);
-      addRanks(graph, partition, Arrays.copyOfRange(ranks, row, endRow));
-      row = endRow;
-    }
-  }
-
   private void addRanks(StoredGraph graph, int partition, double[] ranks) throws IOException {
     long firstIndex = graph.getFirstVertexIndexes()[partition];
     long stride = getSampleStride(graph);
-    vertexCount += ranks.length;
     try (Adjacency edges = graph.loadAdjacency(partition, EdgeDirection.OUT, false)) {
       for (int vertex = 0; vertex < ranks.length; vertex++) {
         int degree = edges.getFirstEdge(vertex + 1) - edges.getFirstEdge(vertex);

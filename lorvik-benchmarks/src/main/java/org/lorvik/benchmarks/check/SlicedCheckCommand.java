@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.ManifestReference;
@@ -63,8 +64,8 @@ public final class SlicedCheckCommand implements Callable<Integer> {
           "--slice-count must be positive, and --slice from 0 to --slice-count - 1");
     }
     try (RoutingStorage storage = new RoutingStorage()) {
-      List<FileStatus> files =
-          new StoredOutput(storage, Locations.normalizeLocation(outputLocation)).listPartFiles();
+      StoredOutput output = new StoredOutput(storage, Locations.normalizeLocation(outputLocation));
+      List<FileStatus> files = output.listPartFiles();
       StoredGraph graph =
           graphLocation == null
               ? null
@@ -74,7 +75,13 @@ public final class SlicedCheckCommand implements Callable<Integer> {
       } else {
         OutputSlice slice = new OutputSlice();
         for (int index = sliceIndex; index < files.size(); index += sliceCount) {
-          slice.addFile(storage, files.get(index), graph);
+          slice.addHash(files.get(index).getName(), output.hashFile(files.get(index)));
+        }
+        if (graph != null) {
+          long count = graph.getPartitionCount();
+          int first = (int) (count * sliceIndex / sliceCount);
+          int end = (int) (count * (sliceIndex + 1) / sliceCount);
+          slice.addPartitions(output, graph, new PartitionRange(first, end));
         }
         storage.writeFile(
             getSliceLocation(sliceIndex), GSON.toJson(slice).getBytes(StandardCharsets.UTF_8));

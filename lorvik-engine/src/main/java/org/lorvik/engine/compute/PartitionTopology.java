@@ -12,7 +12,6 @@ import org.lorvik.engine.graph.ImportSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.VertexTable;
-import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.EdgeDirection;
@@ -110,20 +109,11 @@ public final class PartitionTopology implements AutoCloseable {
   /** Returns the dense global index of a vertex that a message names. */
   public long findVertexIndex(long id) {
     long ids = getVertices().getIdsAddress();
-    int low = 0;
-    for (int high = getVertexCount(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      long middleId = NativeMemory.getLong(ids, middle);
-      if (middleId == id) {
-        return firstVertexIndex + middle;
-      } else if (middleId < id) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int vertex = NativeMemory.findLowerBound(ids, vertexCount, id);
+    if (vertex == vertexCount || NativeMemory.getLong(ids, vertex) != id) {
+      throw graph.createUnknownTargetException(id);
     }
-    throw new JobFailedException(
-        "a message was sent to vertex " + formatId(id) + ", which does not exist");
+    return firstVertexIndex + vertex;
   }
 
   String formatId(long id) {

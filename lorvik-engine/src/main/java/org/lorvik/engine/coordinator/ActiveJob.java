@@ -34,6 +34,7 @@ final class ActiveJob {
   final WorkerSpeeds speeds = new WorkerSpeeds();
   final ShardRevocations revocations = new ShardRevocations(this);
   final MoveCosts moveCosts = new MoveCosts();
+  final StagedFiles stagedFiles = new StagedFiles();
   final RedoPredictor redo;
   final CheckpointTrigger peerTrigger = new CheckpointTrigger();
   final CheckpointTrigger storageTrigger = new CheckpointTrigger();

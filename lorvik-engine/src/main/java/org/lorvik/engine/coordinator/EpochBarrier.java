@@ -47,8 +47,8 @@ final class EpochBarrier {
   private boolean isSynced;
   private boolean isRecovering;
   private boolean isHeld;
+  private boolean isWritingOutput;
   private long loadedNanos;
-  private int outputRoundCount;
   private int recoveryTarget;
   private int nextSuperstep;
 
@@ -91,7 +91,7 @@ final class EpochBarrier {
   String getPauseReason() {
     boolean needsStorage =
         !isSynced
-            || outputRoundCount > 0
+            || isWritingOutput
             || isHeld
             || !blockedOwners.isEmpty()
             || !loadingOwners.isEmpty();
@@ -128,6 +128,8 @@ final class EpochBarrier {
       loadedNanos = job.context.scheduler.getMonotonicNanos();
     } else if (message.hasPeerCopyWritten()) {
       checkpoints.peers.addCopy(message.getPeerCopyWritten());
+    } else if (message.hasFileStaged()) {
+      job.stagedFiles.addFile(message.getFileStaged());
     } else if (message.hasCheckpointWritten()) {
       storageErrors.remove(incarnation);
       checkpoints.addBlocks(message.getCheckpointWritten().getBlocksList());
@@ -149,11 +151,7 @@ final class EpochBarrier {
     if (!awaitedOwners.isEmpty()) {
       return;
     }
-    if (outputRoundCount == 1) {
-      startOutputRound();
-      return;
-    }
-    if (outputRoundCount == 2) {
+    if (isWritingOutput) {
       job.decideOutcome(JobState.COMPLETED, "", output.build());
       return;
     }
@@ -170,15 +168,17 @@ final class EpochBarrier {
     startSupersteps();
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
       checkpoints.leaveLastBarrier(progress.getMinSuperstep());
-      startOutputRound();
+      startOutput();
     }
   }
 
-  private void startOutputRound() {
+  private void startOutput() {
     WriteOutput.Builder command =
         WriteOutput.newBuilder()
             .setDirectory(job.getLocations().stagingDirectory() + "/epoch-" + owners.getEpoch())
-            .setIsSecondRound(++outputRoundCount == 2);
+            .setStagedFiles(job.stagedFiles.getIndexes());
+    output.addAllDirectories(job.stagedFiles.listDirectories());
+    isWritingOutput = true;
     awaitedOwners.addAll(owners.getIncarnations());
     owners.broadcastMessage(job.createMessage().setWriteOutput(command));
   }

@@ -7,19 +7,19 @@ import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.memory.BufferPool;
 
 /** One thread's stable sort of messages by key. */
-final class MessageSorter {
+public final class MessageSorter {
   private static final int MAX_INSERTION_COUNT = 48;
   private static final int MAX_DIGIT_BITS = 12;
 
   private final MessageList temporary;
   private final int[] offsets = new int[(1 << MAX_DIGIT_BITS) + 1];
 
-  MessageSorter(BufferPool pool) {
+  public MessageSorter(BufferPool pool) {
     this.temporary = new MessageList(pool);
   }
 
   /** Sorts the list and, with a combiner, combines the messages to each key in send order. */
-  void sortMessages(MessageList messages, @Nullable LongBinaryOperator combiner) {
+  public void sortMessages(MessageList messages, @Nullable LongBinaryOperator combiner) {
     MessageList sorted =
         messages.getCount() <= MAX_INSERTION_COUNT
             ? sortByInsertion(messages)

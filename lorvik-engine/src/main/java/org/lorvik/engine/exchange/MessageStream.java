@@ -88,33 +88,26 @@ final class MessageStream implements PartStream {
     boolean isBroadcast = type == Part.Type.FRONTIER;
     long[] firstKeys =
         context.getFirstKeys(type == Part.Type.ID_MESSAGES ? KeySpace.ID : KeySpace.INDEX);
-    PartitionRange range = PartitionRange.of(target);
     List<MessageRun> runs = new ArrayList<>();
-    int count = 0;
     for (MessageList list : lists) {
-      if (list == null) {
-        continue;
-      }
-      int start = isBroadcast ? 0 : list.findFirstIndex(firstKeys[range.first()]);
-      int end =
-          isBroadcast || range.end() == firstKeys.length
-              ? list.getCount()
-              : list.findFirstIndex(firstKeys[range.end()]);
-      while (start < end) {
-        int length = Math.min(end - start, MAX_PART_COUNT - count);
-        runs.add(list.getRun(start, start + length));
-        start += length;
-        count += length;
-        if (count == MAX_PART_COUNT) {
-          parts.add(planPart(runs, count));
-          runs = new ArrayList<>();
-          count = 0;
-        }
+      if (list != null) {
+        runs.add(
+            isBroadcast ? list.getRun(0, list.getCount()) : selectRun(list, firstKeys, target));
       }
     }
-    if (count > 0) {
-      parts.add(planPart(runs, count));
+    for (List<MessageRun> group : MessageRun.groupRuns(runs, MAX_PART_COUNT)) {
+      parts.add(planPart(group, (int) MessageRun.sumCounts(group)));
     }
+  }
+
+  /** Returns the messages of a sorted list whose keys belong to {@code target}. */
+  static MessageRun selectRun(MessageList list, long[] firstKeys, ShardAssignment target) {
+    PartitionRange range = PartitionRange.of(target);
+    return list.getRun(
+        list.findFirstIndex(firstKeys[range.first()]),
+        range.end() == firstKeys.length
+            ? list.getCount()
+            : list.findFirstIndex(firstKeys[range.end()]));
   }
 
   @Override

@@ -46,9 +46,13 @@ public final class IdMap {
     /** Returns the dense index of {@code id}, or -1 if the range does not have it. */
     public long findIndex(long id) {
       int position = NativeMemory.findLowerBound(ids, count, id);
-      if (position == count || NativeMemory.getLong(ids, position) != id) {
-        return -1;
-      }
+      return position < count && NativeMemory.getLong(ids, position) == id
+          ? getIndex(position)
+          : -1;
+    }
+
+    /** Returns the dense index of the range's id at {@code position}. */
+    public long getIndex(int position) {
       return indexes == 0 ? firstRank + position : NativeMemory.getLong(indexes, position);
     }
 

@@ -2,32 +2,60 @@ package org.lorvik.engine.graph;
 
 import java.util.stream.IntStream;
 
-/** Groups consecutive partitions into a job's output files, by the graph alone. */
+/** Groups consecutive id ranges into a job's output files, by the graph alone. */
 public final class OutputFiles {
   // A worker has about 100 partitions, so it owns most of the rows that it writes.
-  private static final int MAX_PARTITIONS_PER_FILE = 16;
+  private static final int MAX_RANGES_PER_FILE = 16;
   private static final long MAX_ROWS_PER_FILE = 1 << 20;
 
-  private OutputFiles() {}
+  private final IdMap idMap;
+  private final int[] firstRanges;
+
+  public OutputFiles(IdMap idMap) {
+    this.idMap = idMap;
+    this.firstRanges = computeFirstRanges(idMap.getFirstRanks());
+  }
+
+  public int getFileCount() {
+    return firstRanges.length - 1;
+  }
+
+  /** Returns a file's first id range, or the range count for the file count. */
+  public int getFirstRange(int file) {
+    return firstRanges[file];
+  }
+
+  /** Returns the lower bound of a file's ids. */
+  public long getFirstId(int file) {
+    return idMap.getFirstIds()[firstRanges[file]];
+  }
+
+  /** Returns the number of rows before {@code file}, which may be the file count. */
+  public long getFirstRank(int file) {
+    return idMap.getFirstRanks()[firstRanges[file]];
+  }
+
+  public long getRowCount(int file) {
+    return getFirstRank(file + 1) - getFirstRank(file);
+  }
 
   /**
-   * Returns each file's first partition, which is not empty, followed by the partition count. A
-   * partition is never split.
+   * Returns each file's first range, which is not empty, followed by the range count. A range is
+   * never split.
    */
-  public static int[] computeFirstPartitions(long[] firstVertexIndexes) {
-    int partitionCount = firstVertexIndexes.length - 1;
-    IntStream.Builder firstPartitions = IntStream.builder();
-    int partitionsPerFile = Math.min(MAX_PARTITIONS_PER_FILE, (int) Math.sqrt(partitionCount));
-    int first = -partitionsPerFile;
-    for (int partition = 0; partition < partitionCount; partition++) {
-      long endIndex = firstVertexIndexes[partition + 1];
-      if (endIndex > firstVertexIndexes[partition]
-          && (partition - first >= partitionsPerFile
-              || endIndex - firstVertexIndexes[first] > MAX_ROWS_PER_FILE)) {
-        first = partition;
-        firstPartitions.add(first);
+  static int[] computeFirstRanges(long[] firstRanks) {
+    int rangeCount = firstRanks.length - 1;
+    IntStream.Builder firstRanges = IntStream.builder();
+    int rangesPerFile = Math.min(MAX_RANGES_PER_FILE, (int) Math.sqrt(rangeCount));
+    int first = -rangesPerFile;
+    for (int range = 0; range < rangeCount; range++) {
+      long endRank = firstRanks[range + 1];
+      if (endRank > firstRanks[range]
+          && (range - first >= rangesPerFile || endRank - firstRanks[first] > MAX_ROWS_PER_FILE)) {
+        first = range;
+        firstRanges.add(first);
       }
     }
-    return firstPartitions.add(partitionCount).build().toArray();
+    return firstRanges.add(rangeCount).build().toArray();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
@@ -150,6 +151,11 @@ public final class StoredGraph {
     return properties.getUnsignedIds()
         ? Long.toUnsignedString(id ^ Long.MIN_VALUE)
         : Long.toString(id);
+  }
+
+  public JobFailedException createUnknownTargetException(long id) {
+    return new JobFailedException(
+        "a message was sent to vertex " + formatIntegerId(id) + ", which does not exist");
   }
 
   /** Reverses {@link #formatIntegerId}, or throws {@link NumberFormatException}. */

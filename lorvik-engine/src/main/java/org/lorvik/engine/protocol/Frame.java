@@ -33,6 +33,9 @@ public record Frame(
   /** The round that starts every epoch. */
   public static final int SUBSCRIPTION_ROUND = -1;
 
+  /** The round that sends the rows of the output to the writers of their files. */
+  public static final int OUTPUT_ROUND = -2;
+
   /** What the payload holds. */
   public enum Kind {
     /** One part, without a copy. */
@@ -49,7 +52,10 @@ public record Frame(
     /** Asks a holder for a block. */
     READ_BLOCK,
     BLOCK_CONTENT,
-    BLOCK_MISSING
+    BLOCK_MISSING,
+    /** Vertex ids whose indexes the sender needs. */
+    INDEX_REQUEST,
+    INDEX_RESPONSE
   }
 
   /** Returns a frame with the same header. */

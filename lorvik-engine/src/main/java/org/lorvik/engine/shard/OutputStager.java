@@ -1,208 +1,152 @@
 package org.lorvik.engine.shard;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.OutputFiles;
-import org.lorvik.engine.graph.StringDictionary;
-import org.lorvik.engine.job.TopValues;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.OutputManifest;
-import org.lorvik.engine.proto.StagedDirectory;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.StagedFile;
 import org.lorvik.engine.proto.TopValue;
-import org.lorvik.formats.output.OutputFormat;
-import org.lorvik.formats.output.ResultColumn;
-import org.lorvik.formats.output.ResultWriter;
-import org.lorvik.storage.Durability;
-import org.lorvik.storage.StorageOutput;
+import org.lorvik.engine.proto.WriteOutput;
 
 /**
- * Writes a worker's share of the {@link OutputFiles}, whose names and bytes ignore the placement.
- * The owner of a file's first partition writes it.
+ * Collects the rows of a worker's share of the {@link OutputFiles}, and writes each complete file.
+ * It holds copies, so the shards may change while it writes. Thread-safe.
  */
-final class OutputStager {
-  private static final int MIN_DIGIT_COUNT = 5;
-
-  /** Bounds the size of the replicated job status. */
-  private static final int MAX_TOP_TEXT_LENGTH = 500;
-
+public final class OutputStager implements AutoCloseable {
   private final JobContext context;
-  private final OutputFormat format;
-  private final String directory;
-  private final int[] firstPartitions;
-  private final NavigableMap<Integer, Partition> ownPartitions = new TreeMap<>();
+  private final WriteOutput command;
+  private final OutputFiles files;
+  private final OutputWriter writer;
+  private final List<Integer> ownFiles = new ArrayList<>();
+  private final Map<Integer, OutputRows> incompleteFiles = new HashMap<>();
+  private final Queue<OutputRows> completeFiles = new ArrayDeque<>();
+  private final Set<Thread> writingThreads = new HashSet<>();
+  private List<TopValue> topValues = List.of();
+  private boolean isClosed;
 
-  OutputStager(JobContext context, List<Partition> partitions, String directory) {
+  OutputStager(JobContext context, WriteOutput command) {
     this.context = context;
-    this.directory = directory;
-    format = OutputFormat.parseName(context.run.getOutputFormat());
-    firstPartitions = OutputFiles.computeFirstPartitions(context.graph.getFirstVertexIndexes());
-    partitions.forEach(each -> ownPartitions.put(each.getTopology().getPartition(), each));
+    this.command = command;
+    files = new OutputFiles(context.graph.getIdMap());
+    writer = new OutputWriter(context, command.getDirectory(), files.getFileCount());
   }
 
-  /** The second round writes the files that need rows from the other workers' first round. */
-  OutputManifest runRound(boolean isSecondRound) {
-    List<Integer> ownFiles =
-        IntStream.range(0, getFileCount()).filter(this::isOwnFile).boxed().toList();
-    List<Integer> files =
-        ownFiles.stream().filter(file -> isSharedFile(file) == isSecondRound).toList();
-    List<SortedMap<Integer, Partition>> runs =
-        isSecondRound ? List.of() : listRunsForOtherWorkers();
+  /** Keeps the rows of its own files, and sends the others to {@code sink}. */
+  void distributeRows(
+      List<Partition> partitions,
+      List<ShardAssignment> shards,
+      Set<Integer> ownShardIds,
+      PayloadSink sink) {
+    int sourceShard = ownShardIds.iterator().next();
+    AtomicInteger nextPartIndex = new AtomicInteger();
+    new OutputShuffle(context, files, shards)
+        .sendRows(
+            partitions,
+            BitSet.valueOf(command.getStagedFiles().toByteArray()),
+            (target, payload) -> {
+              if (ownShardIds.contains(target.getId())) {
+                addRows(payload);
+              } else {
+                sink.sendPayload(sourceShard, target, nextPartIndex.getAndIncrement(), payload);
+              }
+            });
+    topValues = TopCollector.collectRows(context, partitions);
+  }
+
+  /** Takes a payload that a worker has sent to one of this worker's shards. */
+  public synchronized void addRows(NativeBuffer payload) {
+    OutputRows rows =
+        incompleteFiles.computeIfAbsent(
+            OutputRows.getFile(payload),
+            file -> new OutputRows(file, files.getRowCount(file), context.pool));
+    rows.addPayload(payload);
+    if (rows.isComplete()) {
+      incompleteFiles.remove(rows.file);
+      completeFiles.add(rows);
+      ownFiles.add(rows.file);
+    }
+  }
+
+  /** Returns the number of files that have all their rows, and wait for a write. */
+  public synchronized int countCompleteFiles() {
+    return completeFiles.size();
+  }
+
+  /** Writes files until none is complete. A file whose write fails waits for the next call. */
+  public void writeCompleteFiles(Consumer<StagedFile> onStaged) {
     context.runStorageLoop(
-        directory,
-        runs.size() + files.size(),
-        (_, index) -> {
-          if (index < runs.size()) {
-            writeRows(runs.get(index));
-          } else {
-            writeFile(files.get(index - runs.size()));
+        command.getDirectory(),
+        countCompleteFiles(),
+        (_, _) -> {
+          for (OutputRows rows = startWrite(); rows != null; rows = startWrite()) {
+            boolean isStaged = false;
+            try {
+              onStaged.accept(writer.writeFile(rows));
+              isStaged = true;
+            } finally {
+              endWrite(rows, isStaged);
+            }
           }
         });
-    if (!isSecondRound) {
-      return OutputManifest.getDefaultInstance();
+  }
+
+  /** Describes the files once all rows have arrived and are written. May read storage. */
+  public OutputManifest describeOutput() throws IOException {
+    return writer.describeOutput(listWrittenFiles(), topValues);
+  }
+
+  /** Frees the rows, and interrupts the writes, which may be waiting for a dead machine. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    writingThreads.forEach(Thread::interrupt);
+    incompleteFiles.values().forEach(OutputRows::close);
+    incompleteFiles.clear();
+    completeFiles.forEach(OutputRows::close);
+    completeFiles.clear();
+  }
+
+  private synchronized List<Integer> listWrittenFiles() {
+    if (!incompleteFiles.isEmpty()) {
+      throw new IllegalStateException(
+          "output files " + incompleteFiles.keySet() + " have a wrong row count");
     }
-    List<String> names = ownFiles.stream().map(this::getFileName).toList();
-    return OutputManifest.newBuilder()
-        .addDirectories(StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
-        .putAllSummary(context.graph.getProperties().getInputSummaryMap())
-        .putSummary("id_type", context.graph.getIdType().getName())
-        .addAllTopValues(collectTopValues())
-        .build();
+    return List.copyOf(ownFiles);
   }
 
-  /** Returns each run of own partitions in another worker's output file. */
-  private List<SortedMap<Integer, Partition>> listRunsForOtherWorkers() {
-    List<SortedMap<Integer, Partition>> runs = new ArrayList<>();
-    for (int file = 0; file < getFileCount(); file++) {
-      if (isOwnFile(file)) {
-        continue;
-      }
-      ownPartitions
-          .subMap(firstPartitions[file], firstPartitions[file + 1])
-          .forEach(
-              (id, partition) -> {
-                if (!ownPartitions.containsKey(id - 1)) {
-                  runs.add(new TreeMap<>());
-                }
-                runs.getLast().put(id, partition);
-              });
+  private synchronized @Nullable OutputRows startWrite() {
+    OutputRows rows = completeFiles.poll();
+    if (rows != null) {
+      writingThreads.add(Thread.currentThread());
     }
-    return runs;
+    return rows;
   }
 
-  private void writeRows(SortedMap<Integer, Partition> run) throws IOException {
-    Optional<Integer> first = run.keySet().stream().filter(this::hasVertices).findFirst();
-    if (first.isPresent()) {
-      try (OutputRows rows = new OutputRows(context.storage, directory)) {
-        run.values().forEach(rows::addPartition);
-        rows.writeFile(first.get());
-      }
+  private synchronized void endWrite(OutputRows rows, boolean isStaged) {
+    writingThreads.remove(Thread.currentThread());
+    if (isClosed) {
+      // The interrupt must not reach this thread's next work.
+      Thread.interrupted();
     }
-  }
-
-  private void writeFile(int file) throws IOException {
-    try (OutputRows rows = new OutputRows(context.storage, directory);
-        StorageOutput output =
-            context.storage.createFile(directory + "/" + getFileName(file), Durability.DURABLE)) {
-      for (int id = firstPartitions[file]; id < firstPartitions[file + 1]; ) {
-        Partition partition = ownPartitions.get(id);
-        if (partition != null) {
-          rows.addPartition(partition);
-        }
-        id =
-            partition == null && hasVertices(id)
-                ? rows.readFile(id, context.graph.getFirstVertexIndexes())
-                : id + 1;
-      }
-      ResultWriter.writeRows(
-          output, createIdColumn(rows.ids), createValueColumn(rows.values), format);
-      output.commit();
+    if (isStaged || isClosed) {
+      rows.close();
+    } else {
+      completeFiles.add(rows);
     }
-  }
-
-  private int getFileCount() {
-    return firstPartitions.length - 1;
-  }
-
-  private boolean isOwnFile(int file) {
-    return ownPartitions.containsKey(firstPartitions[file]);
-  }
-
-  private boolean isSharedFile(int file) {
-    return !IntStream.range(firstPartitions[file], firstPartitions[file + 1])
-        .allMatch(ownPartitions::containsKey);
-  }
-
-  private boolean hasVertices(int partition) {
-    long[] firstIndexes = context.graph.getFirstVertexIndexes();
-    return firstIndexes[partition + 1] > firstIndexes[partition];
-  }
-
-  private String getFileName(int file) {
-    int digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(getFileCount()).length());
-    return String.format(
-        Locale.ROOT, "part-%0" + digitCount + "d%s", file, format.getFileExtension());
-  }
-
-  private List<TopValue> collectTopValues() {
-    List<Partition> partitions = List.copyOf(ownPartitions.values());
-    List<TopCollector> collectors =
-        Stream.generate(
-                () -> new TopCollector(context.run.getTopCount(), context.schema.isOutputDouble()))
-            .limit(context.executor.getThreadCount())
-            .toList();
-    context.runLoop(
-        partitions.size(),
-        (threadIndex, index) -> collectors.get(threadIndex).addPartition(partitions.get(index)));
-    List<TopValue> rows = collectors.stream().flatMap(each -> each.getRows().stream()).toList();
-    return TopValues.selectLargest(rows, context.run.getTopCount()).stream()
-        .map(this::addText)
-        .toList();
-  }
-
-  private TopValue addText(TopValue row) {
-    long bits = TopCollector.convertSortKey(row.getSortKey(), context.schema.isOutputDouble());
-    try {
-      return row.toBuilder()
-          .setId(truncateText(createIdColumn(List.of()).formatValue(row.getVertexId())))
-          .setValue(truncateText(createValueColumn(List.of()).formatValue(bits)))
-          .build();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
-  private ResultColumn createIdColumn(List<MemorySegment> ids) {
-    if (context.graph.getProperties().getUnsignedIds()) {
-      return new ResultColumn.UnsignedLongs(ids);
-    }
-    StringDictionary dictionary = context.graph.getDictionary();
-    return dictionary == null
-        ? new ResultColumn.Longs(ids)
-        : new ResultColumn.Strings(ids, dictionary::readStrings, dictionary.getMaxStringBytes());
-  }
-
-  private ResultColumn createValueColumn(List<MemorySegment> values) {
-    if (context.schema.isOutputVertexId()) {
-      return createIdColumn(values);
-    }
-    return context.schema.isOutputDouble()
-        ? new ResultColumn.Doubles(values)
-        : new ResultColumn.Longs(values);
-  }
-
-  private static String truncateText(String text) {
-    return text.codePointCount(0, text.length()) <= MAX_TOP_TEXT_LENGTH
-        ? text
-        : text.substring(0, text.offsetByCodePoints(0, MAX_TOP_TEXT_LENGTH)) + "...";
   }
 }

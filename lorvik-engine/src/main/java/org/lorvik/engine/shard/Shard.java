@@ -14,6 +14,7 @@ import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.compute.FrontierReports;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
@@ -130,7 +131,10 @@ final class Shard implements AutoCloseable {
     return started == null ? OptionalInt.empty() : OptionalInt.of(completedSuperstep + 1);
   }
 
-  /** Computes the started superstep. Returns null if {@code shouldSuspend} stopped it early. */
+  /**
+   * Computes the started superstep. Returns null if {@code shouldSuspend} stopped it early, or if
+   * it needs a lookup.
+   */
   @Nullable ShardReport continueSuperstep(BooleanSupplier shouldSuspend) {
     StartedSuperstep current = Objects.requireNonNull(started);
     ShardReport.Builder measurements = current.computePartitions(shouldSuspend);
@@ -151,6 +155,10 @@ final class Shard implements AutoCloseable {
     ShardReport report = buildReport(measurements);
     reports.put(completedSuperstep, report);
     return report;
+  }
+
+  IndexLookup planLookup(List<ShardAssignment> shards) {
+    return Objects.requireNonNull(started).planLookup(shards);
   }
 
   /** Returns whether the last superstep has made its {@code nextDelivery}. */

@@ -2,6 +2,7 @@ package org.lorvik.engine.shard;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +20,8 @@ import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Configure;
-import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.WriteOutput;
@@ -39,6 +40,7 @@ public final class ShardSet implements AutoCloseable {
   private volatile @Nullable JobContext context;
   private volatile Set<Integer> loadedShardIds = Set.of();
   private @Nullable StateSource peerStates;
+  private @Nullable IdRangeCache idRanges;
 
   public ShardSet(ShardResources resources) {
     this.resources = resources;
@@ -126,6 +128,7 @@ public final class ShardSet implements AutoCloseable {
     shards.values().forEach(Shard::close);
     shards.clear();
     retainPreloads(List.of());
+    retainIdRanges(List.of());
   }
 
   /** Completes a background load whose steps have ended, unless its shard exists already. */
@@ -143,6 +146,7 @@ public final class ShardSet implements AutoCloseable {
     StateSource checkpoint = openCheckpoint(configuration);
 
     retainPreloads(ownShards);
+    retainIdRanges(ownShards);
     for (int id : List.copyOf(shards.keySet())) {
       Shard shard = getShard(id);
       ShardAssignment successor =
@@ -201,12 +205,32 @@ public final class ShardSet implements AutoCloseable {
     shards.values().forEach(shard -> shard.releaseLog(checkpointSuperstep));
   }
 
-  /** Runs one round of the output. Every worker must finish the first before the second starts. */
-  public OutputManifest writeOutput(WriteOutput command) {
+  /** Turns each request of an index lookup into its response. */
+  public void answerIndexRequests(List<NativeBuffer> requests) {
+    if (idRanges == null) {
+      idRanges = new IdRangeCache(Objects.requireNonNull(context));
+    }
+    idRanges.answerRequests(requests);
+  }
+
+  /**
+   * Sends the rows of other workers' output files to {@code sink}. The caller closes the result.
+   */
+  public OutputStager startOutput(
+      WriteOutput command, List<ShardAssignment> allShards, PayloadSink sink) {
     List<Partition> partitions =
-        shards.values().stream().flatMap(shard -> Stream.of(shard.getPartitions())).toList();
-    return new OutputStager(Objects.requireNonNull(context), partitions, command.getDirectory())
-        .runRound(command.getIsSecondRound());
+        shards.values().stream()
+            .sorted(Comparator.comparingInt(shard -> shard.getRange().first()))
+            .flatMap(shard -> Stream.of(shard.getPartitions()))
+            .toList();
+    OutputStager stager = new OutputStager(Objects.requireNonNull(context), command);
+    try {
+      stager.distributeRows(partitions, allShards, shards.keySet(), sink);
+      return stager;
+    } catch (RuntimeException exception) {
+      stager.close();
+      throw exception;
+    }
   }
 
   @Override
@@ -222,6 +246,12 @@ public final class ShardSet implements AutoCloseable {
       context = new JobContext(configuration, resources);
     }
     return context;
+  }
+
+  private void retainIdRanges(List<ShardAssignment> ownShards) {
+    if (idRanges != null) {
+      idRanges.retainRanges(ownShards);
+    }
   }
 
   private void retainPreloads(List<ShardAssignment> assignments) {

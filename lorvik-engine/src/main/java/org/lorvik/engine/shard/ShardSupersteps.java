@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
@@ -14,10 +15,13 @@ import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.FrontierReports;
 import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.IndexLookup;
+import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
@@ -66,7 +70,7 @@ public final class ShardSupersteps {
 
   /**
    * Computes the started supersteps of {@code shardIds} in order, until {@code shouldSuspend} is
-   * true, and returns the reports of those that completed.
+   * true or one needs {@link #requestIndexes}, and returns the reports of those that completed.
    */
   public List<ShardReport> continueSupersteps(
       Collection<Integer> shardIds, BooleanSupplier shouldSuspend) {
@@ -76,6 +80,25 @@ public final class ShardSupersteps {
                 .map(id -> getShard(id).continueSuperstep(shouldSuspend))
                 .takeWhile(Objects::nonNull)
                 .toList());
+  }
+
+  /** Asks {@code allShards} for the indexes that a shard's started superstep waits for. */
+  public IndexLookup requestIndexes(
+      int shardId, List<ShardAssignment> allShards, PayloadSink sink) {
+    return runIrreversible(
+        () -> {
+          IndexLookup lookup = getShard(shardId).planLookup(allShards);
+          lookup.sendRequests(shardId, sink);
+          return lookup;
+        });
+  }
+
+  public void applyIndexes(IndexLookup lookup, IntFunction<NativeBuffer> responses) {
+    runIrreversible(
+        () -> {
+          lookup.applyResponses(responses);
+          return true;
+        });
   }
 
   /** Returns, by shard id, each superstep that has started and not completed. */

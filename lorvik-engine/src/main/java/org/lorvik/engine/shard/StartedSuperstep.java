@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportPipeline;
+import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 
@@ -60,7 +62,8 @@ final class StartedSuperstep implements AutoCloseable {
 
   /**
    * Computes one partition, and more until {@code shouldSuspend} is true. After the last partition
-   * it returns a report with the traffic and the times, and before that null.
+   * and any {@link IndexLookup} it returns a report with the traffic and the times, and before that
+   * null.
    */
   ShardReport.@Nullable Builder computePartitions(BooleanSupplier shouldSuspend) {
     if (computedCount.get() == 0) {
@@ -79,7 +82,8 @@ final class StartedSuperstep implements AutoCloseable {
             runNextPartition(threadIndex);
           }
         });
-    if (computedCount.get() < partitions.length) {
+    if (computedCount.get() < partitions.length
+        || IndexLookup.isNeeded(context.exchange, partitions)) {
       return null;
     }
     if (pipeline != null) {
@@ -89,6 +93,14 @@ final class StartedSuperstep implements AutoCloseable {
       Arrays.stream(computeMicros).forEach(report::addComputeMicros);
     }
     return report;
+  }
+
+  /** Returns a lookup, which is empty before the last partition has computed. */
+  IndexLookup planLookup(List<ShardAssignment> shards) {
+    boolean isWaiting =
+        computedCount.get() == partitions.length
+            && IndexLookup.isNeeded(context.exchange, partitions);
+    return new IndexLookup(context.exchange, isWaiting ? partitions : new Partition[0], shards);
   }
 
   boolean hasSentEarly() {

@@ -1,7 +1,8 @@
 package org.lorvik.engine.shard;
 
-import java.util.Collection;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.memory.NativeMemory;
@@ -15,14 +16,23 @@ final class TopCollector {
   /** The head is the row that the next larger value replaces. */
   private final PriorityQueue<TopValue> rows = new PriorityQueue<>(TopValues.ORDER.reversed());
 
-  TopCollector(int count, boolean isDouble) {
+  private TopCollector(int count, boolean isDouble) {
     this.count = count;
     this.isDouble = isDouble;
   }
 
-  /** Returns the rows without their text. */
-  Collection<TopValue> getRows() {
-    return rows;
+  /** Returns the job's top rows among {@code partitions}, without their text. */
+  static List<TopValue> collectRows(JobContext context, List<Partition> partitions) {
+    int count = context.run.getTopCount();
+    List<TopCollector> collectors =
+        Stream.generate(() -> new TopCollector(count, context.schema.isOutputDouble()))
+            .limit(context.executor.getThreadCount())
+            .toList();
+    context.runLoop(
+        partitions.size(),
+        (threadIndex, index) -> collectors.get(threadIndex).addPartition(partitions.get(index)));
+    return TopValues.selectLargest(
+        collectors.stream().flatMap(each -> each.rows.stream()).toList(), count);
   }
 
   /** Converts a value's bits to an integer of the same order, or back. */
@@ -30,7 +40,7 @@ final class TopCollector {
     return isDouble ? bits ^ (bits >> 63 >>> 1) : bits;
   }
 
-  void addPartition(Partition partition) {
+  private void addPartition(Partition partition) {
     long ids = partition.getTopology().getVertices().getIdsAddress();
     long values = partition.getColumnAddress(0);
     for (int vertex = 0; count > 0 && vertex < partition.getTopology().getVertexCount(); vertex++) {

@@ -22,7 +22,7 @@ final class EpochReceiver implements AutoCloseable {
     final BitSet takenRounds = new BitSet();
 
     void addFrame(Frame frame) {
-      if (takenRounds.get(frame.round() - Frame.SUBSCRIPTION_ROUND)) {
+      if (takenRounds.get(frame.round() - Frame.OUTPUT_ROUND)) {
         frame.payload().close();
       } else {
         getInput(frame.round()).addFrame(frame);
@@ -39,7 +39,7 @@ final class EpochReceiver implements AutoCloseable {
     }
 
     List<BundleEntry> takeEntries(int round) {
-      takenRounds.set(round - Frame.SUBSCRIPTION_ROUND);
+      takenRounds.set(round - Frame.OUTPUT_ROUND);
       RoundInput input = byRound.remove(round);
       return input == null ? new ArrayList<>() : input.takeEntries();
     }

@@ -33,6 +33,11 @@ final class EpochSteps {
     return !isBusy && !isClosed;
   }
 
+  /** Lets no step start before the caller's next {@link #runStep} has succeeded. */
+  void markBusy() {
+    isBusy = true;
+  }
+
   boolean isClosed() {
     return isClosed;
   }

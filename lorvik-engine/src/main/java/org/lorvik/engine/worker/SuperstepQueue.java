@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.RunSuperstep;
@@ -18,9 +19,12 @@ final class SuperstepQueue {
   private final EpochReceiver receiver;
   private final EpochSteps steps;
   private final SuspendedSupersteps suspended;
+  private final IndexClient indexes;
   private final long minSuperstepMillis;
   private final Queue<SuperstepRun> runs = new ArrayDeque<>();
   private @Nullable SuperstepRun lastRun;
+  // The run whose computation waits for a lookup.
+  private @Nullable SuperstepRun waitingRun;
   private long runStartMillis;
   private long startBusyNanos;
 
@@ -30,12 +34,14 @@ final class SuperstepQueue {
       EpochReceiver receiver,
       EpochSteps steps,
       SuspendedSupersteps suspended,
+      IndexClient indexes,
       long minSuperstepMillis) {
     this.job = job;
     this.peers = peers;
     this.receiver = receiver;
     this.steps = steps;
     this.suspended = suspended;
+    this.indexes = indexes;
     this.minSuperstepMillis = minSuperstepMillis;
   }
 
@@ -68,13 +74,37 @@ final class SuperstepQueue {
       advanceSupersteps();
     } else if (first.isDelivered() && first.hasWholeInput(receiver) && job.loader.isIdle()) {
       runs.remove();
-      long endMillis = runStartMillis + minSuperstepMillis;
-      steps.runStep(
-          first.prepareCompute(receiver),
-          report -> steps.delayAction(endMillis, () -> reportSuperstep(report)));
+      continueComputation(first, first.prepareCompute(receiver));
     } else {
       startNextDelivery();
     }
+  }
+
+  /** Frees what a waiting computation has prepared for its early delivery. */
+  void closeQueue() {
+    if (waitingRun != null) {
+      job.runCleanup(waitingRun::closeNextOutput);
+      waitingRun = null;
+    }
+  }
+
+  private void continueComputation(SuperstepRun run, Callable<Progress.Builder> work) {
+    waitingRun = null;
+    steps.runStep(
+        work,
+        report -> {
+          if (report.getReportsCount() == run.getOwnTargets().size()) {
+            steps.delayAction(runStartMillis + minSuperstepMillis, () -> reportSuperstep(report));
+          } else if (steps.isClosed()) {
+            job.runCleanup(run::closeNextOutput);
+          } else {
+            waitingRun = run;
+            steps.markBusy();
+            indexes.resolveIds(
+                run.getOwnTargets().get(report.getReportsCount()).getId(),
+                () -> continueComputation(run, work));
+          }
+        });
   }
 
   /**

@@ -16,7 +16,6 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
-import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.shard.ShardSupersteps;
 
@@ -44,6 +43,7 @@ final class SuperstepRun {
   private final @Nullable SuperstepRecord previous;
   private final Participants participants;
   private final Round round;
+  private final RoundOutput nextOutput;
   private final boolean canAttachBundles;
   private final List<ShardAssignment> undeliveredShards;
 
@@ -69,6 +69,7 @@ final class SuperstepRun {
             : selectParticipants(peers, command);
     this.round = participants.round().withNumber(superstep);
     this.canAttachBundles = command.getForwardsBundles() && peers.allowsAttachedBundles();
+    this.nextOutput = new RoundOutput(peers, job.resources.pool(), round.withNumber(superstep + 1));
     this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
     this.previousEarlySenders = lastRun == null ? List.of() : lastRun.earlySenders;
   }
@@ -139,7 +140,10 @@ final class SuperstepRun {
     return receiver.hasWholeInput(round);
   }
 
-  /** Takes the input, and returns the work that computes each own target. */
+  /**
+   * Takes the input, and returns the work that computes each own target. If that returns fewer
+   * reports, the caller runs it again or calls {@link #closeNextOutput}.
+   */
   Callable<Progress.Builder> prepareCompute(EpochReceiver receiver) {
     Map<Integer, List<NativeBuffer>> inputs = new LinkedHashMap<>();
     for (ShardAssignment target : getOwnTargets()) {
@@ -151,8 +155,6 @@ final class SuperstepRun {
     for (BundleEntry part : parts) {
       requireNonNull(inputs.get(part.targetShard())).add(requireNonNull(part.payload()));
     }
-    RoundOutput nextOutput =
-        new RoundOutput(peers, job.resources.pool(), round.withNumber(superstep + 1));
     Map<Integer, Delivery> nextDeliveries = new HashMap<>();
     boolean canDeliverEarly =
         participants.targets().size() == peers.getShards().size() && !job.logWriter.isBacklogged();
@@ -164,27 +166,44 @@ final class SuperstepRun {
                 shard, superstep + 1, Delivery.ALL_CHANNELS, participants.targets(), nextOutput));
       }
     }
+    List<Integer> shardIds = List.copyOf(inputs.keySet());
+    Progress.Builder progress = Progress.newBuilder();
     return () -> {
-      try (nextOutput) {
+      try {
         inputs.forEach(
             (id, input) -> supersteps.startSuperstep(id, previous, input, nextDeliveries.get(id)));
         // Only the first step of a later epoch can be waiting.
-        List<ShardReport> reports =
-            supersteps.continueSupersteps(inputs.keySet(), job::hasWaitingStep);
-        getOwnTargets().stream()
-            .limit(reports.size())
-            .filter(shard -> supersteps.hasSentEarly(shard.getId()))
-            .forEach(earlySenders::add);
-        nextOutput.sendBundles(earlySenders);
-        Progress.Builder progress = Progress.newBuilder().addAllReports(reports);
-        if (canDeliverEarly && canAttachBundles && !nextOutput.isAbandoned()) {
-          deliverSmallOutboxes(nextOutput, progress);
+        progress.addAllReports(
+            supersteps.continueSupersteps(
+                shardIds.subList(progress.getReportsCount(), shardIds.size()),
+                job::hasWaitingStep));
+        if (progress.getReportsCount() == shardIds.size()) {
+          finishEarlyDelivery(canDeliverEarly, progress);
         }
         return progress;
+      } catch (RuntimeException exception) {
+        closeNextOutput();
+        throw exception;
       } finally {
         inputs.values().forEach(input -> input.forEach(NativeBuffer::close));
+        inputs.clear();
       }
     };
+  }
+
+  void closeNextOutput() {
+    nextOutput.close();
+  }
+
+  private void finishEarlyDelivery(boolean canDeliverEarly, Progress.Builder progress) {
+    getOwnTargets().stream()
+        .filter(shard -> supersteps.hasSentEarly(shard.getId()))
+        .forEach(earlySenders::add);
+    nextOutput.sendBundles(earlySenders);
+    if (canDeliverEarly && canAttachBundles && !nextOutput.isAbandoned()) {
+      deliverSmallOutboxes(nextOutput, progress);
+    }
+    closeNextOutput();
   }
 
   /** Delivers the outboxes that need no record, and attaches their bundles if those are small. */

@@ -15,13 +15,19 @@ import org.lorvik.engine.proto.ShardReport;
 final class SuspendedSupersteps {
   private final WorkerJob job;
   private final EpochSteps steps;
+  private final IndexClient indexes;
   private final Consumer<List<ShardReport>> onCompleted;
   private final Map<Integer, Integer> superstepsByShard = new TreeMap<>();
   private boolean isComputing;
 
-  SuspendedSupersteps(WorkerJob job, EpochSteps steps, Consumer<List<ShardReport>> onCompleted) {
+  SuspendedSupersteps(
+      WorkerJob job,
+      EpochSteps steps,
+      IndexClient indexes,
+      Consumer<List<ShardReport>> onCompleted) {
     this.job = job;
     this.steps = steps;
+    this.indexes = indexes;
     this.onCompleted = onCompleted;
   }
 
@@ -50,7 +56,10 @@ final class SuspendedSupersteps {
     job.runOnShards(
         () -> job.shards.getSupersteps().continueSupersteps(shardIds, job::hasWaitingStep),
         reports -> {
-          isComputing = false;
+          isComputing = reports.size() < shardIds.size();
+          if (isComputing) {
+            indexes.resolveIds(shardIds.get(reports.size()), this::finishLookup);
+          }
           if (!reports.isEmpty()) {
             reports.forEach(report -> superstepsByShard.remove(report.getShard()));
             onCompleted.accept(reports);
@@ -59,5 +68,10 @@ final class SuspendedSupersteps {
         },
         // The failure of a superstep is permanent, so it is reported and never retried.
         throwable -> steps.scheduleRetry(throwable, 1, () -> {}));
+  }
+
+  private void finishLookup() {
+    isComputing = false;
+    job.advanceEpoch();
   }
 }

@@ -19,7 +19,6 @@ import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.WorkerMessage;
-import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.shard.ShardLoad;
 import org.slf4j.Logger;
@@ -46,6 +45,9 @@ final class WorkerEpoch {
   private final PeerCopySender copySender;
   private final PeerCopyHolder copyHolder;
   private final PeerRestore restore;
+  private final IndexClient indexClient;
+  private final IndexServer indexServer;
+  private final EpochOutput epochOutput;
   // The result of the load, until it is reported.
   private @Nullable List<ShardReport> loadedReports;
   private boolean isConfigured;
@@ -58,10 +60,20 @@ final class WorkerEpoch {
     this.peers = new EpochPeers(job.channel, number, configuration);
     this.receiver = new EpochReceiver(peers, job.resources.pool(), this::reportMemoryLimit);
     this.steps = new EpochSteps(job, number, this::advanceCommands);
-    this.suspended = new SuspendedSupersteps(job, steps, this::reportResumedSupersteps);
+    this.indexClient = new IndexClient(job, peers, steps);
+    this.indexServer = new IndexServer(job, peers, steps);
+    this.epochOutput = new EpochOutput(job, peers, receiver, steps);
+    this.suspended =
+        new SuspendedSupersteps(job, steps, indexClient, this::reportResumedSupersteps);
     this.supersteps =
         new SuperstepQueue(
-            job, peers, receiver, steps, suspended, configuration.getRun().getMinSuperstepMs());
+            job,
+            peers,
+            receiver,
+            steps,
+            suspended,
+            indexClient,
+            configuration.getRun().getMinSuperstepMs());
     this.uploader = new CheckpointUploader(job, peers, steps);
     this.copySender = new PeerCopySender(job, configuration, peers, steps);
     this.copyHolder = new PeerCopyHolder(job, new PeerFrames(peers));
@@ -117,6 +129,7 @@ final class WorkerEpoch {
         reports -> {
           loadedReports = new ArrayList<>(reports);
           suspended.getSupersteps().putAll(startedSupersteps);
+          indexServer.startServing();
         });
   }
 
@@ -136,6 +149,8 @@ final class WorkerEpoch {
       case READ_BLOCK -> copyHolder.serveBlock(frame);
       case BLOCKS_STORED, BLOCKS_REFUSED -> copySender.receiveAnswer(frame);
       case BLOCK_CONTENT, BLOCK_MISSING -> restore.receiveAnswer(frame);
+      case INDEX_REQUEST -> indexServer.receiveRequest(frame);
+      case INDEX_RESPONSE -> indexClient.receiveResponse(frame);
       case PART, BUNDLE, RELAY_BUNDLE -> {
         if (receiver.addFrame(frame)) {
           advanceCommands();
@@ -165,6 +180,10 @@ final class WorkerEpoch {
 
   void closeEpoch() {
     steps.markClosed();
+    epochOutput.closeOutput();
+    indexClient.dropLookups();
+    indexServer.dropRequests();
+    supersteps.closeQueue();
     receiver.drainInputs(job.retainedParts::addParts);
     receiver.close();
     restore.freeBuffers();
@@ -174,6 +193,7 @@ final class WorkerEpoch {
   void advanceCommands() {
     startNextStep();
     suspended.resumeIfIdle();
+    epochOutput.advanceOutput();
   }
 
   private void startNextStep() {
@@ -221,7 +241,8 @@ final class WorkerEpoch {
       } else if (command.hasTakePeerCheckpoint()) {
         copySender.takeCheckpoint(command.getTakePeerCheckpoint());
       } else {
-        writeOutput(command.getWriteOutput());
+        uploader.stopPacing();
+        epochOutput.startOutput(command.getWriteOutput());
       }
     }
   }
@@ -251,12 +272,5 @@ final class WorkerEpoch {
       isLoadAnnounced = false;
       steps.sendMessage(WorkerMessage.newBuilder().setLoaded(true));
     }
-  }
-
-  private void writeOutput(WriteOutput command) {
-    uploader.stopPacing();
-    steps.runStep(
-        () -> job.shards.writeOutput(command),
-        staged -> steps.sendMessage(WorkerMessage.newBuilder().setOutputWritten(staged)));
   }
 }

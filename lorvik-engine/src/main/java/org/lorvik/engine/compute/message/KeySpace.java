@@ -4,6 +4,6 @@ package org.lorvik.engine.compute.message;
 public enum KeySpace {
   /** The dense global index, which edges store. */
   INDEX,
-  /** The user's vertex id, which the target partition resolves. */
+  /** The user's vertex id. The target partition resolves it, or in a clustered graph the sender. */
   ID
 }

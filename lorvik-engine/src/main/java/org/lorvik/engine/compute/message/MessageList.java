@@ -1,6 +1,7 @@
 package org.lorvik.engine.compute.message;
 
 import static org.lorvik.engine.memory.NativeMemory.copyBytes;
+import static org.lorvik.engine.memory.NativeMemory.findLowerBound;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
@@ -69,8 +70,7 @@ public final class MessageList {
 
   /** Returns a view of {@code [start, end)}, valid until the list grows or is cleared. */
   public MessageRun getRun(int start, int end) {
-    long offset = (long) start * Long.BYTES;
-    return new MessageRun(keys + offset, values + offset, end - start);
+    return new MessageRun(keys, values, count).getSlice(start, end);
   }
 
   /** Adds a view of the whole list to {@code runs}, unless it is empty. */
@@ -82,16 +82,7 @@ public final class MessageList {
 
   /** Returns the index of the first key at or above {@code key} in a sorted list. */
   public int findFirstIndex(long key) {
-    int low = 0;
-    for (int high = count; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (getKey(middle) < key) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return findLowerBound(keys, count, key);
   }
 
   public long getMaxEncodedSize() {

@@ -1,0 +1,130 @@
+package org.lorvik.engine.exchange;
+
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.Outbox;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * Turns a shard's messages to ids into messages to indexes, which a clustered graph needs to route
+ * them. The shard with partition r answers for id range r.
+ *
+ * <p>A request holds int64 ids, and its response their indexes, with -1 for an unknown id. This
+ * object owns no memory, and may be dropped before {@link #applyResponses}.
+ */
+public final class IndexLookup {
+  private static final int MAX_REQUEST_ID_COUNT = 1 << 15;
+
+  private record Request(ShardAssignment target, List<MessageRun> messages) {}
+
+  private final ExchangeContext context;
+  private final List<Outbox> outboxes;
+  private final List<Request> requests = new ArrayList<>();
+
+  /** Plans the requests of {@code partitions} to {@code shards}. */
+  public IndexLookup(
+      ExchangeContext context, Partition[] partitions, List<ShardAssignment> shards) {
+    this.context = context;
+    outboxes = selectOutboxes(context, partitions);
+    List<MessageList> lists =
+        outboxes.stream().map(outbox -> outbox.getMessages(KeySpace.ID)).toList();
+    context.executor.runLoop(
+        lists.size(),
+        (threadIndex, index) -> context.sorters[threadIndex].sortMessages(lists.get(index), null));
+    long[] firstIds = context.getFirstKeys(KeySpace.ID);
+    for (ShardAssignment shard : shards) {
+      List<MessageRun> runs =
+          lists.stream().map(list -> MessageStream.selectRun(list, firstIds, shard)).toList();
+      MessageRun.groupRuns(runs, MAX_REQUEST_ID_COUNT)
+          .forEach(messages -> requests.add(new Request(shard, messages)));
+    }
+  }
+
+  /** Returns whether the outboxes of {@code partitions} cannot be sent without a lookup. */
+  public static boolean isNeeded(ExchangeContext context, Partition[] partitions) {
+    return context.graph.getIdMap().isClustered() && !selectOutboxes(context, partitions).isEmpty();
+  }
+
+  public int getRequestCount() {
+    return requests.size();
+  }
+
+  /** Sends each request with its index as the part index. */
+  public void sendRequests(int sourceShard, PayloadSink sink) {
+    context.executor.runLoop(
+        requests.size(),
+        (_, index) -> {
+          Request request = requests.get(index);
+          sink.sendPayload(sourceShard, request.target(), index, listIds(request.messages()));
+        });
+  }
+
+  /** Moves the messages behind each outbox's messages to indexes. */
+  public void applyResponses(IntFunction<NativeBuffer> responses) {
+    context.executor.runLoop(
+        requests.size(),
+        (_, index) -> replaceIds(requests.get(index).messages(), responses.apply(index)));
+    context.executor.runLoop(
+        outboxes.size(),
+        (_, index) -> {
+          MessageList list = outboxes.get(index).getMessages(KeySpace.ID);
+          outboxes.get(index).getMessages(KeySpace.INDEX).addRun(list.getRun(0, list.getCount()));
+          list.clearMessages();
+        });
+  }
+
+  /** Lists the id of consecutive messages of a run once. */
+  private NativeBuffer listIds(List<MessageRun> messages) {
+    NativeBuffer payload = context.pool.acquireBuffer(MessageRun.sumCounts(messages) * Long.BYTES);
+    long idCount = 0;
+    for (MessageRun run : messages) {
+      for (int index = 0; index < run.count(); index++) {
+        long id = getLong(run.keys(), index);
+        if (index == 0 || id != getLong(run.keys(), index - 1)) {
+          setLong(payload.getAddress(), idCount++, id);
+        }
+      }
+    }
+    payload.truncateSize(idCount * Long.BYTES);
+    return context.pool.shrinkBuffer(payload);
+  }
+
+  private void replaceIds(List<MessageRun> messages, NativeBuffer response) {
+    int idCount = 0;
+    for (MessageRun run : messages) {
+      for (int index = 0; index < run.count(); ) {
+        long id = getLong(run.keys(), index);
+        long vertexIndex = getLong(response.getAddress(), idCount++);
+        if (vertexIndex < 0) {
+          throw context.graph.createUnknownTargetException(id);
+        }
+        for (; index < run.count() && getLong(run.keys(), index) == id; index++) {
+          setLong(run.keys(), index, vertexIndex);
+        }
+      }
+    }
+  }
+
+  private static List<Outbox> selectOutboxes(ExchangeContext context, Partition[] partitions) {
+    List<Outbox> outboxes = new ArrayList<>();
+    for (BoundChannel channel : context.channels) {
+      for (Partition partition : partitions) {
+        Outbox outbox = partition.getOutbox(channel.index());
+        if (outbox.getMessages(KeySpace.ID).getCount() > 0) {
+          outboxes.add(outbox);
+        }
+      }
+    }
+    return outboxes;
+  }
+}

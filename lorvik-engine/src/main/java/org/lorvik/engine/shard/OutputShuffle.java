@@ -1,0 +1,80 @@
+package org.lorvik.engine.shard;
+
+import static org.lorvik.engine.memory.NativeMemory.findLowerBound;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.graph.OutputFiles;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * Divides a worker's rows among the {@link OutputFiles}. A file whose first row has rank r goes to
+ * the shard with vertex index r, so each shard gets about as many rows as it has. In id order, they
+ * are mostly its own.
+ */
+final class OutputShuffle {
+  private final JobContext context;
+  private final OutputFiles files;
+  private final NavigableMap<Long, ShardAssignment> shardsByFirstIndex = new TreeMap<>();
+
+  /** {@code shards} are all shards in partition order. */
+  OutputShuffle(JobContext context, OutputFiles files, List<ShardAssignment> shards) {
+    this.context = context;
+    this.files = files;
+    long[] firstIndexes = context.graph.getFirstVertexIndexes();
+    shards.forEach(shard -> shardsByFirstIndex.put(firstIndexes[shard.getFirstPartition()], shard));
+  }
+
+  /** Passes the {@link OutputRows} payloads of all but {@code skippedFiles} to {@code sink}. */
+  void sendRows(
+      List<Partition> partitions,
+      BitSet skippedFiles,
+      BiConsumer<ShardAssignment, NativeBuffer> sink) {
+    // Workers start at different files, so that they do not all send to one at a time.
+    long firstFile =
+        (long) files.getFileCount()
+            * partitions.getFirst().getTopology().getPartition()
+            / context.graph.getPartitionCount();
+    context.runLoop(
+        files.getFileCount(),
+        (_, index) -> {
+          int file = (int) ((firstFile + index) % files.getFileCount());
+          if (skippedFiles.get(file)) {
+            return;
+          }
+          ShardAssignment writer =
+              Objects.requireNonNull(shardsByFirstIndex.floorEntry(files.getFirstRank(file)))
+                  .getValue();
+          for (List<MessageRun> rows :
+              MessageRun.groupRuns(
+                  selectRows(partitions, file), OutputRows.MAX_PAYLOAD_ROW_COUNT)) {
+            sink.accept(writer, OutputRows.createPayload(file, rows, context.pool));
+          }
+        });
+  }
+
+  private List<MessageRun> selectRows(List<Partition> partitions, int file) {
+    List<MessageRun> runs = new ArrayList<>();
+    for (Partition partition : partitions) {
+      long ids = partition.getTopology().getVertices().getIdsAddress();
+      int count = partition.getTopology().getVertexCount();
+      int start = findLowerBound(ids, count, files.getFirstId(file));
+      int end =
+          file + 1 == files.getFileCount()
+              ? count
+              : findLowerBound(ids, count, files.getFirstId(file + 1));
+      if (start < end) {
+        runs.add(new MessageRun(ids, partition.getColumnAddress(0), count).getSlice(start, end));
+      }
+    }
+    return runs;
+  }
+}

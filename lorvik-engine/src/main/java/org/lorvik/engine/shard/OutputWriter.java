@@ -1,0 +1,105 @@
+package org.lorvik.engine.shard;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Locale;
+import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.graph.StringDictionary;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.StagedDirectory;
+import org.lorvik.engine.proto.StagedFile;
+import org.lorvik.engine.proto.TopValue;
+import org.lorvik.formats.output.OutputFormat;
+import org.lorvik.formats.output.ResultColumn;
+import org.lorvik.formats.output.ResultWriter;
+import org.lorvik.storage.Durability;
+import org.lorvik.storage.StorageOutput;
+
+/** Writes rows to one staging directory, with the job's format and types. Thread-safe. */
+final class OutputWriter {
+  private static final int MIN_DIGIT_COUNT = 5;
+
+  /** Bounds the size of the replicated job status. */
+  private static final int MAX_TOP_TEXT_LENGTH = 500;
+
+  private final JobContext context;
+  private final OutputFormat format;
+  private final String directory;
+  private final int digitCount;
+
+  OutputWriter(JobContext context, String directory, int fileCount) {
+    this.context = context;
+    this.directory = directory;
+    format = OutputFormat.parseName(context.run.getOutputFormat());
+    digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(fileCount).length());
+  }
+
+  StagedFile writeFile(OutputRows rows) throws IOException {
+    rows.sortRows();
+    String name = getFileName(rows.file);
+    try (StorageOutput output =
+        context.storage.createFile(directory + "/" + name, Durability.DURABLE)) {
+      ResultWriter.writeRows(
+          output,
+          createIdColumn(rows.getSegments(MessageRun::keys)),
+          createValueColumn(rows.getSegments(MessageRun::values)),
+          format);
+      output.commit();
+    }
+    return StagedFile.newBuilder()
+        .setIndex(rows.file)
+        .setDirectory(directory)
+        .setName(name)
+        .build();
+  }
+
+  /** Lists {@code files}, and gives {@code topValues} their text. */
+  OutputManifest describeOutput(List<Integer> files, List<TopValue> topValues) throws IOException {
+    List<String> names = files.stream().sorted().map(this::getFileName).toList();
+    OutputManifest.Builder manifest =
+        OutputManifest.newBuilder()
+            .addDirectories(
+                StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
+            .putAllSummary(context.graph.getProperties().getInputSummaryMap())
+            .putSummary("id_type", context.graph.getIdType().getName());
+    for (TopValue row : topValues) {
+      long bits = TopCollector.convertSortKey(row.getSortKey(), context.schema.isOutputDouble());
+      manifest.addTopValues(
+          row.toBuilder()
+              .setId(truncateText(createIdColumn(List.of()).formatValue(row.getVertexId())))
+              .setValue(truncateText(createValueColumn(List.of()).formatValue(bits))));
+    }
+    return manifest.build();
+  }
+
+  private String getFileName(int file) {
+    return String.format(
+        Locale.ROOT, "part-%0" + digitCount + "d%s", file, format.getFileExtension());
+  }
+
+  private ResultColumn createIdColumn(List<MemorySegment> ids) {
+    if (context.graph.getProperties().getUnsignedIds()) {
+      return new ResultColumn.UnsignedLongs(ids);
+    }
+    StringDictionary dictionary = context.graph.getDictionary();
+    return dictionary == null
+        ? new ResultColumn.Longs(ids)
+        : new ResultColumn.Strings(ids, dictionary::readStrings, dictionary.getMaxStringBytes());
+  }
+
+  private ResultColumn createValueColumn(List<MemorySegment> values) {
+    if (context.schema.isOutputVertexId()) {
+      return createIdColumn(values);
+    }
+    return context.schema.isOutputDouble()
+        ? new ResultColumn.Doubles(values)
+        : new ResultColumn.Longs(values);
+  }
+
+  private static String truncateText(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_TOP_TEXT_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_TOP_TEXT_LENGTH)) + "...";
+  }
+}

@@ -1,0 +1,125 @@
+package org.lorvik.engine.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.StagedFile;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.proto.WriteOutput;
+import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.OutputStager;
+
+/**
+ * One worker's part of the output in one epoch: a round that sends each row to its file's writer,
+ * and the writes. Those run outside the compute lane, so that a recovery never waits for them.
+ */
+final class EpochOutput {
+  private final WorkerJob job;
+  private final EpochPeers peers;
+  private final EpochReceiver receiver;
+  private final EpochSteps steps;
+  private final Round round;
+  private @Nullable OutputStager stager;
+  private boolean hasAllRows;
+  private boolean isAccessingStorage;
+
+  EpochOutput(WorkerJob job, EpochPeers peers, EpochReceiver receiver, EpochSteps steps) {
+    this.job = job;
+    this.peers = peers;
+    this.receiver = receiver;
+    this.steps = steps;
+    this.round = peers.planRound(Frame.OUTPUT_ROUND, peers.getShards(), peers.getShards());
+  }
+
+  void startOutput(WriteOutput command) {
+    receiver.relayRound(round);
+    steps.runStep(
+        () -> sendRows(command),
+        newStager -> {
+          if (steps.isClosed()) {
+            newStager.close();
+          } else {
+            stager = newStager;
+          }
+        });
+  }
+
+  /** Writes the files that have their rows, and after the last one reports the output. */
+  void advanceOutput() {
+    OutputStager current = stager;
+    if (current == null) {
+      return;
+    }
+    if (!hasAllRows && receiver.hasWholeInput(round)) {
+      hasAllRows = true;
+      receiver.takeInput(round).forEach(part -> current.addRows(requireNonNull(part.payload())));
+    }
+    if (isAccessingStorage) {
+      return;
+    }
+    if (current.countCompleteFiles() > 0) {
+      accessStorage(
+          () -> {
+            current.writeCompleteFiles(this::reportFile);
+            return true;
+          },
+          _ -> advanceOutput(),
+          1);
+    } else if (hasAllRows) {
+      accessStorage(
+          current::describeOutput,
+          manifest -> {
+            stager = null;
+            steps.sendMessage(WorkerMessage.newBuilder().setOutputWritten(manifest));
+          },
+          1);
+    }
+  }
+
+  void closeOutput() {
+    BundleEntry.closeEntries(receiver.takeInput(round));
+    if (stager != null) {
+      stager.close();
+      stager = null;
+    }
+  }
+
+  private OutputStager sendRows(WriteOutput command) {
+    try (RoundOutput output = new RoundOutput(peers, job.resources.pool(), round)) {
+      OutputStager newStager = job.shards.startOutput(command, peers.getShards(), output);
+      try {
+        output.sendBundles(peers.getOwnShards());
+        return newStager;
+      } catch (RuntimeException exception) {
+        newStager.close();
+        throw exception;
+      }
+    }
+  }
+
+  /** Runs on a writing thread. */
+  private void reportFile(StagedFile file) {
+    job.channel.scheduler.scheduleCallback(
+        0, () -> steps.sendMessage(WorkerMessage.newBuilder().setFileStaged(file)));
+  }
+
+  private <T> void accessStorage(Callable<T> work, Consumer<T> onSuccess, int attemptCount) {
+    if (steps.isClosed()) {
+      return;
+    }
+    isAccessingStorage = true;
+    job.channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        work,
+        result -> {
+          isAccessingStorage = false;
+          onSuccess.accept(result);
+        },
+        throwable ->
+            steps.scheduleRetry(
+                throwable, attemptCount, () -> accessStorage(work, onSuccess, attemptCount + 1)));
+  }
+}
