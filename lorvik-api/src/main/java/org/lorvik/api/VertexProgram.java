@@ -13,4 +13,14 @@ public interface VertexProgram {
 
   /** Runs once after each superstep, with that superstep's aggregates. */
   default void computeMaster(Master master) {}
+
+  /**
+   * Returns whether a new worker may call {@link #computeVertex} on scratch vertices with arbitrary
+   * messages, so that the JVM compiles it before other workers wait for it. The results are
+   * discarded. Return true only if that method has no effect outside its vertex and ends for any
+   * input.
+   */
+  default boolean allowsWarmUp() {
+    return false;
+  }
 }

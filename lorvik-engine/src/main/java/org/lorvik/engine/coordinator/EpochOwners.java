@@ -59,7 +59,7 @@ final class EpochOwners {
         > MAX_THREADS_PER_CORE * owner.getCoreCount()) {
       return;
     }
-    job.speeds.addSpeedSample(owner.getIncarnation(), cost, progress.getBusyMs());
+    job.speeds.addSpeedSample(owner, cost, progress.getBusyMs());
     Map<Integer, List<Integer>> microsByFirstPartition = new HashMap<>();
     for (ShardReport report : progress.getReportsList()) {
       microsByFirstPartition.put(

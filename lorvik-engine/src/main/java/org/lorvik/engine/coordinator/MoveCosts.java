@@ -8,11 +8,15 @@ final class MoveCosts {
   // Reading the state and exchanging the new subscriptions (journal/moves.md).
   private static final double SWITCH_SUPERSTEP_COUNT = 2;
   private static final double EPOCH_MILLIS = 200;
+  // After an optional move, the job runs this many times its stall before the next one. That bounds
+  // the loss if the speeds do not predict the gain.
+  private static final double COOLDOWN_FACTOR = 10;
 
   private double checkpointMillis;
   private double lastMoveMillis;
   private boolean isMoveUnmeasured;
-  private int optionalMoveCount;
+  private boolean isLastMoveOptional;
+  private double cooldownMillis;
 
   /**
    * Returns the program's estimate of the supersteps after {@code record}, within the job's limit.
@@ -35,26 +39,29 @@ final class MoveCosts {
 
   /** Records a move. An optional one neither emptied a worker nor utilized an underused one. */
   void countMove(boolean isOptional) {
-    optionalMoveCount += isOptional ? 1 : 0;
+    isLastMoveOptional = isOptional;
     isMoveUnmeasured = true;
   }
 
   /** Takes the duration of every superstep, and keeps that of the first one after a move. */
   void addSuperstepTime(double millis) {
+    cooldownMillis -= millis;
     if (isMoveUnmeasured) {
       isMoveUnmeasured = false;
       lastMoveMillis = millis;
+      cooldownMillis = isLastMoveOptional ? COOLDOWN_FACTOR * millis : cooldownMillis;
     }
   }
 
-  /**
-   * Returns the stall that a move must repay, at least that of the last one. It doubles with each
-   * optional move, since repeated ones show that the speeds do not predict the gain.
-   */
+  boolean allowsOptionalMove() {
+    return !isMoveUnmeasured && cooldownMillis <= 0;
+  }
+
+  /** Returns the stall that a move must repay, at least that of the last one. */
   double estimateStallMillis(double superstepMillis) {
     // A checkpoint delays a job by about half its duration even if no barrier waits for it.
     double estimate =
         EPOCH_MILLIS + checkpointMillis / 2 + SWITCH_SUPERSTEP_COUNT * superstepMillis;
-    return Math.scalb(Math.max(estimate, lastMoveMillis - superstepMillis), optionalMoveCount);
+    return Math.max(estimate, lastMoveMillis - superstepMillis);
   }
 }

@@ -21,9 +21,11 @@ final class MoveScheduler {
   // A job with shards this small may end before a second checkpoint, and their load is short.
   private static final long SMALL_SHARD_BYTES = 16 << 20;
   private static final long SMALL_PRELOAD_TIMEOUT_MILLIS = 10_000;
-  private static final long PLANNING_INTERVAL_MILLIS = 3000;
-  // The supersteps in which an optional move must repay its cost.
-  private static final int MAX_PAYBACK_SUPERSTEP_COUNT = 50;
+  private static final long PLANNING_INTERVAL_MILLIS = 2000;
+  // How long the differences between virtual machines last (journal/load-balancing.md). An optional
+  // move must repay its cost within this time or this number of supersteps.
+  private static final double PAYBACK_MILLIS = 60_000;
+  private static final int MIN_PAYBACK_SUPERSTEP_COUNT = 50;
 
   private final ActiveJob job;
   private final PreloadTracker preloads;
@@ -39,7 +41,7 @@ final class MoveScheduler {
   private final Set<FutureShard> overdueShards = new HashSet<>();
   // The shards after a move of only the preloaded reserved ones, if one of those is overdue.
   private List<ShardAssignment> partialMove = List.of();
-  private int recoverySuperstep = -1 - MAX_PAYBACK_SUPERSTEP_COUNT;
+
   private boolean isDraining;
   private int checkpointsUntilWait;
   private long waitEndMillis;
@@ -51,9 +53,6 @@ final class MoveScheduler {
 
   /** Drops the plan, and returns the preloads that the new epoch's {@code owners} must keep. */
   List<FutureShard> startEpoch(Set<Long> owners) {
-    if (job.data.getRecoveringShardsCount() > 0) {
-      recoverySuperstep = job.replicated.getCommittedSuperstep();
-    }
     plannedVersion = -1;
     plannedShards = List.of();
     partialMove = List.of();
@@ -70,6 +69,9 @@ final class MoveScheduler {
     if (plannedVersion != job.membership.getVersion()
         || (plannedShards.isEmpty() && isPlanningDue)) {
       planMove();
+    }
+    if (!isPreloaded()) {
+      job.speeds.markDelayed();
     }
   }
 
@@ -121,7 +123,7 @@ final class MoveScheduler {
 
   /** Returns the shards after the move, or none if there is no move or its preloads still run. */
   List<ShardAssignment> getPreparedMove() {
-    return futureShards.stream().allMatch(preloads::isConfirmed) ? plannedShards : partialMove;
+    return isPreloaded() ? plannedShards : partialMove;
   }
 
   /** Returns whether a prepared move should not wait for the next regular checkpoint. */
@@ -141,10 +143,11 @@ final class MoveScheduler {
             superstep < 0
                 ? SuperstepRecord.getDefaultInstance()
                 : job.replicated.getHistory().getRecord(superstep));
-    // A placement is expected to last as long as the job has run since its last crash.
+    int lastingCount =
+        Math.max(
+            MIN_PAYBACK_SUPERSTEP_COUNT, (int) (PAYBACK_MILLIS / job.speeds.getSuperstepMillis()));
     int paybackSuperstepCount =
-        Math.min(
-            Math.min(MAX_PAYBACK_SUPERSTEP_COUNT, remainingCount), superstep - recoverySuperstep);
+        job.moveCosts.allowsOptionalMove() ? Math.min(lastingCount, remainingCount) : 1;
     // An explicit interval bounds the time until a new worker has its share.
     boolean mustJoinRepay =
         CheckpointIntervals.isAutomatic(job.getRun())
@@ -183,6 +186,10 @@ final class MoveScheduler {
       checkpointsUntilWait = areShardsSmall(plannedShards) ? 1 : AWAITING_CHECKPOINT_COUNT;
     }
     planPartialMove();
+  }
+
+  private boolean isPreloaded() {
+    return futureShards.stream().allMatch(preloads::isConfirmed);
   }
 
   private void planPartialMove() {

@@ -136,7 +136,7 @@ final class ShardPlanner {
             job.moveCosts.estimateStallMillis(job.speeds.getSuperstepMillis()) / busyFraction,
             Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
             paybackSuperstepCount,
-            job.speeds.getNoiseFactor(workers),
+            job.speeds.estimateNoise(),
             joinPaybackSuperstepCount);
     return new MovePlanner(sizes, capacities, convertShards(job.data.getShardsList()), model);
   }

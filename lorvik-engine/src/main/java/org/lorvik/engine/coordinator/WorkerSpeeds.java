@@ -1,6 +1,5 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +12,8 @@ final class WorkerSpeeds {
   private static final double NOMINAL_THREAD_SPEED = 250_000;
   private static final double NOMINAL_LOAD_FACTOR = 3;
   private static final double DECAY = 0.9;
-  // A worker's own speed counts only if it deviates in nearly all of enough long supersteps.
-  private static final double MIN_DEVIATION = 1.1;
-  private static final double PERSISTENCE = 0.85;
-  private static final int WINDOW_LENGTH = 20;
-  private static final double MIN_BUSY_MILLIS = 100;
-  // A larger share gains the cluster little, fills the memory and makes a crash expensive.
-  private static final double MAX_RELATIVE_SPEED = 1.2;
-  // Long supersteps average their noise out, so fewer of them make a full window.
-  private static final int MIN_WINDOW_LENGTH = 4;
-  private static final double FULL_WINDOW_MILLIS = 30_000;
+  // Shorter supersteps mostly measure fixed costs, which no move changes.
+  private static final double MIN_SAMPLE_MILLIS = 100;
 
   /** Sums of cost and of time, in which older samples decay. */
   private static final class Average {
@@ -38,12 +29,11 @@ final class WorkerSpeeds {
   }
 
   private final Map<Long, Average> busyTimes = new HashMap<>();
-  private final Map<Long, ArrayDeque<Double>> recentSpeeds = new HashMap<>();
-  // The workers that have deviated persistently. Noise must not make one count as typical again,
-  // which would undo the move that relieved it.
-  private final Map<Long, Double> relativeSpeeds = new HashMap<>();
+  private final SpeedDeviations deviations = new SpeedDeviations();
   private final Average superstepTimes = new Average();
   private double loadMillis;
+  private double maxBusyMillis;
+  private boolean isDelayed;
 
   /** Records the time that a worker spent on a superstep of all its partitions, without waits. */
   void addBusyTime(long incarnation, double cost, double millis) {
@@ -51,15 +41,10 @@ final class WorkerSpeeds {
   }
 
   /** Records a busy time that also shows how the worker's speed deviates from the others'. */
-  void addSpeedSample(long incarnation, double cost, double millis) {
-    ArrayDeque<Double> speeds = recentSpeeds.computeIfAbsent(incarnation, _ -> new ArrayDeque<>());
-    if (millis < MIN_BUSY_MILLIS || cost == 0) {
-      speeds.clear();
-      return;
-    }
-    speeds.add(cost / millis);
-    if (speeds.size() > WINDOW_LENGTH) {
-      speeds.remove();
+  void addSpeedSample(WorkerInfo worker, double cost, double millis) {
+    if (cost > 0 && millis > 0) {
+      deviations.addSpeed(worker, cost / millis);
+      maxBusyMillis = Math.max(maxBusyMillis, millis);
     }
   }
 
@@ -78,9 +63,19 @@ final class WorkerSpeeds {
     return slowestMillis == 0 ? 1 : slowestMillis / Math.max(slowestMillis, getSuperstepMillis());
   }
 
+  /** Keeps the next superstep out of the measurements, because a preload runs beside it. */
+  void markDelayed() {
+    isDelayed = true;
+  }
+
   /** Records a whole superstep, which includes the waits for the network. */
   void addSuperstepTime(double millis) {
-    superstepTimes.addSample(0, millis);
+    if (!isDelayed || superstepTimes.weight == 0) {
+      superstepTimes.addSample(0, millis);
+    }
+    deviations.endSuperstep(!isDelayed && maxBusyMillis >= MIN_SAMPLE_MILLIS);
+    maxBusyMillis = 0;
+    isDelayed = false;
   }
 
   /** Records how long the first placement took to load. */
@@ -114,55 +109,17 @@ final class WorkerSpeeds {
     boolean isMeasured = cost > 0 && threadMillis > 0;
     double threadSpeed = isMeasured ? cost / threadMillis : NOMINAL_THREAD_SPEED;
     double busyFraction = getBusyFraction(workers);
-    double typicalSpeed =
-        workers.stream()
-            .mapToDouble(worker -> getThreadSpeed(worker, 0.5))
-            .filter(speed -> speed > 0)
-            .average()
-            .orElse(0);
     return workers.stream()
         .mapToDouble(
             worker ->
                 busyFraction
                     * threadSpeed
                     * worker.getThreadCount()
-                    * getDeviation(worker, typicalSpeed))
+                    * deviations.estimateRelativeSpeed(worker))
         .toArray();
   }
 
-  /** Returns how much longer than its median a worker typically takes in a slow superstep. */
-  double getNoiseFactor(List<WorkerInfo> workers) {
-    return workers.stream()
-        .mapToDouble(
-            worker -> getThreadSpeed(worker, 0.5) / getThreadSpeed(worker, 1 - PERSISTENCE))
-        .filter(Double::isFinite)
-        .average()
-        .orElse(1);
-  }
-
-  private double getDeviation(WorkerInfo worker, double typicalSpeed) {
-    double medianSpeed = getThreadSpeed(worker, 0.5);
-    boolean isPersistent =
-        getThreadSpeed(worker, PERSISTENCE) < typicalSpeed
-            || getThreadSpeed(worker, 1 - PERSISTENCE) > typicalSpeed;
-    if (medianSpeed > 0 && (isPersistent || relativeSpeeds.containsKey(worker.getIncarnation()))) {
-      relativeSpeeds.put(worker.getIncarnation(), medianSpeed / typicalSpeed);
-    }
-    double deviation = relativeSpeeds.getOrDefault(worker.getIncarnation(), 1.0);
-    return Math.max(deviation, 1 / deviation) < MIN_DEVIATION
-        ? 1
-        : Math.min(deviation, MAX_RELATIVE_SPEED);
-  }
-
-  /** Returns a quantile of the speeds in a full window, or 0. */
-  private double getThreadSpeed(WorkerInfo worker, double quantile) {
-    ArrayDeque<Double> speeds = recentSpeeds.get(worker.getIncarnation());
-    int requiredCount =
-        Math.clamp(
-            (long) (FULL_WINDOW_MILLIS / getSuperstepMillis()), MIN_WINDOW_LENGTH, WINDOW_LENGTH);
-    return speeds == null || speeds.size() < requiredCount
-        ? 0
-        : speeds.stream().sorted().toList().get((int) (quantile * speeds.size()))
-            / worker.getThreadCount();
+  double estimateNoise() {
+    return deviations.estimateNoise();
   }
 }

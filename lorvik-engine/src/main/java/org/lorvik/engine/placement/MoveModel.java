@@ -6,7 +6,7 @@ package org.lorvik.engine.placement;
  * @param stallMillis the time for which a move holds the barrier
  * @param loadFactor the time to load a partition, in supersteps of that partition
  * @param paybackSuperstepCount the supersteps in which an optional move must repay its cost
- * @param noiseFactor how much longer than their median the slowest of equally busy workers takes
+ * @param noise the standard deviation of the logarithm of a worker's speed between supersteps
  * @param joinPaybackSuperstepCount the supersteps in which a move to an underused worker must repay
  *     its stall, or infinity to make it at any cost
  */
@@ -14,5 +14,5 @@ public record MoveModel(
     double stallMillis,
     double loadFactor,
     double paybackSuperstepCount,
-    double noiseFactor,
+    double noise,
     double joinPaybackSuperstepCount) {}

@@ -20,6 +20,9 @@ public final class MovePlanner {
   // A move's checkpoint, new standby copies and cold code cost about as much again as the barrier.
   private static final double STALL_FACTOR = 2;
 
+  // The scale of a Gumbel distribution whose standard deviation is 1.
+  private static final double GUMBEL_SCALE = Math.sqrt(6) / Math.PI;
+
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
   private final List<Placement> current;
@@ -93,10 +96,7 @@ public final class MovePlanner {
       }
       return isFaster || (plan.size() <= current.size() && newMillis < oldMillis * MIN_GAIN_FACTOR);
     }
-    // A straggler hides the noise of the other workers, which remains after the move.
-    double noiseMillis = model.paybackSuperstepCount() * newMillis * (model.noiseFactor() - 1);
-    return isFaster
-        && predictNetGainMillis(plan) > STALL_FACTOR * model.stallMillis() + noiseMillis;
+    return isFaster && predictNetGainMillis(plan) > STALL_FACTOR * model.stallMillis();
   }
 
   private boolean needsDraining(List<Placement> runs) {
@@ -155,11 +155,22 @@ public final class MovePlanner {
     return cost;
   }
 
+  /**
+   * Returns the expected time of the slowest worker. With Gumbel noise on the logarithms of the
+   * times, that is proportional to their p-norm, so relieving one worker among nearly equal ones
+   * gains little.
+   */
   private double computeSlowestMillis(List<Placement> runs, ToDoubleFunction<Placement> getCost) {
     double[] millis = new double[workers.size()];
     for (Placement run : runs) {
       millis[run.worker()] += getCost.applyAsDouble(run) / workers.get(run.worker()).speed();
     }
-    return Arrays.stream(millis).max().orElse(0);
+    double maxMillis = Arrays.stream(millis).max().orElse(0);
+    if (model.noise() == 0 || maxMillis == 0) {
+      return maxMillis;
+    }
+    double exponent = 1 / (GUMBEL_SCALE * model.noise());
+    double sum = Arrays.stream(millis).map(each -> Math.pow(each / maxMillis, exponent)).sum();
+    return maxMillis * Math.pow(sum, 1 / exponent);
   }
 }

@@ -39,6 +39,7 @@ final class JobContext implements AutoCloseable {
   final ProgramSchema schema;
   final List<BoundChannel> channels;
   final PartitionRunner[] runners;
+  final boolean allowsWarmUp;
   final ExchangeContext exchange;
   private final BooleanSupplier hasJobEnded;
 
@@ -62,7 +63,9 @@ final class JobContext implements AutoCloseable {
     ProgramSpec spec = configuration.getRun().getProgram();
     ProgramClass programClass = ProgramClass.load(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
-    this.schema = programClass.createInstance().schema();
+    ProgramClass.Instance prototype = programClass.createInstance();
+    this.schema = prototype.schema();
+    this.allowsWarmUp = prototype.program().allowsWarmUp();
     this.channels = BoundChannel.bindChannels(schema, graph);
     this.runners = new PartitionRunner[executor.getThreadCount()];
     for (int index = 0; index < runners.length; index++) {

@@ -1,22 +1,26 @@
 package org.lorvik.engine.shard;
 
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.LoopbackExchange;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.program.WarmUpRecords;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.SuperstepRecord;
 
 /**
- * Runs the engine's part of some supersteps on a preloaded shard, so that a new worker compiles
- * that code and touches its memory before others wait for it. No code of the program runs. See
- * journal/moves.md.
+ * Runs some supersteps on scratch states of a preloaded shard, so that a new worker compiles that
+ * code and touches its memory before others wait for it. The program runs only if it allows that.
+ * See journal/moves.md.
  */
 final class ShardWarmUp {
-  private static final int MIN_ROUND_COUNT = 3;
+  private static final int MIN_ROUND_COUNT = 4;
   private static final int MAX_ROUND_COUNT = 20;
-  private static final long DURATION_NANOS = 1_000_000_000;
+  private static final long DURATION_NANOS = 4_000_000_000L;
 
   private ShardWarmUp() {}
 
@@ -43,19 +47,41 @@ final class ShardWarmUp {
           return;
         }
         loopback.exchangeOutboxes(partitions, round);
+        SuperstepRecord previous =
+            round == 0 ? null : WarmUpRecords.createRecord(context.schema, round - 1);
         context.runLoop(
             partitions.length,
             (threadIndex, index) -> {
               if (!isCancelled.getAsBoolean()) {
-                Partition partition = partitions[index];
-                context.runners[threadIndex].readInputs(
-                    partition, exchange.getInputs(index, partition, Delivery.ALL_CHANNELS));
-                try (NativeBuffer state = partition.encodeState(context.pool)) {
-                  partition.decodeState(state);
-                }
+                runPartition(
+                    context,
+                    threadIndex,
+                    partitions[index],
+                    previous,
+                    exchange.getInputs(index, partitions[index], Delivery.ALL_CHANNELS));
+                exchange.clearInputs(index);
               }
             });
       }
+    }
+  }
+
+  private static void runPartition(
+      JobContext context,
+      int threadIndex,
+      Partition partition,
+      @Nullable SuperstepRecord previous,
+      ChannelInput[] inputs) {
+    if (context.allowsWarmUp) {
+      context.runners[threadIndex].runSuperstep(partition, previous, inputs);
+    } else {
+      context.runners[threadIndex].readInputs(partition, inputs);
+    }
+    try (NativeBuffer state = partition.encodeState(context.pool);
+        Partition copy =
+            new Partition(
+                partition.getTopology(), context.schema, context.channels, context.pool)) {
+      copy.decodeState(state);
     }
   }
 }

@@ -21,11 +21,14 @@ class MoveCostsTest {
   }
 
   @Test
-  void chargesTwiceTheMeasuredStallOfOptionalMove() {
+  void chargesMeasuredStallAndDelaysNextOptionalMove() {
     MoveCosts costs = new MoveCosts();
     costs.countMove(true);
     costs.addSuperstepTime(5100);
     costs.addSuperstepTime(100);
-    assertThat(costs.estimateStallMillis(100)).isEqualTo(10_000);
+    assertThat(costs.estimateStallMillis(100)).isEqualTo(5000);
+    assertThat(costs.allowsOptionalMove()).isFalse();
+    costs.addSuperstepTime(51_000);
+    assertThat(costs.allowsOptionalMove()).isTrue();
   }
 }

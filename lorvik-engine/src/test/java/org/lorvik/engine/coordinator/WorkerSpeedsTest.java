@@ -19,19 +19,18 @@ class WorkerSpeedsTest {
 
   @Test
   void limitsShareOfFastWorker() {
-    assertThat(measureRelativeSpeed(_ -> 100)).isCloseTo(1.2, within(1e-9));
+    assertThat(measureRelativeSpeed(_ -> 100)).isCloseTo(1.3, within(0.05));
   }
 
   @Test
-  void remembersSlownessDespiteFastSupersteps() {
-    measureRelativeSpeed(_ -> 400);
+  void discountsIntermittentSlowness() {
     assertThat(measureRelativeSpeed(superstep -> superstep % 4 == 0 ? 200 : 400))
-        .isCloseTo(0.5, within(0.1));
+        .isBetween(0.6, 0.7);
   }
 
   @Test
-  void ignoresIntermittentSlowness() {
-    assertThat(measureRelativeSpeed(superstep -> superstep % 4 == 0 ? 200 : 400)).isEqualTo(1);
+  void ignoresSingleSlowSupersteps() {
+    assertThat(measureRelativeSpeed(superstep -> superstep % 7 == 0 ? 2000 : 200)).isEqualTo(1);
   }
 
   /** Returns the speed of one worker with the given busy times, relative to 19 that take 200 ms. */
@@ -42,12 +41,13 @@ class WorkerSpeedsTest {
                 index -> WorkerInfo.newBuilder().setIncarnation(index).setThreadCount(1).build())
             .toList();
     for (int superstep = 0; superstep < 20; superstep++) {
-      speeds.addSuperstepTime(400);
+
       for (int worker = 0; worker < workers.size(); worker++) {
         double millis = worker == 0 ? busyMillis.applyAsDouble(superstep) : 200;
         speeds.addBusyTime(worker, 1000, millis);
-        speeds.addSpeedSample(worker, 1000, millis);
+        speeds.addSpeedSample(workers.get(worker), 1000, millis);
       }
+      speeds.addSuperstepTime(400);
     }
     double[] estimates = speeds.estimateSpeeds(workers);
     return estimates[0] / estimates[1];

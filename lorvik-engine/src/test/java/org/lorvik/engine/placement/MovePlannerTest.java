@@ -46,7 +46,7 @@ class MovePlannerTest {
             sizes,
             createWorkers(WORKER_COUNT, 10),
             crashWorkers(sizes, List.of(20, 3)),
-            new MoveModel(PROHIBITIVE_STALL_MILLIS, 10, 50, 1, Double.POSITIVE_INFINITY));
+            new MoveModel(PROHIBITIVE_STALL_MILLIS, 10, 50, 0, Double.POSITIVE_INFINITY));
 
     assertThat(planner.planMoves(List.of(reserved)).orElseThrow())
         .contains(reserved, new Placement(3 * RUN_LENGTH, RUN_LENGTH, 20));
@@ -63,7 +63,7 @@ class MovePlannerTest {
             sizes,
             workers,
             crashWorkers(sizes, List.of(9)),
-            new MoveModel(0, 10, 2, 1, Double.POSITIVE_INFINITY));
+            new MoveModel(0, 10, 2, 0, Double.POSITIVE_INFINITY));
 
     assertThat(planner.planMoves(List.of()).orElseThrow())
         .containsExactlyInAnyOrderElementsOf(placeEvenly(WORKER_COUNT, RUN_LENGTH));
@@ -77,7 +77,7 @@ class MovePlannerTest {
     double superstepMillis = sizes.getCost(current) / (10.0 * WORKER_COUNT);
 
     for (int remainingCount : new int[] {20, 2000}) {
-      MoveModel model = new MoveModel(3 * superstepMillis, 10, 2, 1, remainingCount);
+      MoveModel model = new MoveModel(3 * superstepMillis, 10, 2, 0, remainingCount);
       assertThat(new MovePlanner(sizes, workers, current, model).planMoves(List.of()).isPresent())
           .isEqualTo(remainingCount == 2000);
     }
@@ -92,7 +92,7 @@ class MovePlannerTest {
 
     assertThat(
             new MovePlanner(
-                    sizes, workers, current, new MoveModel(0, 10, 50, 1, Double.POSITIVE_INFINITY))
+                    sizes, workers, current, new MoveModel(0, 10, 50, 0, Double.POSITIVE_INFINITY))
                 .planMoves(List.of()))
         .isPresent();
     assertThat(
@@ -100,7 +100,7 @@ class MovePlannerTest {
                     sizes,
                     workers,
                     current,
-                    new MoveModel(0, 10, 50, 1.2, Double.POSITIVE_INFINITY))
+                    new MoveModel(0, 10, 50, 0.2, Double.POSITIVE_INFINITY))
                 .planMoves(List.of()))
         .isEmpty();
   }
@@ -164,7 +164,7 @@ class MovePlannerTest {
             sizes,
             workers,
             current,
-            new MoveModel(stallMillis, 10, 50, 1, Double.POSITIVE_INFINITY))
+            new MoveModel(stallMillis, 10, 50, 0, Double.POSITIVE_INFINITY))
         .planMoves(List.of());
   }
 
