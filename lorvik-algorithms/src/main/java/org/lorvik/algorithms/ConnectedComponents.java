@@ -38,6 +38,7 @@ public final class ConnectedComponents implements VertexProgram {
   private final LongGlobal searchCount;
   // Sizes are vertices plus their out-edges.
   private final LongGlobal labelledSize;
+  private final DeepSearch deepSearch;
 
   /** Reads no parameters. */
   public ConnectedComponents(Schema schema, Parameters parameters) {
@@ -53,6 +54,7 @@ public final class ConnectedComponents implements VertexProgram {
     rootId = schema.addLongGlobal("root_id");
     searchCount = schema.addLongGlobal("search_count");
     labelledSize = schema.addLongGlobal("labelled_size");
+    deepSearch = new DeepSearch(schema);
   }
 
   @Override
@@ -73,7 +75,11 @@ public final class ConnectedComponents implements VertexProgram {
     }
     if (label < vertex.getValue(component)) {
       vertex.setValue(component, label);
-      vertex.sendToNeighbors(candidates, label);
+      if (deepSearch.isActive(vertex)) {
+        vertex.sendToNeighborsEagerly(candidates, label);
+      } else {
+        vertex.sendToNeighbors(candidates, label);
+      }
       vertex.addToAggregate(newSize, 1L + vertex.getOutDegree());
       if (isRoot) {
         // A root without edges must not end the job before the master has seen the search end.
@@ -85,6 +91,7 @@ public final class ConnectedComponents implements VertexProgram {
 
   @Override
   public void computeMaster(Master master) {
+    deepSearch.updateState(master);
     if (master.getGlobal(phase) == SELECT_ROOT) {
       master.setGlobal(rootId, master.getAggregate(minUnlabelledId));
       master.setGlobal(searchCount, master.getGlobal(searchCount) + 1);

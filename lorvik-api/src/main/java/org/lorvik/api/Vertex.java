@@ -76,6 +76,20 @@ public interface Vertex extends SuperstepContext {
   /** Sends a copy of the remaining bytes along each edge in the channel's direction. */
   void sendToNeighbors(BytesChannel channel, ByteBuffer value);
 
+  /**
+   * Like {@code sendToNeighbors} on a monotone channel, but a neighbour in the same partition may
+   * receive the value in this superstep. It then runs once more, in the order of the best message.
+   * Superstep counts and aggregates therefore depend on the partitions, but not on their placement.
+   */
+  default void sendToNeighborsEagerly(DoubleChannel channel, double value) {
+    sendToNeighbors(channel, value);
+  }
+
+  /** Like {@link #sendToNeighborsEagerly(DoubleChannel, double)}, for longs. */
+  default void sendToNeighborsEagerly(LongChannel channel, long value) {
+    sendToNeighbors(channel, value);
+  }
+
   /** Sends the value to the target of one out-edge, without the edge function. */
   void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value);
 

@@ -26,6 +26,7 @@ import org.lorvik.api.Combiner;
 import org.lorvik.api.Direction;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.VertexProgram;
 
 /**
  * Monotone channels and the programs on them. Small shards and large ones send in different ways.
@@ -81,6 +82,77 @@ class MonotoneChannelTest {
     for (Set<Long> component : new ConnectivityInspector<>(graph).connectedSets()) {
       assertThat(component.stream().map(labels::get)).containsOnly(Collections.min(component));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ShortestPaths.class, BreadthFirstSearch.class, ConnectedComponents.class})
+  void deepSearchNeedsFewerSuperstepsThanHops(Class<? extends VertexProgram> program) {
+    int vertexCount = 17_000;
+    LocalJob job = LocalJob.forProgram(program).setPartitionCount(9);
+    Random random = new Random(1);
+    for (int source = 0; source < vertexCount - 1; source++) {
+      addEdge(job, source, source + 1, Math.scalb(random.nextDouble(), random.nextInt(10)));
+      for (int count = 0; count < 3; count++) {
+        int target = Math.clamp(source + random.nextInt(-8, 9), 0, vertexCount - 1);
+        addEdge(job, source, target, Math.scalb(random.nextDouble(), random.nextInt(10)));
+      }
+    }
+    // Only the phase after the search labels this component.
+    addEdge(job, vertexCount, vertexCount + 1, 1);
+    if (program != ConnectedComponents.class) {
+      job.setParameter("source", 0);
+    }
+
+    LocalResult result = job.assertDeterministic();
+
+    assertThat(result.getSuperstepCount()).isLessThan(200);
+    if (program == ShortestPaths.class) {
+      var paths = new DijkstraShortestPath<>(graph).getPaths(0L);
+      assertThat(result.getDoubleValues())
+          .allSatisfy((id, distance) -> assertThat(distance).isEqualTo(paths.getWeight(id)));
+    } else if (program == BreadthFirstSearch.class) {
+      var paths = new BFSShortestPath<>(graph).getPaths(0L);
+      assertThat(result.getLongValues())
+          .allSatisfy((id, depth) -> assertThat(depth).isEqualTo((long) paths.getWeight(id)));
+    } else {
+      assertThat(result.getLongValues())
+          .allSatisfy(
+              (id, label) -> assertThat(label).isEqualTo(id < vertexCount ? 0 : vertexCount));
+    }
+  }
+
+  @Test
+  void superstepEndsAlthoughEagerMessagesKeepImproving() {
+    LocalResult result =
+        ScriptedProgram.runWith(
+            ScriptedProgram.createJob().addEdge(1, 1)::assertDeterministic,
+            schema -> {
+              var max = schema.addLongProperty("max");
+              var channel = schema.addMonotoneChannel("counts", createOptions(Combiner.MAX), max);
+              return vertex -> {
+                long count = Math.max(0, vertex.getCombinedMessage(channel));
+                vertex.setValue(max, count);
+                if (vertex.getSuperstep() < 2) {
+                  vertex.sendToNeighborsEagerly(channel, count + 1);
+                }
+                vertex.voteToHalt();
+              };
+            });
+
+    // One message from superstep 0, four within superstep 1, and one to superstep 2.
+    assertThat(result.getLongValues()).isEqualTo(Map.of(1L, 6L));
+  }
+
+  @Test
+  void rejectsEagerMessagesOnOtherChannels() {
+    assertFails(
+        ScriptedProgram.createJob().addEdge(1, 2),
+        "channel 'values' is not monotone",
+        schema -> {
+          schema.addLongProperty("value");
+          var channel = schema.addLongChannel("values", createOptions(Combiner.MIN));
+          return vertex -> vertex.sendToNeighborsEagerly(channel, 1);
+        });
   }
 
   @Test

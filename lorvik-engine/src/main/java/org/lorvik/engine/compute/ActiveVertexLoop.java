@@ -33,5 +33,8 @@ final class ActiveVertexLoop implements VertexLoop, Runnable {
         localProgram.computeVertex(localCursor);
       }
     }
+    while (localCursor.moveToEagerReceiver()) {
+      localProgram.computeVertex(localCursor);
+    }
   }
 }

@@ -38,10 +38,14 @@ final class ChangedBlocks {
     }
     for (int word = 0, remainingCount = activeCount; remainingCount > 0; word++) {
       for (long bits = getLong(activeBits, word); bits != 0; bits &= bits - 1, remainingCount--) {
-        int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        setInt(supersteps, vertex / BLOCK_LENGTH, superstep);
+        markVertex(superstep, word * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
     }
+  }
+
+  /** Adds one vertex to those of {@link #markVertices}. */
+  void markVertex(int superstep, int vertex) {
+    setInt(supersteps, vertex / BLOCK_LENGTH, superstep);
   }
 
   /** Returns the number of longs in a bitmap of the blocks. */

@@ -71,6 +71,20 @@ final class ChannelWriter {
     }
   }
 
+  void sendEagerly(int vertex, int outDegree, long value, EagerDelivery delivery) {
+    DoubleBinaryOperator function = sourceFunction;
+    long bits = function == null ? value : channel.applyFunction(function, value, 1);
+    if (function != null && bits == absentBits) {
+      return;
+    }
+    // The outbox keeps the first call, so that the job does not end in a superstep that sent.
+    if (delivery.deliverMessages(vertex, bits) && frontierSize > 0) {
+      digest = Digests.addToHash(digest, bits + vertex);
+    } else {
+      sendToNeighbors(vertex, outDegree, value);
+    }
+  }
+
   void sendMessage(KeySpace keySpace, long key, long bits) {
     digest = Digests.addToHash(Digests.addToHash(digest, key), bits);
     for (int copy = getCopyCount(bits); copy > 0; copy--) {
@@ -88,8 +102,7 @@ final class ChannelWriter {
     MonotoneChannel monotone = channel.monotone();
     boolean mustPush =
         monotone != null
-            && (outbox.getSenders().getOtherSenders().getCount() > 0
-                || !monotone.hasReverseEdges());
+            && (outbox.getSenders().getOtherSenders().getCount() > 0 || monotone.hasEdgeFunction());
     outbox.setFrontierSize(mustPush ? 0 : frontierSize);
     return digest;
   }

@@ -1,6 +1,5 @@
 package org.lorvik.engine.compute;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleBinaryOperator;
@@ -25,7 +24,7 @@ public final class MonotoneChannel {
   private final boolean isDouble;
   private final long maxMask;
   private final List<EdgeDirection> directions;
-  private final List<EdgeDirection> reverseDirections;
+  private final boolean hasReverseEdges;
   private final @Nullable DoubleBinaryOperator edgeFunction;
 
   MonotoneChannel(ChannelSpec spec, StoredGraph graph) {
@@ -37,17 +36,9 @@ public final class MonotoneChannel {
     this.maxMask = reducer == Reducer.DOUBLE_MAX || reducer == Reducer.LONG_MAX ? -1 : 0;
     this.directions =
         StoredGraph.splitDirection(graph.normalizeKey(monotone.edges()).getDirection());
-    this.reverseDirections =
-        spec.edgeFunction() != null
-            ? List.of()
-            : directions.stream()
-                .map(
-                    direction ->
-                        direction == EdgeDirection.IN || graph.isUndirected()
-                            ? EdgeDirection.OUT
-                            : EdgeDirection.IN)
-                .toList();
     this.edgeFunction = graph.isWeighted() ? spec.edgeFunction() : null;
+    // Building and loading edge lists only for the pull would take longer than pushing.
+    this.hasReverseEdges = edgeFunction == null && (graph.isUndirected() || directions.size() == 2);
   }
 
   /** Returns the rank of a value. Every NaN has the same. */
@@ -64,15 +55,24 @@ public final class MonotoneChannel {
     return isDouble ? flipNegative(rank ^ maxMask) : rank ^ maxMask;
   }
 
-  /**
-   * Returns the edge lists that lead from a receiver to its senders. None with an edge function.
-   */
-  public List<Adjacency> getReverseEdges(PartitionTopology topology) {
-    List<Adjacency> edgeLists = new ArrayList<>(2);
-    for (EdgeDirection direction : reverseDirections) {
-      edgeLists.add(topology.getEdges(direction, false));
+  /** Returns the edge lists along which sendToNeighbors delivers. The first call loads them. */
+  public Adjacency[] getEdges(PartitionTopology topology) {
+    Adjacency[] edgeLists = new Adjacency[directions.size()];
+    for (int index = 0; index < edgeLists.length; index++) {
+      edgeLists[index] = topology.getEdges(directions.get(index), edgeFunction != null);
     }
     return edgeLists;
+  }
+
+  public boolean hasEdgeFunction() {
+    return edgeFunction != null;
+  }
+
+  /** Returns the rank of the message that sending {@code bits} makes on one edge. */
+  long computeEdgeRank(long bits, Adjacency edges, int edge) {
+    return edgeFunction == null
+        ? toRank(bits)
+        : toRank(edgeFunction.applyAsDouble(Double.longBitsToDouble(bits), edges.getWeight(edge)));
   }
 
   /** Returns the index of the property that a message must improve. */
@@ -111,33 +111,34 @@ public final class MonotoneChannel {
     return !directions.contains(EdgeDirection.IN);
   }
 
-  /** Returns whether senders of one value can travel as a bitmap. */
+  /** Returns whether {@link #getEdges} also leads from a receiver to senders of its message. */
   public boolean hasReverseEdges() {
-    return !reverseDirections.isEmpty();
+    return hasReverseEdges;
   }
 
   /** Offers one message per edge of each of the {@code senders} to {@code batch}. */
   public void pushValues(PartitionTopology topology, MessageRun senders, CandidateBatch batch) {
     PushKernel kernel =
         PushKernel.COPIES.get(edgeFunction == null ? Void.class : edgeFunction.getClass());
-    for (EdgeDirection direction : directions) {
-      Adjacency edges = topology.getEdges(direction, edgeFunction != null);
+    for (Adjacency edges : getEdges(topology)) {
       spec.runEdgeLoop(() -> kernel.pushValues(this, edgeFunction, edges, senders, batch));
     }
   }
 
   /** Sets the bit of each vertex that {@code senders} reach. The channel has no edge function. */
   public void markTargets(PartitionTopology topology, MessageRun senders, long bitmap) {
-    for (EdgeDirection direction : directions) {
-      Adjacency edges = topology.getEdges(direction, false);
+    for (Adjacency edges : getEdges(topology)) {
       CompilationBarrier.runSeparately(
           () -> edges.markTargets(senders.keys(), senders.count(), bitmap));
     }
   }
 
   void loadEdges(PartitionTopology topology) {
-    directions.forEach(direction -> topology.getEdges(direction, edgeFunction != null));
-    reverseDirections.forEach(direction -> topology.getEdges(direction, false).getRowSearch());
+    for (Adjacency edges : getEdges(topology)) {
+      if (hasReverseEdges) {
+        edges.getRowSearch();
+      }
+    }
   }
 
   private String formatValue(long bits) {

@@ -10,6 +10,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 
 /** Delivers the best message of a monotone channel to each vertex whose property it improves. */
 public final class MonotoneReader extends CombinedReader {
+  final EagerDelivery eagerDelivery;
   private final MonotoneChannel monotone;
   private final ScratchBuffer sourceScratch = new ScratchBuffer();
   // Between partitions, this many results are absent.
@@ -24,15 +25,25 @@ public final class MonotoneReader extends CombinedReader {
   MonotoneReader(BoundChannel channel) {
     super(channel);
     this.monotone = Objects.requireNonNull(channel.monotone());
+    this.eagerDelivery = new EagerDelivery(monotone, this);
   }
 
-  /** Keeps {@code rank} if it improves the vertex's property and its earlier messages. */
-  private void offerRank(int vertex, long rank) {
+  /**
+   * Keeps {@code rank}, and returns true, if it improves the vertex's message, or else its
+   * property.
+   */
+  boolean offerRank(int vertex, long rank) {
     long best = getLong(hasPointToPointMessage(vertex) ? results : bounds, vertex);
-    if (rank < monotone.toRank(best)) {
-      setLong(results, vertex, monotone.toBits(rank));
-      markReceived(vertex);
+    if (rank >= monotone.toRank(best)) {
+      return false;
     }
+    setLong(results, vertex, monotone.toBits(rank));
+    markReceived(vertex);
+    return true;
+  }
+
+  boolean improvesProperty(int vertex, long rank) {
+    return rank < monotone.toRank(getLong(bounds, vertex));
   }
 
   /** Offers messages that are keyed by dense global index. */
@@ -126,6 +137,7 @@ public final class MonotoneReader extends CombinedReader {
     isPartitionOpen = true;
     firstIndex = partition.getTopology().getFirstVertexIndex();
     bounds = partition.getColumnAddress(monotone.getProperty());
+    eagerDelivery.openPartition(partition.getTopology());
     if (input.candidates() != null) {
       input.candidates().offerCandidates(partition, this, sourceScratch);
     }

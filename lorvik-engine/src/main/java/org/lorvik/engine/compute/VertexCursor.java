@@ -60,6 +60,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private long bytesDigest;
   private int seededVertex = -1;
   private int vertex;
+  private int eagerRunCount;
 
   /** Clears the partition's outboxes, so {@code readers} must have opened it already. */
   VertexCursor(
@@ -101,13 +102,31 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     vertex = newVertex;
   }
 
+  /** Activates the next receiver of an eager message. Returns false if none is left. */
+  boolean moveToEagerReceiver() {
+    for (ChannelReader reader : readers) {
+      int receiver =
+          reader instanceof MonotoneReader monotone ? monotone.eagerDelivery.takeReceiver() : -1;
+      if (receiver >= 0) {
+        vertex = receiver;
+        long bits = NativeMemory.getLong(activeBits, receiver >>> 6);
+        NativeMemory.setLong(activeBits, receiver >>> 6, bits | 1L << receiver);
+        partition.getChangedBlocks().markVertex(getSuperstep(), receiver);
+        eagerRunCount++;
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Completes the outboxes and returns the superstep's result. */
   PartitionResult finishPartition(int computedVertexCount) {
     long digest = topology.getPartition() + bytesDigest;
     for (ChannelWriter writer : writers) {
       digest = Digests.addToHash(digest, writer.finishOutbox());
     }
-    return PartitionResult.create(reducers, contributions, digest, computedVertexCount);
+    return PartitionResult.create(
+        reducers, contributions, digest, computedVertexCount + eagerRunCount);
   }
 
   @Override
@@ -259,6 +278,16 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   }
 
   @Override
+  public void sendToNeighborsEagerly(DoubleChannel channel, double value) {
+    sendEagerly(channel.index(), doubleToLongBits(value));
+  }
+
+  @Override
+  public void sendToNeighborsEagerly(LongChannel channel, long value) {
+    sendEagerly(channel.index(), value);
+  }
+
+  @Override
   public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
     try {
       writers[channel.index()].sendMessage(
@@ -352,6 +381,23 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private void recordFailure(Throwable failure) {
     latch.recordFailure(failure);
     NativeMemory.fillLongs(activeBits, partition.getWordCount(), 0);
+  }
+
+  private void sendEagerly(int channel, long bits) {
+    try {
+      if (!(readers[channel] instanceof MonotoneReader reader)) {
+        throw readers[channel].rejectRead("is not monotone, so use sendToNeighbors");
+      }
+      // Superstep 0 initializes the property, so it cannot tell which messages improve it.
+      if (getSuperstep() == 0) {
+        writers[channel].sendToNeighbors(vertex, getOutDegree(), bits);
+      } else {
+        writers[channel].sendEagerly(vertex, getOutDegree(), bits, reader.eagerDelivery);
+      }
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   private void checkImprovement(int property, long bits) {

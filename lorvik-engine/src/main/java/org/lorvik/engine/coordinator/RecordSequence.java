@@ -42,11 +42,15 @@ final class RecordSequence {
     return proposedRecords.isEmpty() ? history.getRecordCount() : proposedRecords.lastKey() + 1;
   }
 
-  /** Returns null while the record is being read from storage. */
+  /** Returns null while the record is being read from storage. An outdated digest is cleared. */
   @Nullable SuperstepRecord findRecord(int superstep) {
-    return superstep < job.data.getArchivedRecordCount()
-        ? archivedRecords.findRecord(superstep)
-        : getRecentRecord(superstep);
+    SuperstepRecord record =
+        superstep < job.data.getArchivedRecordCount()
+            ? archivedRecords.findRecord(superstep)
+            : getRecentRecord(superstep);
+    return record == null || master.canReproduceDigest(record)
+        ? record
+        : record.toBuilder().clearDigest().build();
   }
 
   SuperstepRecord getLastRecord() {
@@ -108,7 +112,7 @@ final class RecordSequence {
 
   /** Fails the job if a redo sent other messages than the first execution. */
   static void verifyDigest(SuperstepRecord record, long digest) {
-    if (record.getDigest() != digest) {
+    if (record.getDigest() != 0 && record.getDigest() != digest) {
       throw new JobFailedException(
           "the program is not deterministic: superstep %d gave other messages or aggregates when it was recomputed"
               .formatted(record.getSuperstep()));

@@ -46,7 +46,7 @@ final class FrontierBitmap {
   /** Delivers the value to each vertex of {@code partition} that it may improve. */
   void pullMessages(Partition partition, MonotoneReader reader, ScratchBuffer scratch) {
     PartitionTopology topology = partition.getTopology();
-    List<Adjacency> edgeLists = channel.getReverseEdges(topology);
+    Adjacency[] edgeLists = channel.getEdges(topology);
     int wordCount = Math.ceilDiv(topology.getVertexCount(), Long.SIZE);
     long candidates = scratch.reserveLongs(2L * wordCount + 2 * Long.SIZE);
     long found = candidates + (long) wordCount * Long.BYTES;

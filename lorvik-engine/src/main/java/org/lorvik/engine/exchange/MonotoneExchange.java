@@ -78,11 +78,17 @@ final class MonotoneExchange implements AutoCloseable {
     long vertexCount = context.graph.getVertexCount();
     int threadCount = context.executor.getThreadCount();
     long tableBytes = vertexCount * (Long.SIZE + threadCount) / Byte.SIZE;
+    // The only vertex of a graph has targets of 0 bits, which the bitmaps' loops would skip.
+    boolean allowsBitmaps = vertexCount > 1;
     boolean coversGraph =
-        vertexCount
+        allowsBitmaps
+            && vertexCount
                 <= Math.min(Integer.MAX_VALUE - Long.SIZE, MAX_TABLE_VERTICES_PER_EDGE * edgeCount)
             && tableBytes <= NativeAllocator.getLimitBytes() / MIN_MEMORY_PER_TABLE;
-    this.canBroadcast = vertexCount <= MAX_BITMAP_VERTICES_PER_EDGE * edgeCount;
+    this.canBroadcast =
+        allowsBitmaps
+            && channel.hasReverseEdges()
+            && vertexCount <= MAX_BITMAP_VERTICES_PER_EDGE * edgeCount;
     this.groupLength =
         Math.clamp(
             shard.getPartitionCount() / (MIN_GROUPS_PER_THREAD * threadCount), 1, MAX_GROUP_LENGTH);
@@ -104,11 +110,13 @@ final class MonotoneExchange implements AutoCloseable {
                 channel, firstIndex, Math.toIntExact(endIndex - firstIndex), false);
     this.inbox = new MonotoneInbox(context, channel, table);
     try {
-      if (channel.hasReverseEdges() && canBroadcast) {
+      if (canBroadcast) {
         frontier.allocateBitmaps();
       }
-      if (channel.hasReverseEdges() && coversGraph) {
+      if (!channel.hasEdgeFunction() && coversGraph) {
         targets.allocateBitmaps();
+      }
+      if (canBroadcast && coversGraph) {
         inbox.allocateFrontier();
       }
     } catch (RuntimeException exception) {

@@ -34,4 +34,11 @@ public final class InProcessMaster implements JobMaster {
     return RecordBuilder.buildRecord(Objects.requireNonNull(instance), graph, previous, reports)
         .build();
   }
+
+  /** A digest covers every aggregator, and a later release may add some to a built-in program. */
+  @Override
+  public boolean canReproduceDigest(SuperstepRecord record) {
+    return record.getAggregatesCount()
+        == Objects.requireNonNull(instance).schema().getAggregators().size();
+  }
 }

@@ -27,6 +27,11 @@ public interface JobMaster extends AutoCloseable {
   SuperstepRecord buildRecord(
       PreparedGraph graph, @Nullable SuperstepRecord previous, List<ShardReport> reports);
 
+  /** Returns false if an earlier version of the program made {@code record}. Does not block. */
+  default boolean canReproduceDigest(SuperstepRecord record) {
+    return true;
+  }
+
   /** Frees the program's resources. Thread-safe, and does not block. */
   @Override
   default void close() {}

@@ -222,11 +222,7 @@ public final class ProgramSchema implements Schema {
         // The shard's part of the candidate table, and the heads of each reverse edge list. No
         // checkpoint copies them, so each count stands for two.
         columnCount += monotone.edges().getDirection() == EdgeDirection.BOTH ? 2 : 1;
-        // Without an edge function, receivers also read the reverse edges.
-        edgeLists.add(
-            monotone.edges().getWeighted()
-                ? monotone.edges()
-                : monotone.edges().toBuilder().setDirection(EdgeDirection.BOTH).build());
+        edgeLists.add(monotone.edges());
       }
       LayoutKey key = channel.layoutKey();
       if (key != null) {

@@ -1,6 +1,5 @@
 package org.lorvik.engine.program;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleGlobal;
@@ -26,8 +25,13 @@ public abstract class SuperstepValues implements SuperstepContext {
     this.edgeCount = edgeCount;
     this.superstep = previous == null ? 0 : previous.getSuperstep() + 1;
     if (previous != null) {
-      Arrays.setAll(aggregates, previous::getAggregates);
-      Arrays.setAll(globals, previous::getGlobals);
+      // A record of an earlier release lacks what a built-in program has declared since.
+      for (int index = 0; index < previous.getAggregatesCount(); index++) {
+        aggregates[index] = previous.getAggregates(index);
+      }
+      for (int index = 0; index < previous.getGlobalsCount(); index++) {
+        globals[index] = previous.getGlobals(index);
+      }
     }
   }
 

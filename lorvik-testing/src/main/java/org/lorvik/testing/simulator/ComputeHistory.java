@@ -146,8 +146,8 @@ final class ComputeHistory {
    * Records a finished call, and returns a number that differs between calls of a defective
    * program.
    */
-  long recordCall(long vertexId, int superstep, long valueBits) {
-    JobResult.Call call = new JobResult.Call(vertexId, superstep);
+  long recordCall(long vertexId, int superstep, long runIndex, long valueBits) {
+    JobResult.Call call = new JobResult.Call(vertexId, superstep, runIndex);
     hasRepeatedCall |= values.put(call, valueBits) != null;
     Long expectedBits = expected == null ? Long.valueOf(valueBits) : expected.values().get(call);
     if (!Objects.equals(expectedBits, valueBits)) {
@@ -183,7 +183,8 @@ final class ComputeHistory {
     return Collections.max(
         Objects.requireNonNull(expected).values().keySet(),
         Comparator.comparingInt(JobResult.Call::superstep)
-            .thenComparingLong(JobResult.Call::vertexId));
+            .thenComparingLong(JobResult.Call::vertexId)
+            .thenComparingLong(JobResult.Call::runIndex));
   }
 
   private void observeEpoch(StartEpoch start) {

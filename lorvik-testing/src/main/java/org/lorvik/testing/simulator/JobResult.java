@@ -14,6 +14,6 @@ record JobResult(
     Map<String, String> summary,
     Map<Call, Long> values,
     List<Long> partitionMemoryBytes) {
-  /** One call of computeVertex. */
-  record Call(long vertexId, int superstep) {}
+  /** One call of computeVertex. {@code runIndex} is 0 except after eager messages. */
+  record Call(long vertexId, int superstep, long runIndex) {}
 }

@@ -31,8 +31,11 @@ public final class ObservedProgram implements VertexProgram {
   @Override
   public void computeVertex(Vertex vertex) {
     program.computeVertex(vertex);
+    long runIndex = program instanceof EagerProgram eager ? eager.getRunIndex(vertex) : 0;
     vertex.addToAggregate(
-        noise, history.recordCall(vertex.getId(), vertex.getSuperstep(), vertex.getValue(OUTPUT)));
+        noise,
+        history.recordCall(
+            vertex.getId(), vertex.getSuperstep(), runIndex, vertex.getValue(OUTPUT)));
   }
 
   @Override

@@ -33,8 +33,8 @@ record Workload(Program program, int graphIndex) {
   private static final int COMPONENT_COUNT = 5;
 
   /**
-   * The built-in algorithms, {@link ModeProgram}, and {@link ApiProgram} without and with
-   * order-dependent results.
+   * The built-in algorithms, {@link ModeProgram}, {@link EagerProgram}, and {@link ApiProgram}
+   * without and with order-dependent results.
    */
   enum Program {
     PAGERANK,
@@ -44,6 +44,7 @@ record Workload(Program program, int graphIndex) {
     WCC,
     CDLP,
     MODE,
+    EAGER,
     API,
     ORDERED_API
   }
@@ -103,6 +104,7 @@ record Workload(Program program, int graphIndex) {
       case BFS -> new BreadthFirstSearch(schema, parameters);
       case WCC -> new ConnectedComponents(schema, parameters);
       case CDLP -> new LabelPropagation(schema, parameters);
+      case EAGER -> new EagerProgram(schema);
       case MODE -> new ModeProgram(schema);
       case API, ORDERED_API -> new ApiProgram(schema, program == Program.ORDERED_API);
     };
