@@ -28,10 +28,10 @@ final class CheckpointScheduler {
   private static final double MAX_PACING_MILLIS = 8000;
   // Limits the work that an automatic interval loses if every worker stops.
   private static final double MAX_INTERVAL_MILLIS = 300_000;
-  // The cost before the first measurement. It is low, so that a measurement follows early.
+  // The cost before the first measurement. It fits PageRank on two-core machines.
   private static final double FIXED_COST_MILLIS = 10;
   private static final double LOCAL_VERTICES_PER_MILLI = 20_000;
-  private static final double REMOTE_VERTICES_PER_MILLI = 7000;
+  private static final double REMOTE_VERTICES_PER_MILLI = 3500;
 
   final PeerCheckpointScheduler peers;
   private final ActiveJob job;
