@@ -85,8 +85,12 @@ final class WorkerCommand implements Callable<Integer> {
             resources.memoryBytes(),
             resources.logBudgetBytes(),
             file.secret());
-    try (var _ = WorkerProcess.startWorker(options)) {
-      Thread.currentThread().join();
+    try (WorkerProcess process = WorkerProcess.startWorker(options)) {
+      try {
+        Thread.currentThread().join();
+      } finally {
+        process.drainWorker();
+      }
     }
     return 0;
   }

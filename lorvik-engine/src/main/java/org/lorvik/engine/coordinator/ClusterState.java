@@ -72,6 +72,12 @@ final class ClusterState {
     return drainingIncarnations.contains(incarnation);
   }
 
+  /** Returns whether the worker has partitions that a job still needs. */
+  boolean ownsShards(long incarnation) {
+    return unfinishedJobs.stream()
+        .anyMatch(job -> !job.getData().hasOutcome() && !job.getShardsOf(incarnation).isEmpty());
+  }
+
   Collection<ReplicatedJob> getJobs() {
     return jobs.values();
   }
@@ -161,6 +167,9 @@ final class ClusterState {
       return;
     }
     drainingIncarnations.remove(worker.getIncarnation());
+    if (command.getRemoveWorker().getIsDraining() && !ownsShards(worker.getIncarnation())) {
+      return;
+    }
     lostWorkers.put(worker.getId(), worker);
     if (lostWorkers.size() > MAX_LOST_WORKER_COUNT) {
       lostWorkers.pollFirstEntry();

@@ -150,12 +150,8 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
     for (WorkerInfo worker : current.membership.getLiveWorkers()) {
       if (worker.getId().equals(workerId)) {
         CompletableFuture<Void> request = openRequest();
-        current.context.proposeCommand(
-            Command.newBuilder().setDrainWorker(worker.getIncarnation()),
-            () -> {
-              current.membership.markChanged();
-              completeRequest(request, null);
-            });
+        current.membership.drainWorker(
+            worker.getIncarnation(), () -> completeRequest(request, null));
         return request;
       }
     }

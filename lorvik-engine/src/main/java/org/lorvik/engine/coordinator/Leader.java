@@ -53,6 +53,8 @@ final class Leader {
     } else if (message.hasKeepalive()) {
       membership.hostDetector.recordMessage(worker.getIncarnation(), /* sendsKeepalives= */ true);
       return;
+    } else if (message.hasLeave()) {
+      membership.handleLeaveRequest(worker.getIncarnation());
     } else if (message.hasHostProbed()) {
       membership.hostDetector.recordProbeResult(worker, message.getHostProbed());
     } else if (driver != null) {

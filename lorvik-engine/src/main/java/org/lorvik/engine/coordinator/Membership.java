@@ -37,6 +37,7 @@ final class Membership {
     final BusyProcessDetector busyDetector;
     long connectionId = NO_CONNECTION;
     long lastHeardMillis;
+    boolean isLeaving;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
     Member(LeaderContext context, WorkerInfo info, long lastHeardMillis) {
@@ -79,10 +80,6 @@ final class Membership {
   /** Returns a number that changes whenever a connection or the set of usable workers does. */
   long getVersion() {
     return version;
-  }
-
-  void markChanged() {
-    version++;
   }
 
   long getMillisSinceLastJoin() {
@@ -220,13 +217,53 @@ final class Membership {
     }
   }
 
+  /** Makes {@code incarnation} unusable for new work, so that jobs move their partitions off it. */
+  void drainWorker(long incarnation, Runnable onCommitted) {
+    context.proposeCommand(
+        Command.newBuilder().setDrainWorker(incarnation),
+        () -> {
+          version++;
+          onCommitted.run();
+        });
+  }
+
+  /** Drains a worker that asks to exit, and removes it once no job gains from waiting. */
+  void handleLeaveRequest(long incarnation) {
+    Member member = Objects.requireNonNull(members.get(incarnation));
+    if (!member.isLeaving) {
+      member.isLeaving = true;
+      drainWorker(incarnation, () -> {});
+    } else if (context.state.isDraining(incarnation)
+        && (!isNeeded(incarnation)
+            || members.keySet().stream().allMatch(context.state::isDraining))) {
+      LOGGER.info("worker {} leaves the cluster", member.info.getId());
+      long connectionId = member.connectionId;
+      membersByConnection.remove(connectionId);
+      version++;
+      removeMember(
+          incarnation,
+          "the worker was stopped",
+          /* hasExited= */ false,
+          () ->
+              context.network.sendToWorker(
+                  connectionId,
+                  CoordinatorMessage.newBuilder().setTerm(context.term).setFenced(true).build()));
+    }
+  }
+
+  /** A job without a graph may have tasks or temporary files on the worker. */
+  private boolean isNeeded(long incarnation) {
+    ReplicatedJob job = context.state.getActiveJob();
+    return context.state.ownsShards(incarnation) || (job != null && !job.getData().hasGraph());
+  }
+
   /** Stops using a worker at once. Commands proposed from now on apply after its removal. */
   void evictWorker(long incarnation, String cause, boolean hasExited) {
-    Member member = members.remove(incarnation);
+    Member member = members.get(incarnation);
     if (member == null) {
       return;
     }
-    hostDetector.removeWorker(incarnation);
+
     if (hasExited) {
       exitedIncarnations.add(incarnation);
       if (exitedIncarnations.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
@@ -236,14 +273,22 @@ final class Membership {
     }
     LOGGER.warn("evicting worker {}: {}", member.info.getId(), cause);
     closeConnection(member);
+    removeMember(incarnation, cause, hasExited, () -> {});
+  }
+
+  private void removeMember(
+      long incarnation, String cause, boolean hasExited, Runnable onCommitted) {
+    members.remove(incarnation);
+    hostDetector.removeWorker(incarnation);
     context.proposeCommand(
         Command.newBuilder()
             .setRemoveWorker(
                 RemoveWorker.newBuilder()
                     .setIncarnation(incarnation)
                     .setCause(cause)
+                    .setIsDraining(context.state.isDraining(incarnation))
                     .setHasExited(hasExited)),
-        () -> {});
+        onCommitted);
   }
 
   private void evictUnreachableWorker(WorkerInfo worker, String cause) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
@@ -50,11 +49,8 @@ public final class WorkerMain {
       properties.load(reader);
     }
     WorkerProcess process = WorkerProcess.startWorker(WorkerOptions.parseProperties(properties));
-    try {
-      new CompletableFuture<Void>().join();
-    } finally {
-      // An unreachable process object would release the lock on its directory.
-      Reference.reachabilityFence(process);
-    }
+    // The hook also keeps the process object, and so the lock on its directory, reachable.
+    Runtime.getRuntime().addShutdownHook(new Thread(process::drainWorker));
+    new CompletableFuture<Void>().join();
   }
 }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.log.FileLogDisk;
 import org.lorvik.engine.memory.BufferPool;
@@ -19,10 +21,16 @@ import org.lorvik.engine.worker.WorkerConfig;
 import org.lorvik.engine.worker.WorkerResources;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.Storage;
+import org.slf4j.LoggerFactory;
 
 /** A running worker: its state machine, threads and connections. */
 public final class WorkerProcess implements AutoCloseable {
+  // Kubernetes and Google's spot machines send SIGKILL 30 s after SIGTERM.
+  private static final long DRAIN_TIMEOUT_SECONDS = 25;
+
   private final ProcessResources resources = new ProcessResources();
+  private final CountDownLatch departure = new CountDownLatch(1);
+  private Runnable leaveRequest = departure::countDown;
 
   private WorkerProcess() {}
 
@@ -35,6 +43,22 @@ public final class WorkerProcess implements AutoCloseable {
     } catch (IOException | RuntimeException exception) {
       process.close();
       throw exception;
+    }
+  }
+
+  /** Moves this worker's partitions to other workers, and waits a limited time for that. */
+  public void drainWorker() {
+    leaveRequest.run();
+    try {
+      if (!departure.await(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        LoggerFactory.getLogger(WorkerProcess.class)
+            .warn(
+                "the drain did not finish within {} s; the other workers will recover this one's"
+                    + " work",
+                DRAIN_TIMEOUT_SECONDS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -99,6 +123,7 @@ public final class WorkerProcess implements AutoCloseable {
                 computeThreads,
                 new IdleCollector(network::getHeartbeatTimeoutMillis)::collectGarbage));
     eventThread.execute(worker::start);
+    leaveRequest = () -> eventThread.execute(() -> worker.leaveCluster(departure::countDown));
     List<InetSocketAddress> coordinators =
         options.addresses().coordinators().stream()
             .map(member -> InetSocketAddress.createUnresolved(member.host(), member.workerPort()))

@@ -1,7 +1,9 @@
 package org.lorvik.engine.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -24,6 +26,9 @@ public final class Worker implements WorkerEvents {
   // Early enough to reach another coordinator before this worker's own heartbeat timeout.
   private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 4;
   private static final int IDLE_HEARTBEAT_COUNT = 3;
+  private static final long LEAVE_INTERVAL_MILLIS = 100;
+  // How long a worker without a job waits for the leader to remove it.
+  private static final long IDLE_LEAVE_TIMEOUT_MILLIS = 2000;
 
   private final WorkerConfig config;
   private final Scheduler scheduler;
@@ -41,6 +46,7 @@ public final class Worker implements WorkerEvents {
   private int unansweredHeartbeatCount;
   private long heartbeatsUntilCollection;
   private WorkerJobs jobs = new WorkerJobs();
+  private @Nullable Runnable onLeft;
 
   /** Creates a worker with a new incarnation. */
   public Worker(
@@ -55,6 +61,12 @@ public final class Worker implements WorkerEvents {
   /** Starts the heartbeats. */
   public void start() {
     scheduleHeartbeat();
+  }
+
+  /** Requests a drain, and runs {@code callback} once this worker's exit harms no job. */
+  public void leaveCluster(Runnable callback) {
+    onLeft = callback;
+    requestLeave(scheduler.getMonotonicMillis() + IDLE_LEAVE_TIMEOUT_MILLIS);
   }
 
   @Override
@@ -89,8 +101,12 @@ public final class Worker implements WorkerEvents {
       case NONCE_LOCATION -> readNonce(message.getNonceLocation());
       case REFUSAL -> LOGGER.warn("the coordinator refused this worker: {}", message.getRefusal());
       case FENCED -> {
-        LOGGER.warn("worker={} was evicted, and rejoins without state", config.info().getId());
-        startNewIncarnation();
+        if (onLeft == null) {
+          LOGGER.warn("worker={} was evicted, and rejoins without state", config.info().getId());
+          startNewIncarnation();
+        } else {
+          isMember = false;
+        }
       }
       case WELCOME -> {
         LOGGER.info("worker={} registered in term {}", config.info().getId(), term);
@@ -190,6 +206,15 @@ public final class Worker implements WorkerEvents {
     incarnation = scheduler.nextRandomLong() | 1;
     isMember = false;
     network.reconnectToCoordinator();
+  }
+
+  private void requestLeave(long idleDeadlineMillis) {
+    if (!isMember || (jobs.isEmpty() && scheduler.getMonotonicMillis() >= idleDeadlineMillis)) {
+      Objects.requireNonNull(onLeft).run();
+    } else {
+      network.sendToCoordinator(WorkerMessage.newBuilder().setLeave(true).build());
+      scheduler.scheduleCallback(LEAVE_INTERVAL_MILLIS, () -> requestLeave(idleDeadlineMillis));
+    }
   }
 
   private void sendRegistration() {
