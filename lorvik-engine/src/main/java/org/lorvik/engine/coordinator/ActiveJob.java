@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
@@ -155,6 +156,21 @@ final class ActiveJob {
             .setRun(getRun())
             .setGraphDescriptor(data.getGraph().getGraphDescriptor());
     return data.hasCheckpoint() ? configuration.setCheckpoint(data.getCheckpoint()) : configuration;
+  }
+
+  /** Returns a configuration with {@code shards} and the addresses of their owners. */
+  Configure.Builder createConfiguration(List<ShardAssignment> shards) {
+    Configure.Builder configuration = createConfiguration().addAllShards(shards);
+    for (long incarnation :
+        shards.stream().map(ShardAssignment::getIncarnation).distinct().toList()) {
+      WorkerInfo owner = Objects.requireNonNull(context.state.getWorkers().get(incarnation));
+      configuration
+          .addOwnersBuilder()
+          .setIncarnation(incarnation)
+          .setHost(owner.getHost())
+          .setPort(owner.getPort());
+    }
+    return configuration;
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {

@@ -34,6 +34,7 @@ final class EpochBarrier {
   private final EpochOwners owners;
   private final ShardProgress progress;
   private final CheckpointScheduler checkpoints;
+  private final MoveScheduler moves;
   private final long startNanos;
   private final Set<Long> awaitedOwners;
   private final Map<Integer, SuperstepRecord> uncommittedRecords = new HashMap<>();
@@ -47,6 +48,7 @@ final class EpochBarrier {
   private boolean isSynced;
   private boolean isRecovering;
   private boolean isHeld;
+  private boolean isHandoverRunning;
   private boolean isWritingOutput;
   private long loadedNanos;
   private int recoveryTarget;
@@ -61,13 +63,15 @@ final class EpochBarrier {
     this.job = job;
     this.records = records;
     this.owners = owners;
+    this.moves = moves;
     this.progress =
         new ShardProgress(job.data.getShardsList(), job.replicated.getRestoreSuperstep());
     this.checkpoints = new CheckpointScheduler(job, owners, moves);
     this.startNanos = startNanos;
     this.awaitedOwners = new HashSet<>(owners.getIncarnations());
     this.isRecovering = job.data.getRecoveringShardsCount() > 0;
-    owners.broadcastConfiguration(moves.startEpoch(owners.getIncarnations()));
+    owners.broadcastConfiguration(
+        moves.startEpoch(owners.getIncarnations()), moves.advanceRound.startEpoch());
   }
 
   boolean areOwnersConnected() {
@@ -84,7 +88,7 @@ final class EpochBarrier {
 
   /** Returns the shards of a move that can start now, or an empty list. */
   List<ShardAssignment> getReadyMove() {
-    return isRecovering ? List.of() : checkpoints.getReadyMove();
+    return isRecovering || isHandoverRunning ? List.of() : checkpoints.getReadyMove();
   }
 
   /** Returns why no superstep can run, or "". */
@@ -256,6 +260,8 @@ final class EpochBarrier {
       }
       // Every shard waits at the same superstep, which is the only time to take a checkpoint.
       isHeld = !checkpoints.passBarrier(minSuperstep);
+      isHandoverRunning =
+          isHeld && moves.advanceRound.awaitHandover(moves.getPreparedMove(), minSuperstep);
       if (isHeld) {
         return;
       }

@@ -77,7 +77,9 @@ final class EpochDriver {
       return;
     }
     Failure failure = message.getFailure();
-    if (message.hasPeerUnreachable()) {
+    if (message.hasMovePrepared()) {
+      moves.advanceRound.confirmRound(worker.getIncarnation(), message.getMovePrepared());
+    } else if (message.hasPeerUnreachable()) {
       handleUnreachablePeer(current, worker, message.getPeerUnreachable());
     } else if (!message.hasFailure() || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       current.handleMessage(worker, message);

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -107,22 +106,14 @@ final class EpochOwners {
         });
   }
 
-  void broadcastConfiguration(List<FutureShard> futureShards) {
+  void broadcastConfiguration(List<FutureShard> futureShards, int advanceRound) {
     Configure.Builder configuration =
-        job.createConfiguration()
-            .addAllShards(job.data.getShardsList())
+        job.createConfiguration(job.data.getShardsList())
+            .setAdvanceRound(advanceRound)
             .setAdopters(job.data.getAdopters())
             .addAllFutureShards(futureShards);
     if (job.data.hasPeerCheckpoint()) {
       configuration.setPeerCheckpoint(PeerCheckpoints.describeForWorkers(job.replicated));
-    }
-    for (long incarnation : connectionIds.keySet()) {
-      WorkerInfo owner = Objects.requireNonNull(job.context.state.getWorkers().get(incarnation));
-      configuration
-          .addOwnersBuilder()
-          .setIncarnation(incarnation)
-          .setHost(owner.getHost())
-          .setPort(owner.getPort());
     }
     broadcastMessage(job.createMessage().setConfigure(configuration));
   }

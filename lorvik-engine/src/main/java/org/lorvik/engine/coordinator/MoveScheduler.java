@@ -27,9 +27,11 @@ final class MoveScheduler {
   private static final double PAYBACK_MILLIS = 60_000;
   private static final int MIN_PAYBACK_SUPERSTEP_COUNT = 50;
 
+  final AdvanceRound advanceRound;
   private final ActiveJob job;
   private final PreloadTracker preloads;
   private long plannedVersion = -1;
+  private long plannedEpoch;
   private long plannedMillis;
   private List<ShardAssignment> plannedShards = List.of();
   private List<FutureShard> futureShards = List.of();
@@ -48,6 +50,7 @@ final class MoveScheduler {
 
   MoveScheduler(ActiveJob job) {
     this.job = job;
+    this.advanceRound = new AdvanceRound(job);
     this.preloads = new PreloadTracker(job);
   }
 
@@ -90,6 +93,7 @@ final class MoveScheduler {
 
   void confirmPreload(FutureShard shard) {
     preloads.confirmPreload(shard);
+    requestRoundIfPreloaded();
   }
 
   void countCheckpoint() {
@@ -123,7 +127,7 @@ final class MoveScheduler {
 
   /** Returns the shards after the move, or none if there is no move or its preloads still run. */
   List<ShardAssignment> getPreparedMove() {
-    return isPreloaded() ? plannedShards : partialMove;
+    return isPreloaded() && advanceRound.hasEnded(plannedShards) ? plannedShards : partialMove;
   }
 
   /** Returns whether a prepared move should not wait for the next regular checkpoint. */
@@ -134,6 +138,7 @@ final class MoveScheduler {
 
   private void planMove() {
     plannedVersion = job.membership.getVersion();
+    plannedEpoch = job.data.getEpoch();
     plannedMillis = job.context.getNowMillis();
     retainValidReservations();
     int superstep = job.replicated.getCommittedSuperstep();
@@ -186,6 +191,16 @@ final class MoveScheduler {
       checkpointsUntilWait = areShardsSmall(plannedShards) ? 1 : AWAITING_CHECKPOINT_COUNT;
     }
     planPartialMove();
+    requestRoundIfPreloaded();
+  }
+
+  private void requestRoundIfPreloaded() {
+    if (plannedVersion == job.membership.getVersion()
+        && plannedEpoch == job.data.getEpoch()
+        && !plannedShards.isEmpty()
+        && isPreloaded()) {
+      advanceRound.requestRound(plannedShards);
+    }
   }
 
   private boolean isPreloaded() {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.StateSource;
+import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.ParallelExecutor;
@@ -82,6 +83,18 @@ public final class ShardLoad implements AutoCloseable {
     } finally {
       partitions.discardStates();
     }
+  }
+
+  /**
+   * Sends a preload's subscriptions with the id of {@code shard}. Returns false without inboxes.
+   */
+  public boolean subscribeAs(
+      ShardAssignment shard, List<ShardAssignment> sources, PayloadSink sink) {
+    setAssignment(shard);
+    if (exchange != null) {
+      exchange.sendSubscriptions(sources, sink);
+    }
+    return exchange != null;
   }
 
   /** Frees what no shard has taken. No step may be running. */

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -197,6 +198,32 @@ public final class ShardSet implements AutoCloseable {
       getShard(shardId).sendSubscriptions(sources, sink);
     } else {
       getBackgroundLoad(shardId).getExchange().sendSubscriptions(sources, sink);
+    }
+  }
+
+  /**
+   * Lends {@code consumer} the packed state of each partition in {@code range} that is here at
+   * {@code superstep}.
+   */
+  public void encodeStates(
+      PartitionRange range, int superstep, ObjIntConsumer<NativeBuffer> consumer) {
+    for (Shard shard : shards.values()) {
+      int first = Math.max(range.first(), shard.getRange().first());
+      int end = Math.min(range.end(), shard.getRange().end());
+      if (first < end && shard.getStateSuperstep() == superstep) {
+        resources
+            .executor()
+            .runLoop(
+                end - first,
+                (_, index) -> {
+                  Partition partition =
+                      shard.getPartitions()[first + index - shard.getRange().first()];
+                  try (NativeBuffer state =
+                      resources.pool().shrinkBuffer(partition.encodeState(resources.pool()))) {
+                    consumer.accept(state, first + index);
+                  }
+                });
+      }
     }
   }
 

@@ -22,7 +22,7 @@ final class EpochReceiver implements AutoCloseable {
     final BitSet takenRounds = new BitSet();
 
     void addFrame(Frame frame) {
-      if (takenRounds.get(frame.round() - Frame.OUTPUT_ROUND)) {
+      if (takenRounds.get(getRoundIndex(frame.round()))) {
         frame.payload().close();
       } else {
         getInput(frame.round()).addFrame(frame);
@@ -39,9 +39,14 @@ final class EpochReceiver implements AutoCloseable {
     }
 
     List<BundleEntry> takeEntries(int round) {
-      takenRounds.set(round - Frame.OUTPUT_ROUND);
+      takenRounds.set(getRoundIndex(round));
       RoundInput input = byRound.remove(round);
       return input == null ? new ArrayList<>() : input.takeEntries();
+    }
+
+    /** An advance round, whose number is lower, is the only one of its receiver. */
+    static int getRoundIndex(int round) {
+      return Math.max(0, round - Frame.OUTPUT_ROUND);
     }
 
     void closeInputs() {

@@ -17,13 +17,25 @@ final class FrameGate {
   private long epoch;
   private Predicate<Frame> isFromOwner = _ -> false;
   private Consumer<Frame> receiver = _ -> {};
+  // The rounds that prepare moves count down from the lowest round of an epoch.
+  private int advanceRound = Frame.OUTPUT_ROUND;
+  private Predicate<Frame> isFromFutureOwner = _ -> false;
+  private Consumer<Frame> advanceReceiver = _ -> {};
   private long rejectedFrameCount;
 
   void acceptFrame(Frame frame) {
-    if (frame.epoch() > epoch && !hasJobEnded.test(frame.jobNumber())) {
+    boolean isAdvance = frame.round() < Frame.OUTPUT_ROUND;
+    boolean isCurrent = frame.epoch() == epoch;
+    if ((frame.epoch() > epoch || (isCurrent && frame.round() < advanceRound))
+        && !hasJobEnded.test(frame.jobNumber())) {
       earlyFrames.add(frame);
-    } else if (frame.epoch() == epoch && isFromOwner.test(frame)) {
+    } else if (isCurrent && !isAdvance && isFromOwner.test(frame)) {
       receiver.accept(frame);
+    } else if (isCurrent
+        && isAdvance
+        && frame.round() == advanceRound
+        && isFromFutureOwner.test(frame)) {
+      advanceReceiver.accept(frame);
     } else {
       rejectedFrameCount++;
       frame.payload().close();
@@ -33,8 +45,21 @@ final class FrameGate {
   /** Passes the frames of {@code newEpoch} whose sender owns their source shard. */
   void openEpoch(long newEpoch, Predicate<Frame> newIsFromOwner, Consumer<Frame> newReceiver) {
     epoch = newEpoch;
+    advanceRound = Frame.OUTPUT_ROUND;
     isFromOwner = newIsFromOwner;
     receiver = newReceiver;
+    checkEarlyFrames();
+  }
+
+  /** Passes the frames of a coming move's {@code round}, also on a worker without shards. */
+  void openAdvanceRound(
+      long roundEpoch, int round, Predicate<Frame> isFromSender, Consumer<Frame> roundReceiver) {
+    if (roundEpoch > epoch) {
+      openEpoch(roundEpoch, _ -> false, _ -> {});
+    }
+    advanceRound = round;
+    isFromFutureOwner = isFromSender;
+    advanceReceiver = roundReceiver;
     checkEarlyFrames();
   }
 

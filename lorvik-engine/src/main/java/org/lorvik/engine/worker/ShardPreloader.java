@@ -75,14 +75,17 @@ final class ShardPreloader {
    * Passes an ended preload of {@code shard} to the shard set, and returns whether there is one.
    */
   boolean transferPreload(ShardAssignment shard) {
-    PartitionRange range = PartitionRange.of(shard);
-    Preload preload = preloads.get(range);
-    ShardLoad load = preload != null && preload.hasEnded ? preload.load : null;
+    ShardLoad load = findEndedPreload(shard);
     if (load != null) {
-      preloads.remove(range);
+      preloads.remove(PartitionRange.of(shard));
       job.runCleanup(() -> job.shards.addPreload(shard, load));
     }
     return load != null;
+  }
+
+  @Nullable ShardLoad findEndedPreload(ShardAssignment shard) {
+    Preload preload = preloads.get(PartitionRange.of(shard));
+    return preload != null && preload.hasEnded ? preload.load : null;
   }
 
   private void startNextPreload() {

@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +47,20 @@ final class SubscriptionTable {
     subscribers.forEach(shard -> acknowledgedBySubscriber.put(shard.getId(), exporterIds));
   }
 
-  boolean isAcknowledged(int exporter, int subscriber) {
+  /** Returns, by the id of each own shard, the exporters that may lack its subscription. */
+  Map<Integer, List<ShardAssignment>> listMissingExporters(EpochPeers peers) {
+    Map<Integer, List<ShardAssignment>> exporters = new LinkedHashMap<>();
+    for (ShardAssignment shard : peers.getOwnShards()) {
+      exporters.put(
+          shard.getId(),
+          peers.getShards().stream()
+              .filter(exporter -> !isAcknowledged(exporter.getId(), shard.getId()))
+              .toList());
+    }
+    return exporters;
+  }
+
+  private boolean isAcknowledged(int exporter, int subscriber) {
     BitSet exporterIds = acknowledgedBySubscriber.get(subscriber);
     return exporterIds != null && exporterIds.get(exporter);
   }

@@ -3,7 +3,6 @@ package org.lorvik.engine.worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -100,16 +99,11 @@ final class WorkerEpoch {
     Consumer<PayloadSink> sendListing =
         job.retainedParts.prepareListing(peers, job.resources.pool());
     receiver.relayRound(subscriptionRound);
-    Map<Integer, List<ShardAssignment>> missingExporters = new LinkedHashMap<>();
-    for (ShardAssignment shard : peers.getOwnShards()) {
-      missingExporters.put(
-          shard.getId(),
-          peers.getShards().stream()
-              .filter(
-                  exporter -> !job.subscriptions.isAcknowledged(exporter.getId(), shard.getId()))
-              .toList());
-    }
-    StateSource peerStates = restore.getStates();
+    Map<Integer, List<ShardAssignment>> missingExporters =
+        job.subscriptions.listMissingExporters(peers);
+    missingExporters.keySet().removeIf(job.move::hasSubscribed);
+    StateSource peerStates =
+        job.move.getStates() != null ? job.move.getStates() : restore.getStates();
     Map<Integer, Integer> startedSupersteps = new HashMap<>();
     steps.runStep(
         () -> {
@@ -201,7 +195,7 @@ final class WorkerEpoch {
       return;
     }
     if (!isConfigured) {
-      if (restore.fetchStates() && job.loader.canSubscribe()) {
+      if ((job.move.getStates() != null || restore.fetchStates()) && job.loader.canSubscribe()) {
         configureShards();
       }
       return;
@@ -210,6 +204,7 @@ final class WorkerEpoch {
       List<BundleEntry> entries = receiver.takeInput(subscriptionRound);
       entries.removeIf(job.retainedParts::readListing);
       job.subscriptions.addSubscriptions(entries);
+      job.move.freeStates();
       isLoadAnnounced = !job.loader.isIdle();
       Progress.Builder progress =
           steps

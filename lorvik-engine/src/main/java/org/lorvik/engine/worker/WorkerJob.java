@@ -31,6 +31,7 @@ final class WorkerJob {
   final JobChannel channel;
   final WorkerResources resources;
   final LogWriter logWriter;
+  final MovePreparation move;
   final PeerBlockStore peerBlocks;
   private final StandbyCopies standbyCopies;
   private final StandbyCopier standbyCopier;
@@ -53,6 +54,7 @@ final class WorkerJob {
     this.channel = channel;
     this.resources = resources;
     this.gate = gate;
+    this.move = new MovePreparation(this, gate, preloader);
     this.taskExecutor = new TaskExecutor(channel, resources);
     long budgetBytes = config.logBudgetBytes();
     this.peerBlocks = new PeerBlockStore(resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
@@ -112,6 +114,8 @@ final class WorkerJob {
         dropShards();
       }
       preloader.requestPreloads(message.getPreload());
+    } else if (message.hasPrepareMove()) {
+      move.startRound(message.getEpoch(), message.getPrepareMove(), announcedShards);
     } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
       if (message.hasReleaseLog()) {
         runCleanup(() -> shards.releaseLog(message.getReleaseLog()));
@@ -179,6 +183,7 @@ final class WorkerJob {
   void deactivateJob() {
     loader.cancelSpeculativeLoads();
     overdrafts.disableOverdraft();
+    move.cancelRounds();
     closeEpoch();
     preloader.retainPreloads(List.of());
   }
@@ -204,6 +209,7 @@ final class WorkerJob {
                 WorkerJob::rethrowFailure));
     closeEpoch();
     retainSubscriptions(new BitSet());
+    move.cancelRounds();
     loader.retainLoads(List.of());
     loader.cancelSpeculativeLoads();
     preloader.retainPreloads(List.of());
@@ -229,6 +235,7 @@ final class WorkerJob {
 
   private void startEpoch(CoordinatorMessage message) {
     closeEpoch();
+    move.startEpoch(message.getConfigure());
     WorkerEpoch newEpoch = new WorkerEpoch(this, message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
     overdrafts.startEpoch(newEpoch);
@@ -237,7 +244,8 @@ final class WorkerJob {
     announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
     // Dropped shards must first free their memory, or hand over their partitions.
-    boolean loadsInBackground = !oldShards.isEmpty() && announcedShards.containsAll(oldShards);
+    boolean loadsInBackground =
+        move.getStates() == null && !oldShards.isEmpty() && announcedShards.containsAll(oldShards);
     for (ShardAssignment shard : announcedShards) {
       if (!oldShards.contains(shard) && !preloader.transferPreload(shard) && loadsInBackground) {
         loader.startLoad(shard, message.getConfigure());

@@ -1,0 +1,69 @@
+package org.lorvik.engine.checkpoint;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+/** The states that a move's old owners send in chunks, in any order and possibly more than once. */
+public final class ReceivedStates implements StateSource, AutoCloseable {
+  private final int superstep;
+  private final BufferPool pool;
+  private final BitSet missingPartitions;
+  private final Map<Integer, SortedMap<Integer, NativeBuffer>> chunksByPartition = new HashMap<>();
+
+  /** Expects the states of {@code partitions} after {@code superstep}. */
+  public ReceivedStates(int superstep, BitSet partitions, BufferPool pool) {
+    this.superstep = superstep;
+    this.missingPartitions = (BitSet) partitions.clone();
+    this.pool = pool;
+  }
+
+  /** Takes {@code chunk}, which is one of the {@code chunkCount} chunks of a partition's state. */
+  public void addChunk(int partition, int chunkIndex, int chunkCount, NativeBuffer chunk) {
+    SortedMap<Integer, NativeBuffer> chunks =
+        chunksByPartition.computeIfAbsent(partition, _ -> new TreeMap<>());
+    if (chunks.putIfAbsent(chunkIndex, chunk) != null) {
+      chunk.close();
+    } else if (chunks.size() == chunkCount) {
+      missingPartitions.clear(partition);
+    }
+  }
+
+  public boolean isComplete() {
+    return missingPartitions.isEmpty();
+  }
+
+  @Override
+  public int getSuperstep() {
+    return superstep;
+  }
+
+  @Override
+  public void restorePartition(Partition partition) {
+    Collection<NativeBuffer> chunks =
+        Objects.requireNonNull(chunksByPartition.get(partition.getTopology().getPartition()))
+            .values();
+    try (NativeBuffer state =
+        pool.acquireBuffer(chunks.stream().mapToLong(NativeBuffer::getSize).sum())) {
+      long address = state.getAddress();
+      for (NativeBuffer chunk : chunks) {
+        NativeMemory.copyBytes(chunk.getAddress(), address, chunk.getSize());
+        address += chunk.getSize();
+      }
+      partition.decodeState(state);
+    }
+  }
+
+  @Override
+  public void close() {
+    chunksByPartition.values().forEach(chunks -> chunks.values().forEach(NativeBuffer::close));
+  }
+}

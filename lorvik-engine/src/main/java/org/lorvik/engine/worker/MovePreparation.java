@@ -1,0 +1,82 @@
+package org.lorvik.engine.worker;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.StateSource;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** What a worker receives in the advance rounds of a move, until the move's epoch has used it. */
+final class MovePreparation {
+  private final WorkerJob job;
+  private final FrameGate gate;
+  private final ShardPreloader preloader;
+  private @Nullable AdvanceSubscriptions subscriptions;
+  private @Nullable StateHandover handover;
+  private BitSet subscriberIds = new BitSet();
+  private @Nullable StateSource states;
+
+  MovePreparation(WorkerJob job, FrameGate gate, ShardPreloader preloader) {
+    this.job = job;
+    this.gate = gate;
+    this.preloader = preloader;
+  }
+
+  void startRound(long epoch, Configure move, List<ShardAssignment> ownShards) {
+    freeStates();
+    if (move.hasHandoverSuperstep()) {
+      handover = new StateHandover(job, epoch, move, ownShards);
+      handover.startRound(gate);
+    } else {
+      freeSubscriptions();
+      subscriptions = new AdvanceSubscriptions(job, epoch, move);
+      subscriptions.startRound(gate, preloader::findEndedPreload);
+    }
+  }
+
+  /** Keeps the results if {@code configuration} is the prepared move, and frees them otherwise. */
+  void startEpoch(Configure configuration) {
+    boolean isPrepared = configuration.getAdvanceRound() != 0;
+    subscriberIds =
+        isPrepared ? Objects.requireNonNull(subscriptions).installSubscriptions() : new BitSet();
+    freeSubscriptions();
+    states = isPrepared && handover != null ? handover.findStates(configuration) : null;
+    if (states == null) {
+      freeStates();
+    }
+  }
+
+  /** Returns whether an own shard of the current epoch has subscribed before it. */
+  boolean hasSubscribed(int shardId) {
+    return subscriberIds.get(shardId);
+  }
+
+  /**
+   * Returns every state that this worker lacks in the current epoch, or null without a handover.
+   */
+  @Nullable StateSource getStates() {
+    return states;
+  }
+
+  void freeStates() {
+    states = null;
+    if (handover != null) {
+      handover.close();
+      handover = null;
+    }
+  }
+
+  void cancelRounds() {
+    freeStates();
+    freeSubscriptions();
+  }
+
+  private void freeSubscriptions() {
+    if (subscriptions != null) {
+      subscriptions.close();
+      subscriptions = null;
+    }
+  }
+}

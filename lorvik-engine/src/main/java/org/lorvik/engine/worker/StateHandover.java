@@ -1,0 +1,128 @@
+package org.lorvik.engine.worker;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.ReceivedStates;
+import org.lorvik.engine.checkpoint.StateSource;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
+
+/**
+ * Sends the states of a move from their old owners to their new ones, while the barrier waits for
+ * its checkpoint. Without a complete handover, a new owner reads that checkpoint instead.
+ */
+final class StateHandover implements AutoCloseable {
+  // The size of the exchange's frames, so that chunks arrive in recycled buffers.
+  private static final long MAX_CHUNK_BYTES = 256 << 10;
+
+  private final WorkerJob job;
+  private final long epoch;
+  private final Configure move;
+  private final ReceivedStates states;
+  private boolean isClosed;
+
+  /**
+   * Creates the handover from {@code oldShards}, which this worker owns, to the shards of {@code
+   * move}.
+   */
+  StateHandover(WorkerJob job, long epoch, Configure move, List<ShardAssignment> oldShards) {
+    this.job = job;
+    this.epoch = epoch;
+    this.move = move;
+    BitSet partitions = new BitSet();
+    for (ShardAssignment shard : move.getShardsList()) {
+      partitions.set(
+          shard.getFirstPartition(),
+          PartitionRange.of(shard).end(),
+          shard.getIncarnation() == job.channel.incarnation);
+    }
+    oldShards.forEach(
+        shard -> partitions.clear(shard.getFirstPartition(), PartitionRange.of(shard).end()));
+    this.states = new ReceivedStates(move.getHandoverSuperstep(), partitions, job.resources.pool());
+  }
+
+  void startRound(FrameGate gate) {
+    job.runOnShards(this::sendStates, _ -> {}, _ -> {});
+    reportIfComplete();
+    gate.openAdvanceRound(
+        epoch,
+        move.getAdvanceRound(),
+        frame ->
+            !isClosed
+                && !states.isComplete()
+                && frame.receiverIncarnation() == job.channel.incarnation,
+        frame -> {
+          states.addChunk(
+              frame.targetShard(), frame.partIndex(), frame.shardCount(), frame.payload());
+          reportIfComplete();
+        });
+  }
+
+  /**
+   * Returns the states, if they are complete and those of the checkpoint in {@code configuration}.
+   */
+  @Nullable StateSource findStates(Configure configuration) {
+    int superstep =
+        configuration.hasPeerCheckpoint()
+            ? configuration.getPeerCheckpoint().getSuperstep()
+            : configuration.getCheckpoint().getSuperstep();
+    return states.isComplete() && states.getSuperstep() == superstep ? states : null;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    job.runCleanup(states::close);
+  }
+
+  private boolean sendStates() {
+    for (ShardAssignment shard : move.getShardsList()) {
+      if (shard.getIncarnation() != job.channel.incarnation) {
+        job.shards.encodeStates(
+            PartitionRange.of(shard),
+            move.getHandoverSuperstep(),
+            (state, partition) -> sendState(shard.getIncarnation(), partition, state));
+      }
+    }
+    return true;
+  }
+
+  private void sendState(long incarnation, int partition, NativeBuffer state) {
+    WorkerInfo owner =
+        move.getOwnersList().stream()
+            .filter(each -> each.getIncarnation() == incarnation)
+            .findFirst()
+            .orElseThrow();
+    int chunkCount = (int) Math.ceilDiv(state.getSize(), MAX_CHUNK_BYTES);
+    for (int index = 0; index < chunkCount; index++) {
+      long offset = index * MAX_CHUNK_BYTES;
+      job.channel.network.sendFrame(
+          owner,
+          new Frame(
+              Frame.Kind.PART,
+              job.channel.jobNumber,
+              epoch,
+              job.channel.incarnation,
+              incarnation,
+              move.getAdvanceRound(),
+              /* sourceShard= */ -1,
+              partition,
+              index,
+              chunkCount,
+              state.createSlice(offset, Math.min(MAX_CHUNK_BYTES, state.getSize() - offset))));
+    }
+  }
+
+  private void reportIfComplete() {
+    if (states.isComplete()) {
+      job.channel.sendMessage(
+          WorkerMessage.newBuilder().setEpoch(epoch).setMovePrepared(move.getAdvanceRound()));
+    }
+  }
+}
