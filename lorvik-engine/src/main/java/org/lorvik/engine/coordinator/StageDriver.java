@@ -2,12 +2,11 @@ package org.lorvik.engine.coordinator;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.coordinator.TaskAttempts.Attempt;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
@@ -41,15 +40,22 @@ final class StageDriver {
   // The rest of a worker's memory is for its JVM and for estimates that are too low.
   private static final double TASK_MEMORY_FRACTION = 0.7;
 
-  private record Attempt(int taskIndex, long incarnation, long connectionId) {}
+  private static final long SLOW_TASK_CHECK_MILLIS = 250;
 
   private final ActiveJob job;
   private final GraphRequirements requirements;
   private final TaskQueue waitingTasks = new TaskQueue();
-  private final Map<String, Attempt> attempts = new LinkedHashMap<>();
+  private final TaskAttempts attempts;
+  private final StageLineage lineage = new StageLineage();
+  private SlowTasks slowTasks = new SlowTasks();
+  private long slowTaskCheckMillis;
 
-  // These occupy their threads and memory until they end, but their results are ignored.
-  private final Set<String> cancelledAttemptNames = new HashSet<>();
+  /**
+   * The last plan, which waits until cancelled attempts have freed their memory and stopped
+   * writing.
+   */
+  private @Nullable StagePlan finalPlan;
+
   private final StageResults results = new StageResults();
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
   private final Map<Integer, Integer> exitCounts = new HashMap<>();
@@ -67,6 +73,7 @@ final class StageDriver {
 
   StageDriver(ActiveJob job, GraphRequirements requirements) {
     this.job = job;
+    attempts = new TaskAttempts(job);
     this.requirements = requirements;
     beginStage();
   }
@@ -76,7 +83,7 @@ final class StageDriver {
   }
 
   boolean hasRunningAttempt() {
-    return attempts.values().stream().anyMatch(this::isRunning);
+    return attempts.hasRunningAttempt();
   }
 
   void advanceStages() {
@@ -88,12 +95,18 @@ final class StageDriver {
       requeueLostAttempts();
       recoverLostFiles();
     }
+    if (finalPlan != null && attempts.isEmpty()) {
+      followFinalPlan(finalPlan);
+      finalPlan = null;
+      return;
+    }
     if (hasNewWork
         && job.membership.areAllConnected()
         && exitCounts.values().stream().noneMatch(job.membership::shouldDelayAttempt)) {
       hasNewWork = false;
       startAttempts();
     }
+    duplicateSlowTasks();
     if (attempts.isEmpty() && !hasNewWork && !waitingTasks.isEmpty()) {
       job.proposeState(JobState.PAUSED, "every live worker is draining");
     } else {
@@ -102,29 +115,44 @@ final class StageDriver {
   }
 
   void handleResult(TaskResult result) {
-    Attempt attempt = attempts.remove(result.getAttemptName());
+    hasNewWork = true;
+    Attempt attempt = attempts.finishAttempt(result.getAttemptName());
     if (attempt == null) {
       return;
     }
-    hasNewWork = true;
-    if (cancelledAttemptNames.remove(result.getAttemptName())) {
+    int taskIndex = attempt.task().getTaskIndex();
+    long incarnation = attempt.worker().getIncarnation();
+    if (attempt.restoredOutput() != null) {
+      if (!lineage.restoreOutput(attempt.restoredOutput(), incarnation, result)) {
+        restartStages(
+            StageResults.getRestartStage(getStage()),
+            result.hasFailure()
+                ? result.getFailure().getMessage()
+                : "a repeated task had another result");
+      }
       return;
     }
     if (result.hasFailure()) {
-      handleFailure(attempt.taskIndex(), result.getFailure());
+      if (!attempts.isTaskActive(taskIndex)) {
+        handleFailure(taskIndex, result.getFailure());
+      }
       return;
     }
     pauseReason = "";
-    results.addResult(attempt.taskIndex(), attempt.incarnation(), result);
+    results.addResult(new StageLineage.Output(attempt.task(), result, stageNumber, incarnation));
     if (result.hasPlan()) {
       followPlan(result.getPlan());
     } else {
-      waitingTasks.recordCompletion(attempt.taskIndex(), attempt.incarnation());
+      attempts.cancelAttempts(other -> other.runsTask(taskIndex));
+      slowTasks.recordCompletion(job.context.getNowMillis() - attempt.startMillis());
+      waitingTasks.recordCompletion(taskIndex, incarnation);
       enqueuePlanningIfDone();
     }
   }
 
   private void beginStage() {
+    lineage.startStage(getStage());
+    slowTasks = new SlowTasks();
     stageStartMillis = job.context.getNowMillis();
     isStageFinished = false;
     // A holder may have been lost while the stage was proposed.
@@ -159,12 +187,17 @@ final class StageDriver {
       lostTasks.forEach(waitingTasks::addFirstTask);
       planningNumber++;
       waitingTasks.removeTask(PLANNING_TASK);
-      cancelAttempts(attempt -> attempt.taskIndex() == PLANNING_TASK);
+      attempts.cancelAttempts(attempt -> attempt.runsTask(PLANNING_TASK));
     }
-    if (!hasAllResults()
-        && !getStage().getHolderIncarnationsList().stream().allMatch(job.membership::isLive)) {
+    if (hasAllResults()) {
+      return;
+    }
+    if (!lineage.markLostOutputs(getStage(), job.membership::isLive)) {
       restartStages(
           StageResults.getRestartStage(getStage()), "a worker with temporary files was lost");
+    } else if (!lineage.listRepeatableOutputs().isEmpty()) {
+      // The running attempts wait for the lost files, and do not know where those will be.
+      attempts.cancelAttempts(_ -> true).forEach(this::requeueTask);
     }
   }
 
@@ -175,17 +208,11 @@ final class StageDriver {
         getStage().getName(),
         first.getName(),
         cause);
-    proposeStage(first.toBuilder().setRestartCount(getStage().getRestartCount() + 1).build());
-  }
-
-  private void cancelAttempts(Predicate<Attempt> isSelected) {
-    attempts.forEach(
-        (name, attempt) -> {
-          if (isSelected.test(attempt) && cancelledAttemptNames.add(name)) {
-            job.membership.sendMessage(
-                attempt.incarnation(), job.createMessage().setCancelAttempt(name).build());
-          }
-        });
+    proposeStage(
+        first.toBuilder()
+            .setRestartCount(getStage().getRestartCount() + 1)
+            .setChainNumber(getStage().getChainNumber() + 1)
+            .build());
   }
 
   private void followPlan(StagePlan plan) {
@@ -198,8 +225,15 @@ final class StageDriver {
         job.context.getNowMillis() - planningStartMillis);
     isStageFinished = true;
     if (plan.hasStage()) {
+      lineage.addOutputs(results.listOutputs());
       proposeStage(results.linkStage(getStage(), plan.getStage()));
-    } else if (plan.hasGraph()) {
+    } else {
+      finalPlan = plan;
+    }
+  }
+
+  private void followFinalPlan(StagePlan plan) {
+    if (plan.hasGraph()) {
       job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), this::deleteRuns);
     } else {
       job.decideOutcome(JobState.COMPLETED, "", plan.getOutput());
@@ -220,7 +254,7 @@ final class StageDriver {
     stageNumber++;
     isStageFinished = true;
     waitingTasks.startStage(Stage.getDefaultInstance());
-    cancelAttempts(_ -> true);
+    attempts.cancelAttempts(_ -> true);
     results.clearResults();
     failureCounts.clear();
     exitCounts.clear();
@@ -260,77 +294,133 @@ final class StageDriver {
 
   private void requeueLostAttempts() {
     hasNewWork = true;
-    for (Map.Entry<String, Attempt> entry : List.copyOf(attempts.entrySet())) {
-      Attempt attempt = entry.getValue();
-      if (!isRunning(attempt)) {
-        attempts.remove(entry.getKey());
-        if (!cancelledAttemptNames.remove(entry.getKey())) {
-          waitingTasks.addFirstTask(attempt.taskIndex());
-          lostAttempts.add(attempt);
-        }
+    for (Attempt attempt : attempts.removeLostAttempts()) {
+      requeueTask(attempt);
+      if (attempt.restoredOutput() == null) {
+        lostAttempts.add(attempt);
       }
     }
     lostAttempts.removeIf(this::countExit);
   }
 
-  private boolean isRunning(Attempt attempt) {
-    return job.membership.getConnectionId(attempt.incarnation()) == attempt.connectionId();
+  private void requeueTask(Attempt ended) {
+    int taskIndex = ended.task().getTaskIndex();
+    if (ended.restoredOutput() == null && !attempts.isTaskActive(taskIndex)) {
+      waitingTasks.addFirstTask(taskIndex);
+    }
   }
 
   /** Counts an attempt whose worker has exited. Returns false while that is still unknown. */
   private boolean countExit(Attempt attempt) {
-    if (job.membership.isLive(attempt.incarnation())) {
-      return job.membership.isConnected(attempt.incarnation());
+    long incarnation = attempt.worker().getIncarnation();
+    int taskIndex = attempt.task().getTaskIndex();
+    if (job.membership.isLive(incarnation)) {
+      return job.membership.isConnected(incarnation);
     }
-    if (job.membership.hasExited(attempt.incarnation())
-        && exitCounts.merge(attempt.taskIndex(), 1, Integer::sum) == Membership.MAX_EXIT_COUNT) {
+    if (job.membership.hasExited(incarnation)
+        && exitCounts.merge(taskIndex, 1, Integer::sum) == Membership.MAX_EXIT_COUNT) {
       job.failJob(
           "%d worker processes in a row exited while they ran task %d of stage '%s'"
-              .formatted(Membership.MAX_EXIT_COUNT, attempt.taskIndex(), getStage().getName()));
+              .formatted(Membership.MAX_EXIT_COUNT, taskIndex, getStage().getName()));
     }
     return true;
   }
 
-  /** Gives each worker up to one task per thread, in rounds, so that few tasks spread widely. */
   private void startAttempts() {
     List<WorkerInfo> workers = job.membership.getUsableWorkers();
     if (workers.isEmpty() || waitingTasks.isEmpty()) {
       return;
     }
-    Map<Long, Integer> runningCounts = new HashMap<>();
-    attempts
-        .values()
-        .forEach(attempt -> runningCounts.merge(attempt.incarnation(), 1, Integer::sum));
+    List<StageLineage.Output> lostOutputs = lineage.listRepeatableOutputs();
+    if (!lostOutputs.isEmpty()) {
+      repeatTasks(workers, lostOutputs);
+      return;
+    }
     RunTask template = createTaskTemplate(workers);
-    int maxThreadCount = workers.stream().mapToInt(WorkerInfo::getThreadCount).max().orElseThrow();
     for (boolean requiresAffinity : List.of(true, false)) {
-      for (int round = 0; round < maxThreadCount; round++) {
-        for (WorkerInfo worker : workers) {
-          long incarnation = worker.getIncarnation();
-          if (round < worker.getThreadCount()
-              && round == runningCounts.getOrDefault(incarnation, 0)) {
-            waitingTasks
-                .takeTask(incarnation, requiresAffinity)
-                .ifPresent(
-                    taskIndex -> {
-                      startAttempt(incarnation, template, taskIndex);
-                      runningCounts.merge(incarnation, 1, Integer::sum);
-                    });
-          }
-        }
+      for (WorkerInfo worker : listFreeThreads(workers)) {
+        waitingTasks
+            .takeTask(worker, requiresAffinity)
+            .ifPresent(
+                taskIndex ->
+                    attempts.startAttempt(
+                        worker, template.toBuilder().setTaskIndex(taskIndex), null));
       }
     }
   }
 
-  private void startAttempt(long incarnation, RunTask template, int taskIndex) {
-    String name = Long.toHexString(job.context.scheduler.nextRandomLong());
-    attempts.put(
-        name, new Attempt(taskIndex, incarnation, job.membership.getConnectionId(incarnation)));
-    RunTask.Builder task = template.toBuilder().setAttemptName(name).setTaskIndex(taskIndex);
-    if (taskIndex == PLANNING_TASK) {
-      task.addAllResults(results.listResults());
+  /** Lists each worker once per free thread, in rounds, so that few tasks spread widely. */
+  private List<WorkerInfo> listFreeThreads(List<WorkerInfo> workers) {
+    Map<Long, Integer> runningCounts = attempts.countByIncarnation();
+    int maxThreadCount = workers.stream().mapToInt(WorkerInfo::getThreadCount).max().orElseThrow();
+    List<WorkerInfo> threads = new ArrayList<>();
+    for (int round = 0; round < maxThreadCount; round++) {
+      for (WorkerInfo worker : workers) {
+        if (round < worker.getThreadCount()
+            && round >= runningCounts.getOrDefault(worker.getIncarnation(), 0)) {
+          threads.add(worker);
+        }
+      }
     }
-    job.membership.sendMessage(incarnation, job.createMessage().setRunTask(task).build());
+    return threads;
+  }
+
+  private void repeatTasks(List<WorkerInfo> workers, List<StageLineage.Output> lostOutputs) {
+    Iterator<WorkerInfo> threads = listFreeThreads(workers).iterator();
+    for (StageLineage.Output output : lostOutputs) {
+      if (threads.hasNext()
+          && attempts
+              .streamActive()
+              .noneMatch(attempt -> output.equals(attempt.restoredOutput()))) {
+        LOGGER.info(
+            "job={} repeats task {} of stage '{}', whose files were lost",
+            job.data.getId(),
+            output.task.getTaskIndex(),
+            output.task.getStage().getName());
+        RunTask.Builder task =
+            output.task.toBuilder()
+                .setRepeatedAttemptName(output.task.getAttemptName())
+                .setRepeatedRoot(output.result.getLocalRoot())
+                .putAllRelocatedRoots(lineage.getRelocatedRoots());
+        attempts.startAttempt(threads.next(), task, output);
+      }
+    }
+  }
+
+  /** Starts a second attempt of each slow task on an idle worker of another host. */
+  private void duplicateSlowTasks() {
+    long nowMillis = job.context.getNowMillis();
+    if (!waitingTasks.isEmpty()
+        || nowMillis - slowTaskCheckMillis < SLOW_TASK_CHECK_MILLIS
+        || !job.membership.areAllConnected()) {
+      return;
+    }
+    slowTaskCheckMillis = nowMillis;
+    Map<Long, Integer> runningCounts = attempts.countByIncarnation();
+    List<WorkerInfo> idleWorkers = new ArrayList<>(job.membership.getUsableWorkers());
+    idleWorkers.removeIf(worker -> runningCounts.containsKey(worker.getIncarnation()));
+    for (Attempt attempt : attempts.streamActive().toList()) {
+      int taskIndex = attempt.task().getTaskIndex();
+      if (slowTasks.needsSecondAttempt(
+          taskIndex, nowMillis - attempt.startMillis(), getStage().getTaskCount())) {
+        idleWorkers.stream()
+            .filter(worker -> !worker.getHost().equals(attempt.worker().getHost()))
+            .findFirst()
+            .ifPresent(
+                worker -> {
+                  LOGGER.info(
+                      "job={} starts a second attempt of task {} of stage '{}', which is slow on"
+                          + " {}",
+                      job.data.getId(),
+                      taskIndex,
+                      getStage().getName(),
+                      attempt.worker().getId());
+                  idleWorkers.remove(worker);
+                  slowTasks.recordSecondAttempt(taskIndex);
+                  attempts.startAttempt(worker, attempt.task().toBuilder(), null);
+                });
+      }
+    }
   }
 
   private RunTask createTaskTemplate(List<WorkerInfo> workers) {
@@ -352,7 +442,9 @@ final class StageDriver {
             getStage().toBuilder()
                 .clearRestartStage()
                 .clearHolderIncarnations()
+                .clearInputHosts()
                 .clearAffinityKeys())
+        .putAllRelocatedRoots(lineage.getRelocatedRoots())
         .setAllowsLocalFiles(
             getStage().getRestartCount() < MAX_LOCAL_RESTART_COUNT
                 && (long) workers.size() * workers.size() <= hostCount * MAX_CONNECTIONS_PER_HOST)

@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,12 +9,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import org.lorvik.engine.proto.Stage;
-import org.lorvik.engine.proto.TaskResult;
 
 /** The results of a stage's tasks, and the workers that hold the local files that they refer to. */
 final class StageResults {
   private final Map<Integer, ByteString> resultsByTask = new TreeMap<>();
-  private final Map<Integer, Long> holdersByTask = new TreeMap<>();
+  private final Map<Integer, StageLineage.Output> outputsByTask = new TreeMap<>();
 
   int getCount() {
     return resultsByTask.size();
@@ -24,31 +24,36 @@ final class StageResults {
     return List.copyOf(resultsByTask.values());
   }
 
+  /** Returns the results that have local files. */
+  Collection<StageLineage.Output> listOutputs() {
+    return outputsByTask.values();
+  }
+
   /** Adds the result of a task or of the planning step. */
-  void addResult(int taskIndex, long incarnation, TaskResult result) {
-    if (!result.hasPlan()) {
-      resultsByTask.put(taskIndex, result.getResult());
+  void addResult(StageLineage.Output output) {
+    if (!output.result.hasPlan()) {
+      resultsByTask.put(output.task.getTaskIndex(), output.result.getResult());
     }
-    if (result.getHasLocalFiles()) {
-      holdersByTask.put(taskIndex, incarnation);
+    if (!output.result.getLocalRoot().isEmpty()) {
+      outputsByTask.put(output.task.getTaskIndex(), output);
     }
   }
 
   /** Removes the results whose files are lost, and returns their tasks. */
   List<Integer> removeLostResults(LongPredicate isLive) {
     List<Integer> taskIndexes =
-        holdersByTask.entrySet().stream()
-            .filter(entry -> !isLive.test(entry.getValue()))
+        outputsByTask.entrySet().stream()
+            .filter(entry -> !isLive.test(entry.getValue().getHolder()))
             .map(Map.Entry::getKey)
             .toList();
     taskIndexes.forEach(resultsByTask::remove);
-    taskIndexes.forEach(holdersByTask::remove);
+    taskIndexes.forEach(outputsByTask::remove);
     return taskIndexes;
   }
 
   void clearResults() {
     resultsByTask.clear();
-    holdersByTask.clear();
+    outputsByTask.clear();
   }
 
   /**
@@ -56,10 +61,13 @@ final class StageResults {
    * files.
    */
   Stage linkStage(Stage finished, Stage next) {
-    Stage.Builder stage = next.toBuilder().setRestartCount(finished.getRestartCount());
+    Stage.Builder stage =
+        next.toBuilder()
+            .setRestartCount(finished.getRestartCount())
+            .setChainNumber(finished.getChainNumber() + (next.getReadsTemporaryFiles() ? 0 : 1));
     if (next.getReadsTemporaryFiles()) {
       Set<Long> holders = new TreeSet<>(finished.getHolderIncarnationsList());
-      holders.addAll(holdersByTask.values());
+      listOutputs().forEach(output -> holders.add(output.getHolder()));
       stage.addAllHolderIncarnations(holders).setRestartStage(getRestartStage(finished));
     }
     return stage.build();

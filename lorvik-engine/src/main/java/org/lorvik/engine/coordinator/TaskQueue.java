@@ -8,16 +8,19 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /** The waiting tasks of a stage, and the workers that probably have their input on a local disk. */
 final class TaskQueue {
   private final SequencedSet<Integer> taskIndexes = new LinkedHashSet<>();
   private final Map<Integer, Long> incarnationsByKey = new HashMap<>();
   private List<Integer> affinityKeys = List.of();
+  private List<HostList> inputHosts = List.of();
 
   /** Replaces the waiting tasks by all tasks of {@code stage}. */
   void startStage(Stage stage) {
     affinityKeys = stage.getAffinityKeysList();
+    inputHosts = stage.getInputHostsList();
     taskIndexes.clear();
     IntStream.range(0, stage.getTaskCount()).forEach(taskIndexes::add);
   }
@@ -45,18 +48,22 @@ final class TaskQueue {
   }
 
   /** Removes the first task, or with {@code requiresAffinity} the first that prefers the worker. */
-  Optional<Integer> takeTask(long incarnation, boolean requiresAffinity) {
+  Optional<Integer> takeTask(WorkerInfo worker, boolean requiresAffinity) {
     Optional<Integer> taskIndex =
         taskIndexes.stream()
-            .filter(
-                index ->
-                    !requiresAffinity
-                        || (hasKey(index)
-                            && incarnationsByKey.getOrDefault(affinityKeys.get(index), 0L)
-                                == incarnation))
+            .filter(index -> !requiresAffinity || prefersWorker(index, worker))
             .findFirst();
     taskIndex.ifPresent(taskIndexes::remove);
     return taskIndex;
+  }
+
+  private boolean prefersWorker(int taskIndex, WorkerInfo worker) {
+    if (taskIndex >= 0 && taskIndex < inputHosts.size()) {
+      return inputHosts.get(taskIndex).getHostsList().contains(worker.getHost());
+    }
+    return hasKey(taskIndex)
+        && incarnationsByKey.getOrDefault(affinityKeys.get(taskIndex), 0L)
+            == worker.getIncarnation();
   }
 
   private boolean hasKey(int taskIndex) {

@@ -1,6 +1,5 @@
 package org.lorvik.engine.job;
 
-import java.io.IOException;
 
 /** Chooses between storage and the worker's disk for the temporary files of one attempt. */
 public interface RunDirectories {
@@ -12,6 +11,14 @@ public interface RunDirectories {
    */
   String resolveDirectory(String directory);
 
-  /** Deletes this worker's local files of {@code directory}. */
-  default void deleteLocalFiles(String directory) throws IOException {}
+  /** Returns the location in storage of those files of {@code directory} that are not local. */
+  default String getStorageDirectory(String directory) {
+    return directory;
+  }
+
+  /**
+   * Deletes this worker's local files of {@code directory} if its disk is nearly full. Only tasks
+   * that are repeated after a loss still read them.
+   */
+  default void releaseLocalFiles(String directory) {}
 }

@@ -49,4 +49,19 @@ public record TaskContext(
         isCancelled,
         RunDirectories.IN_STORAGE);
   }
+
+  /** Returns this context with a task memory of at most {@code maxBytes}. */
+  public TaskContext limitMemory(long maxBytes) {
+    return new TaskContext(
+        storage,
+        spec,
+        requirements,
+        locations,
+        attemptName,
+        clusterThreadCount,
+        Math.min(taskMemoryBytes, maxBytes),
+        clusterMemoryBytes,
+        isCancelled,
+        runDirectories);
+  }
 }

@@ -29,8 +29,8 @@ final class TaskExecutor {
   // The running attempts that are not cancelled. Their threads poll this set.
   private final Set<String> attemptNames = ConcurrentHashMap.newKeySet();
 
-  // The restart count of the stages that may have local files.
-  private final Set<Integer> restartCounts = new TreeSet<>();
+  // The chain numbers of the stages that may have local files.
+  private final Set<Integer> chainNumbers = new TreeSet<>();
 
   private volatile boolean hasStartedTask;
 
@@ -55,13 +55,13 @@ final class TaskExecutor {
     deleteDirectory(getJobDirectory());
   }
 
-  private void deleteFilesBefore(int restartCount) {
-    for (int oldCount : List.copyOf(restartCounts)) {
-      if (oldCount < restartCount) {
-        restartCounts.remove(oldCount);
+  private void deleteFilesBefore(int chainNumber) {
+    for (int oldNumber : List.copyOf(chainNumbers)) {
+      if (oldNumber < chainNumber) {
+        chainNumbers.remove(oldNumber);
         channel.submitWork(
             Scheduler.Lane.CONCURRENT,
-            () -> deleteDirectory(getJobDirectory() + "/" + oldCount),
+            () -> deleteDirectory(getJobDirectory() + "/" + oldNumber),
             _ -> {},
             WorkerJob::rethrowFailure);
       }
@@ -87,8 +87,8 @@ final class TaskExecutor {
   private void startTask(RunTask task) {
     hasStartedTask = true;
     attemptNames.add(task.getAttemptName());
-    deleteFilesBefore(task.getStage().getRestartCount());
-    restartCounts.add(task.getStage().getRestartCount());
+    deleteFilesBefore(task.getStage().getChainNumber());
+    chainNumbers.add(task.getStage().getChainNumber());
     channel.submitWork(
         Scheduler.Lane.CONCURRENT,
         () -> runTask(task),
@@ -123,17 +123,16 @@ final class TaskExecutor {
         () -> channel.isClosed() || !attemptNames.contains(task.getAttemptName());
     TaskStorage storage =
         new TaskStorage(
-            resources,
-            getJobDirectory() + "/" + task.getStage().getRestartCount(),
-            task.getAllowsLocalFiles(),
-            isCancelled);
+            resources.storage(), resources.shuffleDisk(), getJobDirectory(), task, isCancelled);
     TaskContext context =
         new TaskContext(
             storage,
             task.getSpec(),
             task.getRequirements(),
             new JobLocations(task.getJobDirectory(), task.getStagingDirectory()),
-            task.getAttemptName(),
+            task.getRepeatedAttemptName().isEmpty()
+                ? task.getAttemptName()
+                : task.getRepeatedAttemptName(),
             task.getClusterThreadCount(),
             task.getTaskMemoryBytes(),
             task.getClusterMemoryBytes(),
@@ -146,6 +145,6 @@ final class TaskExecutor {
     } else {
       result.setResult(runner.runTask(context, task.getStage(), task.getTaskIndex()));
     }
-    return result.setHasLocalFiles(storage.hasLocalFiles());
+    return result.setLocalRoot(storage.getUsedLocalRoot());
   }
 }

@@ -3,12 +3,15 @@ package org.lorvik.engine.worker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.RunDirectories;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.RunTask;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
@@ -17,7 +20,10 @@ import org.lorvik.storage.StorageOutput;
 
 /**
  * The storage of one attempt of a task, extended by the workers' disks. The locations of their
- * files are {@code worker://HOST:PORT/PATH}.
+ * files are {@code worker://HOST:PORT/JOB_DIRECTORY/PATH}, where the part before {@code /PATH} is
+ * the root.
+ *
+ * <p>A repeated task names its files like the lost attempt, and readers replace their root.
  */
 final class TaskStorage implements Storage, RunDirectories {
   private static final String PREFIX = "worker://";
@@ -28,40 +34,56 @@ final class TaskStorage implements Storage, RunDirectories {
 
   private final Storage storage;
   private final ShuffleDisk disk;
-  private final String localDirectory;
-  private final boolean allowsLocalFiles;
+  private final String ownRoot;
+  private final RunTask task;
+  private final boolean isRepeated;
+  private final Map<String, String> relocatedRoots;
   private final BooleanSupplier isCancelled;
   private boolean hasLocalFiles;
 
   TaskStorage(
-      WorkerResources resources,
-      String localDirectory,
-      boolean allowsLocalFiles,
+      Storage storage,
+      ShuffleDisk disk,
+      String jobDirectory,
+      RunTask task,
       BooleanSupplier isCancelled) {
-    this.storage = resources.storage();
-    this.disk = resources.shuffleDisk();
-    this.localDirectory = localDirectory;
-    this.allowsLocalFiles = allowsLocalFiles;
+    this.storage = storage;
+    this.disk = disk;
+    this.ownRoot = PREFIX + disk.getAddress() + "/" + jobDirectory;
+    this.task = task;
+    this.isRepeated = !task.getRepeatedAttemptName().isEmpty();
+    this.relocatedRoots = new HashMap<>(task.getRelocatedRootsMap());
+    if (isRepeated) {
+      relocatedRoots.put(task.getRepeatedAttemptName(), ownRoot);
+    }
     this.isCancelled = isCancelled;
   }
 
-  boolean hasLocalFiles() {
-    return hasLocalFiles;
+  /** Returns the root of the attempt's local files, or an empty string if it wrote none. */
+  String getUsedLocalRoot() {
+    return hasLocalFiles ? ownRoot : "";
   }
 
   @Override
   public String resolveDirectory(String directory) {
-    if (!allowsLocalFiles || !disk.shouldKeepFile(directory)) {
-      return directory;
+    if (!isRepeated && !(task.getAllowsLocalFiles() && disk.shouldKeepFile(directory))) {
+      return getStorageDirectory(directory);
     }
     hasLocalFiles = true;
-    return PREFIX + disk.getAddress() + "/" + getLocalPath(directory);
+    return (isRepeated ? task.getRepeatedRoot() : ownRoot) + getLocalSuffix(directory);
+  }
+
+  /** A restarted stage has the same state, whose directory an evicted worker may still delete. */
+  @Override
+  public String getStorageDirectory(String directory) {
+    int restartCount = task.getStage().getRestartCount();
+    return restartCount == 0 ? directory : directory + "-restart-" + restartCount;
   }
 
   @Override
-  public void deleteLocalFiles(String directory) {
-    if (allowsLocalFiles) {
-      accessDisk(() -> disk.deleteRecursively(getLocalPath(directory)));
+  public void releaseLocalFiles(String directory) {
+    if (task.getAllowsLocalFiles() && !disk.shouldKeepFile(directory)) {
+      accessDisk(() -> disk.deleteRecursively(getPath(ownRoot + getLocalSuffix(directory))));
     }
   }
 
@@ -69,9 +91,9 @@ final class TaskStorage implements Storage, RunDirectories {
   public void readImmutableRange(String location, long offset, MemorySegment destination)
       throws IOException {
     if (location.startsWith(PREFIX)) {
-      String address = location.substring(PREFIX.length(), location.indexOf('/', PREFIX.length()));
-      accessDisk(
-          () -> disk.readRange(address, getPath(location), offset, destination, isCancelled));
+      String actual = relocateFile(location);
+      String address = actual.substring(PREFIX.length(), actual.indexOf('/', PREFIX.length()));
+      accessDisk(() -> disk.readRange(address, getPath(actual), offset, destination, isCancelled));
     } else {
       storage.readImmutableRange(location, offset, destination);
     }
@@ -80,10 +102,11 @@ final class TaskStorage implements Storage, RunDirectories {
   @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
     if (!isOwnFile(location)) {
-      return storage.createFile(location, durability);
+      // The lost attempt's files in storage still exist.
+      return isRepeated ? new DiscardedOutput() : storage.createFile(location, durability);
     }
     try {
-      return new LocalOutput(disk.createFile(getPath(location)));
+      return new LocalOutput(disk.createFile(getPath(relocateFile(location))));
     } catch (IOException exception) {
       throw createException(exception);
     }
@@ -92,7 +115,7 @@ final class TaskStorage implements Storage, RunDirectories {
   @Override
   public void deleteRecursively(String location) throws IOException {
     if (isOwnFile(location)) {
-      accessDisk(() -> disk.deleteRecursively(getPath(location)));
+      accessDisk(() -> disk.deleteRecursively(getPath(relocateFile(location))));
     } else {
       storage.deleteRecursively(location);
     }
@@ -163,13 +186,30 @@ final class TaskStorage implements Storage, RunDirectories {
     return storage.getRequestConcurrency(location);
   }
 
-  private boolean isOwnFile(String location) {
-    return hasLocalFiles
-        && location.startsWith(PREFIX + disk.getAddress() + "/" + localDirectory + "/");
+  @Override
+  public Map<String, Long> countBytesByHost(String location, long offset, long length)
+      throws IOException {
+    return storage.countBytesByHost(location, offset, length);
   }
 
-  private String getLocalPath(String directory) {
-    return localDirectory + directory.substring(directory.lastIndexOf('/'));
+  private boolean isOwnFile(String location) {
+    return location.startsWith(PREFIX) && relocateFile(location).startsWith(ownRoot + "/");
+  }
+
+  /** Returns where a worker's file is now. */
+  private String relocateFile(String location) {
+    String name = location.substring(location.lastIndexOf('/'));
+    for (Map.Entry<String, String> entry : relocatedRoots.entrySet()) {
+      if (name.contains(entry.getKey())) {
+        String path = getPath(location);
+        return entry.getValue() + path.substring(path.indexOf('/'));
+      }
+    }
+    return location;
+  }
+
+  private String getLocalSuffix(String directory) {
+    return "/" + task.getStage().getChainNumber() + directory.substring(directory.lastIndexOf('/'));
   }
 
   private static String getPath(String location) {
@@ -187,6 +227,14 @@ final class TaskStorage implements Storage, RunDirectories {
   private static RuntimeException createException(IOException cause) {
     return Failures.reclassifyFailure(
         Failures.classifyFailure(cause), Failure.Kind.LOCAL_FILE_UNAVAILABLE);
+  }
+
+  private static final class DiscardedOutput extends StorageOutput {
+    @Override
+    public void write(MemorySegment source) {}
+
+    @Override
+    public void commit() {}
   }
 
   private static final class LocalOutput extends StorageOutput {

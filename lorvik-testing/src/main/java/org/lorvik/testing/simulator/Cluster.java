@@ -40,6 +40,7 @@ final class Cluster {
   /** The {@code peer_checkpoint_interval} of the jobs that have a log. */
   int peerCheckpointInterval;
 
+  long maxTaskMemoryBytes = Long.MAX_VALUE;
   private long connectionCount;
 
   Cluster(EventQueue queue, Scenario scenario) {
@@ -52,6 +53,16 @@ final class Cluster {
     IntStream.range(0, scenario.coordinatorCount())
         .forEach(host -> coordinators.add(new CoordinatorNode(this, host)));
     IntStream.range(0, scenario.workerCount()).forEach(_ -> addWorker());
+  }
+
+  /** Gives tasks so little memory that each stage has several, and ids are not small. */
+  void splitImportTasks() {
+    maxTaskMemoryBytes =
+        512
+            + scenario.jobs().stream()
+                .mapToLong(job -> 2L * job.workload().createEdges().size())
+                .max()
+                .orElseThrow();
   }
 
   void addWorker() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.protocol.Scheduler.Lane;
 
 /** The threads of one process. Background work and its callback are separate events. */
 final class SimulatedProcess implements Scheduler {
@@ -25,6 +26,7 @@ final class SimulatedProcess implements Scheduler {
   private long actionCount;
   private boolean isWorking;
   private long allowedBytes;
+  private long resultDelay;
   // Simulated processes share the JVM, so each enables its own during its work.
   private @Nullable MemoryOverdraft overdraft;
   private long pauseEndTime;
@@ -98,6 +100,11 @@ final class SimulatedProcess implements Scheduler {
     allowedBytes = bytes;
   }
 
+  /** Delays the callback of the running work, as if that had blocked for {@code duration}. */
+  void delayResult(long duration) {
+    resultDelay = duration;
+  }
+
   void killProcess() {
     isAlive = false;
     suspendedActions.clear();
@@ -167,6 +174,12 @@ final class SimulatedProcess implements Scheduler {
             callback[0] = () -> onSuccess.accept(result);
           } catch (Exception exception) {
             callback[0] = () -> onFailure.accept(exception);
+          }
+          if (resultDelay > 0) {
+            long delay = resultDelay;
+            Runnable delayed = callback[0];
+            callback[0] = () -> addPendingAction(delay, delayed);
+            resultDelay = 0;
           }
           isWorking = false;
           overdraft = MemoryOverdraft.getEnabled();

@@ -63,6 +63,8 @@ final class SimulatedShuffleDisk implements ShuffleDisk {
             || (holder.process.isRunning() && cluster.links.canConnect(host, holder.host));
     if (holder.shuffleDisk.remainingReadCount-- <= 0 || !isReachable) {
       cluster.countEvent("unreachable shuffle file");
+      // A real read is retried until the holder is evicted.
+      cluster.getComputingWorker().process.delayResult(isReachable ? 0 : 6 * EventQueue.SECOND);
       throw new IOException("no reply from " + holder.getId());
     }
     holder.shuffleDisk.files.readFully("mem:/" + path, offset, destination);

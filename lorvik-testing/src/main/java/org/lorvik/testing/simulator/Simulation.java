@@ -39,7 +39,15 @@ final class Simulation {
       scenario = scenario.queueBehindPausingJob();
     }
     int peerInterval = queue.drawElement(List.of(0, 1, 1, 2, 3, CheckpointIntervals.AUTOMATIC));
-    return runScenario(queue, scenario, cluster -> cluster.peerCheckpointInterval = peerInterval);
+    return runScenario(
+        queue,
+        scenario,
+        cluster -> {
+          cluster.peerCheckpointInterval = peerInterval;
+          if (seed % 11 == 10) {
+            cluster.splitImportTasks();
+          }
+        });
   }
 
   /**

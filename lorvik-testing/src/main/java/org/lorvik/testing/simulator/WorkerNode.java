@@ -64,7 +64,7 @@ final class WorkerNode implements WorkerNetwork {
                 cluster.storage,
                 disk,
                 shuffleDisk,
-                new GraphPreparation(),
+                new SimulatedStageRunner(cluster),
                 pool,
                 ParallelExecutor.create(1),
                 () -> {}));
@@ -84,6 +84,9 @@ final class WorkerNode implements WorkerNetwork {
     term = Math.max(term, message.getTerm());
     if (message.hasConfigure() && message.getTerm() == term) {
       process.epoch = Math.max(process.epoch, message.getEpoch());
+    }
+    if (message.hasRunTask()) {
+      countTask(message.getRunTask());
     }
     if (message.hasCancelAttempt()) {
       cluster.countEvent("cancelled attempt");
@@ -211,6 +214,13 @@ final class WorkerNode implements WorkerNetwork {
   @Override
   public void setHeartbeatTimeout(long timeoutMillis) {
     // Every scenario has the default heartbeat timeout.
+  }
+
+  private void countTask(RunTask task) {
+    cluster.countEvent(task.getRepeatedAttemptName().isEmpty() ? "stage " + task.getStage().getName() : "repeated task");
+    if (task.getStage().getRestartCount() > 0) {
+      cluster.countEvent("task after a restart");
+    }
   }
 
   private void receiveFrame(Frame frame, byte[] content) {

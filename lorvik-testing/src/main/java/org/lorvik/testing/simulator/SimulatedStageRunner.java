@@ -1,0 +1,26 @@
+package org.lorvik.testing.simulator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.job.StageRunner;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.GraphPreparation;
+import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.proto.StagePlan;
+
+/** Runs the production stages with at most the cluster's {@code maxTaskMemoryBytes}. */
+record SimulatedStageRunner(Cluster cluster) implements StageRunner {
+  @Override
+  public ByteString runTask(TaskContext context, Stage stage, int taskIndex) throws IOException {
+    return new GraphPreparation()
+        .runTask(context.limitMemory(cluster.maxTaskMemoryBytes), stage, taskIndex);
+  }
+
+  @Override
+  public StagePlan planNextStage(TaskContext context, Stage stage, List<ByteString> results)
+      throws IOException {
+    return new GraphPreparation()
+        .planNextStage(context.limitMemory(cluster.maxTaskMemoryBytes), stage, results);
+  }
+}

@@ -1,0 +1,73 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Losses and slow workers during an import of several stages. */
+@ParameterizedClass
+@ValueSource(longs = {0, 1, 2})
+class ImportRecoveryTest {
+  @Parameter long seed;
+
+  @Test
+  void lostHolderCostsOnlyItsOwnTasks() {
+    Cluster cluster = runImport("write adjacency", state -> state.workers.getFirst().killProcess());
+
+    assertThat(cluster.getEventCount("repeated task")).isPositive();
+    assertThat(cluster.getEventCount("task after a restart")).isZero();
+  }
+
+  @Test
+  void lossDuringTheRepetitionAlsoNeedsNoRestart() {
+    Cluster cluster =
+        runImport(
+            "write adjacency",
+            state -> {
+              state.workers.getFirst().killProcess();
+              runAfterEvent(state, "repeated task", _ -> state.workers.get(2).killProcess());
+            });
+
+    assertThat(cluster.workers.get(2).process.isAlive()).isFalse();
+    assertThat(cluster.getEventCount("task after a restart")).isZero();
+  }
+
+  @Test
+  void taskOfAPausedWorkerGetsASecondAttempt() {
+    Cluster cluster =
+        runImport(
+            "read input",
+            state -> state.workers.getFirst().process.pauseProcess(3500 * EventQueue.MILLISECOND));
+
+    assertThat(cluster.getEventCount("cancelled attempt")).isPositive();
+    assertThat(cluster.getEventCount("repeated task")).isZero();
+    assertThat(cluster.getEventCount("task after a restart")).isZero();
+  }
+
+  private Cluster runImport(String stageName, Consumer<Cluster> fault) {
+    var job =
+        Scenario.JobPlan.createDefault(
+            new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3);
+    return Simulation.runScenario(
+        new EventQueue(seed, false),
+        Scenario.createWithoutFaults(
+            5, /* maxWorkDuration= */ 100 * EventQueue.MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
+        cluster -> {
+          cluster.splitImportTasks();
+          runAfterEvent(cluster, "stage " + stageName, fault);
+        });
+  }
+
+  private static void runAfterEvent(Cluster cluster, String eventName, Consumer<Cluster> script) {
+    if (cluster.getEventCount(eventName) > 0) {
+      script.accept(cluster);
+    } else {
+      cluster.queue.scheduleEvent(
+          EventQueue.MILLISECOND, () -> runAfterEvent(cluster, eventName, script));
+    }
+  }
+}
