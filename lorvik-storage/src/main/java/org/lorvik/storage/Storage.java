@@ -115,6 +115,14 @@ public interface Storage {
     return Optional.empty();
   }
 
+  /**
+   * Returns how many bytes of a file's range each host stores, under both its name and its address.
+   * The map is empty unless the storage is on machines that may also run workers.
+   */
+  default Map<String, Long> countBytesByHost(String location, long offset, long length) throws IOException {
+    return Map.of();
+  }
+
   /** Reads a small file. */
   default byte[] readFile(String location) throws IOException {
     try (InputStream input = openStream(location, 0)) {

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.crypto.CryptoInputStream;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
@@ -106,6 +107,18 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       throw translateDenial(location, exception);
     }
     return children;
+  }
+
+  @Override
+  public Map<String, Long> countBytesByHost(String location, long offset, long length) throws IOException {
+Map<String, Long> bytesByHost = new TreeMap<>();
+    for (BlockLocation block : callBackend("locate", location, () -> getFileSystem(location).getFileBlockLocations(toPath(location), offset, length))) {
+      long byteCount = Math.min(offset + length, block.getOffset() + block.getLength()) - Math.max(offset, block.getOffset());
+      Stream.concat(Arrays.stream(block.getHosts()), Arrays.stream(block.getNames()).map(name -> name.substring(0, name.lastIndexOf(':'))))
+          .distinct()
+          .forEach(host -> bytesByHost.merge(host, byteCount, Long::sum));
+    }
+    return bytesByHost;
   }
 
   @Override
