@@ -27,10 +27,12 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
   }
 
   @Override
-  public Map<String, Long> countBytesByHost(String location, long offset, long length) throws IOException {
-return getBackend(location).countBytesByHost(location, offset, length);}
+  public Map<String, Long> countBytesByHost(String location, long offset, long length)
+      throws IOException {
+    return getBackend(location).countBytesByHost(location, offset, length);
+  }
 
-@Override
+  @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
     return getBackend(location).getStatus(location);
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -119,7 +120,8 @@ public interface Storage {
    * Returns how many bytes of a file's range each host stores, under both its name and its address.
    * The map is empty unless the storage is on machines that may also run workers.
    */
-  default Map<String, Long> countBytesByHost(String location, long offset, long length) throws IOException {
+  default Map<String, Long> countBytesByHost(String location, long offset, long length)
+      throws IOException {
     return Map.of();
   }
 

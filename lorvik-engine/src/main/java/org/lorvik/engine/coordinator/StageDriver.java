@@ -341,12 +341,17 @@ final class StageDriver {
       for (WorkerInfo worker : listFreeThreads(workers)) {
         waitingTasks
             .takeTask(worker, requiresAffinity)
-            .ifPresent(
-                taskIndex ->
-                    attempts.startAttempt(
-                        worker, template.toBuilder().setTaskIndex(taskIndex), null));
+            .ifPresent(taskIndex -> startAttempt(worker, template, taskIndex));
       }
     }
+  }
+
+  private void startAttempt(WorkerInfo worker, RunTask template, int taskIndex) {
+    RunTask.Builder task = template.toBuilder().setTaskIndex(taskIndex);
+    if (taskIndex == PLANNING_TASK) {
+      task.addAllResults(results.listResults());
+    }
+    attempts.startAttempt(worker, task, null);
   }
 
   /** Lists each worker once per free thread, in rounds, so that few tasks spread widely. */

@@ -2,6 +2,7 @@ package org.lorvik.engine.coordinator;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,7 +25,10 @@ final class StageLineage {
     final RunTask task;
 
     final TaskResult result;
-    private final long stageNumber;
+
+    /** A task reads only outputs with a smaller level. Planning follows the tasks of its stage. */
+    private final long level;
+
     private long holder;
     private String localRoot;
     private boolean isLost;
@@ -32,7 +36,7 @@ final class StageLineage {
     Output(RunTask task, TaskResult result, long stageNumber, long holder) {
       this.task = task;
       this.result = result;
-      this.stageNumber = stageNumber;
+      level = 2 * stageNumber + (result.hasPlan() ? 1 : 0);
       this.holder = holder;
       localRoot = result.getLocalRoot();
     }
@@ -58,7 +62,7 @@ final class StageLineage {
   /** Adds the tasks of a finished stage. */
   void addOutputs(Collection<Output> finished) {
     outputs.addAll(finished);
-    isComplete &= finished.stream().noneMatch(output -> output.result.hasPlan());
+    outputs.sort(Comparator.comparingLong(output -> output.level));
   }
 
   /** Returns false if files of {@code stage} are lost that repeated tasks cannot restore. */
@@ -72,12 +76,10 @@ final class StageLineage {
     return lost.isEmpty() || ++lossCount <= MAX_LOSS_COUNT;
   }
 
-  /** Returns the lost outputs of the earliest stage that has any. Their tasks' input exists. */
+  /** Returns the lost outputs of the lowest level that has any. Their tasks' input exists. */
   List<Output> listRepeatableOutputs() {
     List<Output> lost = outputs.stream().filter(output -> output.isLost).toList();
-    return lost.stream()
-        .filter(output -> output.stageNumber == lost.getFirst().stageNumber)
-        .toList();
+    return lost.stream().filter(output -> output.level == lost.getFirst().level).toList();
   }
 
   /**
@@ -85,7 +87,9 @@ final class StageLineage {
    * differs.
    */
   boolean restoreOutput(Output output, long holder, TaskResult result) {
-    if (!result.hasResult() || !result.getResult().equals(output.result.getResult())) {
+    if (result.hasFailure()
+        || !result.getResult().equals(output.result.getResult())
+        || !result.getPlan().equals(output.result.getPlan())) {
       return false;
     }
     output.holder = holder;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
+import org.lorvik.engine.proto.HostList;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.WorkerInfo;
 

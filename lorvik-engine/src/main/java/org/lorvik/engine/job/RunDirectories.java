@@ -1,6 +1,5 @@
 package org.lorvik.engine.job;
 
-
 /** Chooses between storage and the worker's disk for the temporary files of one attempt. */
 public interface RunDirectories {
   /** Keeps every file in storage. */

@@ -43,9 +43,11 @@ public final class GraphPreparation implements StageRunner {
       return ByteString.EMPTY;
     }
     for (String directory : state.getObsoleteDirectoriesList()) {
-      context.runDirectories().deleteLocalFiles(directory);
+      context.runDirectories().releaseLocalFiles(directory);
       if (taskIndex == 0) {
-        context.storage().deleteRecursively(directory);
+        context
+            .storage()
+            .deleteRecursively(context.runDirectories().getStorageDirectory(directory));
       }
     }
     PreparationTask task = new PreparationTask(context, state, taskIndex);
@@ -131,7 +133,10 @@ public final class GraphPreparation implements StageRunner {
             .setName(step.name().toLowerCase(Locale.ROOT).replace('_', ' '))
             .setTaskCount(state.getTaskBoundsCount() - 1)
             .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
-            .addAllAffinityKeys(listAffinityKeys(state));
+            .addAllAffinityKeys(listAffinityKeys(state))
+            .addAllInputHosts(
+                InputHosts.listHosts(
+                    new PreparationTask(context, state, PreparationTask.PLANNING_INDEX)));
     if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
       // A restart needs the state after the temporary directory is deleted.
       String location =

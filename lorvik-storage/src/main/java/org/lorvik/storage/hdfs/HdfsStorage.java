@@ -15,11 +15,14 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NotDirectoryException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.crypto.CryptoInputStream;
 import org.apache.hadoop.fs.BlockLocation;
@@ -110,11 +113,21 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
   }
 
   @Override
-  public Map<String, Long> countBytesByHost(String location, long offset, long length) throws IOException {
-Map<String, Long> bytesByHost = new TreeMap<>();
-    for (BlockLocation block : callBackend("locate", location, () -> getFileSystem(location).getFileBlockLocations(toPath(location), offset, length))) {
-      long byteCount = Math.min(offset + length, block.getOffset() + block.getLength()) - Math.max(offset, block.getOffset());
-      Stream.concat(Arrays.stream(block.getHosts()), Arrays.stream(block.getNames()).map(name -> name.substring(0, name.lastIndexOf(':'))))
+  public Map<String, Long> countBytesByHost(String location, long offset, long length)
+      throws IOException {
+    Map<String, Long> bytesByHost = new TreeMap<>();
+    for (BlockLocation block :
+        callBackend(
+            "locate",
+            location,
+            () ->
+                getFileSystem(location).getFileBlockLocations(toPath(location), offset, length))) {
+      long byteCount =
+          Math.min(offset + length, block.getOffset() + block.getLength())
+              - Math.max(offset, block.getOffset());
+      Stream.concat(
+              Arrays.stream(block.getHosts()),
+              Arrays.stream(block.getNames()).map(name -> name.substring(0, name.lastIndexOf(':'))))
           .distinct()
           .forEach(host -> bytesByHost.merge(host, byteCount, Long::sum));
     }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.protocol.Scheduler;
-import org.lorvik.engine.protocol.Scheduler.Lane;
 
 /** The threads of one process. Background work and its callback are separate events. */
 final class SimulatedProcess implements Scheduler {

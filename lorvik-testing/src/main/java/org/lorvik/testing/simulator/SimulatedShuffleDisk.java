@@ -32,10 +32,12 @@ final class SimulatedShuffleDisk implements ShuffleDisk {
     return Integer.toString(host);
   }
 
-  /** Every fourth worker has a full disk. */
+  /**
+   * Some workers have a full disk; fewer where tasks are split, since it prevents their repetition.
+   */
   @Override
   public boolean shouldKeepFile(String storageDirectory) {
-    return host % 4 != 2;
+    return host % (cluster.maxTaskMemoryBytes == Long.MAX_VALUE ? 4 : 8) != 2;
   }
 
   @Override

@@ -10,8 +10,8 @@ import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.placement.MemoryReserve;
-import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
@@ -217,7 +217,10 @@ final class WorkerNode implements WorkerNetwork {
   }
 
   private void countTask(RunTask task) {
-    cluster.countEvent(task.getRepeatedAttemptName().isEmpty() ? "stage " + task.getStage().getName() : "repeated task");
+    cluster.countEvent(
+        task.getRepeatedAttemptName().isEmpty()
+            ? "stage " + task.getStage().getName()
+            : "repeated task");
     if (task.getStage().getRestartCount() > 0) {
       cluster.countEvent("task after a restart");
     }
