@@ -12,6 +12,7 @@ import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.storage.InMemoryStorage;
 
 /**
@@ -60,6 +61,14 @@ public final class LocalJob {
   /** Sets whether each edge counts in both directions, like {@code --undirected}. */
   public LocalJob setUndirected(boolean undirected) {
     run.getInputBuilder().setUndirected(undirected);
+    return this;
+  }
+
+  /** Sets whether the graph has {@code --vertex-order clustered}, instead of {@code auto}. */
+  public LocalJob setClustered(boolean clustered) {
+    run.getInputBuilder()
+        .setVertexOrder(
+            clustered ? VertexOrder.VERTEX_ORDER_CLUSTERED : VertexOrder.VERTEX_ORDER_AUTO);
     return this;
   }
 

@@ -55,7 +55,9 @@ public final class Workload {
   private final int partitionCount;
   private final @Nullable String model;
   private final Map<String, Expectation> expectations = new ConcurrentHashMap<>();
+  private final String vertexOrder;
   private @Nullable String jarLocation;
+  private @Nullable Workload clustered;
 
   /** Writes and imports the graphs under {@code location}, which must be new. */
   public Workload(
@@ -73,6 +75,19 @@ public final class Workload {
       int partitionCount,
       @Nullable String model)
       throws IOException, InterruptedException {
+    this(client, storage, location, vertexCount, partitionCount, model, "VERTEX_ORDER_ID");
+  }
+
+  private Workload(
+      LorvikClient client,
+      Storage storage,
+      String location,
+      int vertexCount,
+      int partitionCount,
+      @Nullable String model,
+      String vertexOrder)
+      throws IOException, InterruptedException {
+    this.vertexOrder = vertexOrder;
     this.model = model;
     this.storage = storage;
     this.location = location;
@@ -92,8 +107,32 @@ public final class Workload {
     importGraph(client, location + "/layered");
   }
 
-  /** Uploads the jar, imports its graph, and runs each of {@link #PROGRAMS} without faults. */
+  /**
+   * Uploads the jar, imports its graph, and runs each of {@link #PROGRAMS} without faults, in both
+   * vertex orders.
+   */
   void prepareAllPrograms(LorvikClient client) throws IOException, InterruptedException {
+    preparePrograms(client);
+    clustered =
+        new Workload(
+            client,
+            storage,
+            location + "/clustered",
+            vertexCount,
+            partitionCount,
+            model,
+            "VERTEX_ORDER_CLUSTERED");
+    clustered.preparePrograms(client);
+    for (String program : List.of("cdlp", "wcc", "bfs", "sssp")) {
+      Map<String, String> expected = getExpectation(client, program).fileHashes();
+      if (!clustered.getExpectation(client, program).fileHashes().equals(expected)) {
+        throw new IllegalStateException(
+            "the output of " + program + " depends on the vertex order");
+      }
+    }
+  }
+
+  private void preparePrograms(LorvikClient client) throws IOException, InterruptedException {
     URL jar = ApiProgram.class.getProtectionDomain().getCodeSource().getLocation();
     jarLocation = client.uploadJar(Path.of(URI.create(jar.toString())));
     writeStridedGraph(vertexCount / 10);
@@ -135,13 +174,20 @@ public final class Workload {
   public JobRequest useTextInput(JobRequest request, String algorithm) {
     return request
         .setField("run.input.location", getGraphLocation(algorithm) + "-text")
-        .setField("run.input.partition_count", partitionCount);
+        .setField("run.input.partition_count", partitionCount)
+        .setField("run.input.vertex_order", vertexOrder);
   }
 
-  /** Submits the program that {@code index} selects. Half of the jobs get random options. */
+  /**
+   * Submits the program that {@code index} selects. Half of the jobs get random options, and half a
+   * clustered graph.
+   */
   JobRecorder startRandomJob(
       LorvikClient client, long index, RandomGenerator random, int minJobMillis)
       throws InterruptedException {
+    if (clustered != null && random.nextBoolean()) {
+      return clustered.startRandomJob(client, index, random, minJobMillis);
+    }
     String algorithm = PROGRAMS.get(Math.floorMod(index, PROGRAMS.size()));
     int lastSuperstep = getExpectation(client, algorithm).getLastSuperstep();
     JobRequest request =
@@ -197,7 +243,8 @@ public final class Workload {
     runJob(
         client,
         JobRequest.createImport(graph + "-text", graph)
-            .setField("import_graph.partition_count", partitionCount));
+            .setField("import_graph.partition_count", partitionCount)
+            .setField("import_graph.vertex_order", vertexOrder));
   }
 
   private static void runJob(LorvikClient client, JobRequest request) throws InterruptedException {

@@ -5,7 +5,6 @@ import static org.lorvik.testing.simulator.Violation.checkThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +18,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.graph.VertexTable;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.PreparedGraph;
@@ -46,7 +47,7 @@ final class ComputeHistory {
   private final Set<ShardAssignment> adoptedShards = new HashSet<>();
   // The epoch in which a live worker lost a shard that it had not yet recovered.
   private final Map<ShardAssignment, Long> revocationEpochs = new HashMap<>();
-  private long[] firstVertexIds = {};
+  private final Map<Long, Integer> partitionsById = new HashMap<>();
   private final TreeSet<Long> rollbackEpochs = new TreeSet<>(List.of(0L));
   private final BitSet recoveringPartitions = new BitSet();
   private final PeerCheckpointHistory peerCheckpoints;
@@ -134,7 +135,7 @@ final class ComputeHistory {
     } else if (command.hasSetState()) {
       stateReason = command.getSetState().getReason();
     } else if (command.hasSetGraph()) {
-      readFirstVertexIds(command.getSetGraph());
+      readPartitions(command.getSetGraph());
     } else if (command.hasStartEpoch()) {
       observeEpoch(command.getStartEpoch());
     } else if (command.hasRemoveWorker()) {
@@ -239,10 +240,16 @@ final class ComputeHistory {
     shards = start.getShardsList();
   }
 
-  private void readFirstVertexIds(PreparedGraph graph) {
+  private void readPartitions(PreparedGraph graph) {
     try {
       StoredGraph stored = StoredGraph.open(cluster.storage.files, graph.getGraphDescriptor());
-      firstVertexIds = Arrays.copyOf(stored.getIdMap().getFirstIds(), stored.getPartitionCount());
+      for (int partition = 0; partition < stored.getPartitionCount(); partition++) {
+        try (VertexTable vertices = stored.loadVertices(partition)) {
+          for (int vertex = 0; vertex < vertices.getVertexCount(); vertex++) {
+            partitionsById.put(NativeMemory.getLong(vertices.getIdsAddress(), vertex), partition);
+          }
+        }
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -260,7 +267,7 @@ final class ComputeHistory {
   }
 
   private int findPartition(long vertexId) {
-    return (int) Arrays.stream(firstVertexIds).skip(1).filter(id -> id <= vertexId).count();
+    return Objects.requireNonNull(partitionsById.get(vertexId));
   }
 
   private boolean isLost(ShardAssignment shard) {

@@ -187,11 +187,12 @@ record Scenario(
 
   private static Workload drawWorkload(EventQueue queue) {
     Workload.Program program = queue.drawElement(List.of(Workload.Program.values()));
+    boolean isClustered = queue.random.nextBoolean();
     // ApiProgram would take seconds on the large graph.
     if (program.compareTo(Workload.Program.API) < 0 && queue.drawBoolean(0.005)) {
-      return new Workload(program, Workload.LARGE_GRAPH);
+      return new Workload(program, Workload.LARGE_GRAPH, isClustered);
     }
-    return new Workload(program, queue.random.nextInt(Workload.MEDIUM_GRAPH + 1));
+    return new Workload(program, queue.random.nextInt(Workload.MEDIUM_GRAPH + 1), isClustered);
   }
 
   private static JobPlan drawJob(EventQueue queue, int workerCount) {

@@ -17,10 +17,11 @@ import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.VertexProgram;
 import org.lorvik.engine.proto.InputSpec;
+import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.storage.Storage;
 
 /** A program and one of a fixed set of small graphs, so that seeds share their reference runs. */
-record Workload(Program program, int graphIndex) {
+record Workload(Program program, int graphIndex, boolean isClustered) {
   /** The graphs below this index are connected, and have 4 to 70 vertices. */
   static final int SMALL_GRAPH_COUNT = 12;
 
@@ -33,8 +34,8 @@ record Workload(Program program, int graphIndex) {
   private static final int COMPONENT_COUNT = 5;
 
   /**
-   * The built-in algorithms, {@link ModeProgram}, {@link EagerProgram}, and {@link ApiProgram}
-   * without and with order-dependent results.
+   * The built-in algorithms, {@link ModeProgram}, {@link EagerProgram}, {@link
+   * EarlyDeliveryProgram}, and {@link ApiProgram} without and with order-dependent results.
    */
   enum Program {
     PAGERANK,
@@ -45,12 +46,17 @@ record Workload(Program program, int graphIndex) {
     CDLP,
     MODE,
     EAGER,
+    EARLY_DELIVERY,
     API,
     ORDERED_API
   }
 
   /** One line of the input. */
   record Edge(long source, long target, double weight) {}
+
+  Workload(Program program, int graphIndex) {
+    this(program, graphIndex, /* isClustered= */ false);
+  }
 
   /** Returns a chain, which needs many supersteps, with hubs, self-loops and parallel edges. */
   List<Edge> createEdges() {
@@ -84,6 +90,8 @@ record Workload(Program program, int graphIndex) {
     }
     return InputSpec.newBuilder()
         .setLocation(location)
+        .setVertexOrder(
+            isClustered ? VertexOrder.VERTEX_ORDER_CLUSTERED : VertexOrder.VERTEX_ORDER_AUTO)
         .setPartitionCount(graphIndex < SMALL_GRAPH_COUNT ? 1 + (graphIndex * 5 + 6) % 12 : 16)
         .build();
   }
@@ -105,6 +113,7 @@ record Workload(Program program, int graphIndex) {
       case WCC -> new ConnectedComponents(schema, parameters);
       case CDLP -> new LabelPropagation(schema, parameters);
       case EAGER -> new EagerProgram(schema);
+      case EARLY_DELIVERY -> new EarlyDeliveryProgram(schema);
       case MODE -> new ModeProgram(schema);
       case API, ORDERED_API -> new ApiProgram(schema, program == Program.ORDERED_API);
     };

@@ -20,10 +20,20 @@ class SuspendedSuperstepTest {
   @ParameterizedTest
   @EnumSource
   void keepsEveryInvariant(Workload.Program program) {
+    runInterruptedJobs(program, /* isClustered= */ false);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EARLY_DELIVERY", "ORDERED_API"})
+  void nextEpochRepeatsInterruptedIndexLookup(Workload.Program program) {
+    runInterruptedJobs(program, /* isClustered= */ true);
+  }
+
+  private static void runInterruptedJobs(Workload.Program program, boolean isClustered) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Scenario.JobPlan job =
           Scenario.JobPlan.createDefault(
-              new Workload(program, seed), /* checkpointInterval= */ 1 + seed % 3);
+              new Workload(program, seed, isClustered), /* checkpointInterval= */ 1 + seed % 3);
       Scenario scenario =
           Scenario.createWithoutFaults(
               WORKER_COUNT, MAX_WORK_DURATION, Scenario.AMPLE_LOG_BYTES, job);

@@ -1,0 +1,100 @@
+package org.lorvik.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.InterruptedIOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.lorvik.engine.compute.ReadRetryPolicy;
+import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WriteOutput;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+class OutputStagerTest {
+  private static final int PARTITION_COUNT = 4;
+
+  private final InMemoryStorage files = new InMemoryStorage();
+  private final CountDownLatch writeStarted = new CountDownLatch(1);
+
+  @Test
+  @Timeout(60)
+  void closeEndsBlockedWriteAndFreesItsRows() throws Exception {
+    long initialBytes = NativeAllocator.getAllocatedBytes();
+    BufferPool pool = new BufferPool();
+    OutputStager stager = startOutput(pool);
+    FutureTask<Boolean> isStillInterrupted =
+        new FutureTask<>(
+            () -> {
+              assertThatThrownBy(() -> stager.writeCompleteFiles(_ -> {}))
+                  .hasCauseInstanceOf(InterruptedIOException.class);
+              return Thread.interrupted();
+            });
+    Thread.startVirtualThread(isStillInterrupted);
+    writeStarted.await();
+
+    stager.close();
+
+    assertThat(isStillInterrupted.get()).isFalse();
+    pool.freeUnusedBuffers();
+    assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(initialBytes);
+  }
+
+  /** Returns a stager whose shard is already closed. */
+  private OutputStager startOutput(BufferPool pool) throws Exception {
+    Configure.Builder configuration =
+        Configure.newBuilder().setGraphDescriptor(PathGraphs.importGraph(files, PARTITION_COUNT));
+    configuration
+        .getRunBuilder()
+        .getProgramBuilder()
+        .setClassName(ShardSetTest.CountingProgram.class.getName());
+    List<ShardAssignment> assignments =
+        List.of(ShardAssignment.newBuilder().setPartitionCount(PARTITION_COUNT).build());
+    try (ShardSet shards =
+        new ShardSet(
+            new ShardResources(
+                createBlockingStorage(),
+                files::readImmutableRange,
+                pool,
+                ParallelExecutor.create(1),
+                LogSink.IN_MEMORY,
+                () -> 0,
+                ReadRetryPolicy.NONE,
+                () -> false))) {
+      shards.configureShards(configuration.build(), assignments, Map.of());
+      return shards.startOutput(
+          WriteOutput.newBuilder().setDirectory("mem:/staging").build(),
+          assignments,
+          (_, _, _, payload) -> payload.close());
+    }
+  }
+
+  /** Returns storage in which the creation of a file blocks until its thread is interrupted. */
+  private Storage createBlockingStorage() {
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(),
+            new Class<?>[] {Storage.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("createFile")) {
+                return method.invoke(files, arguments);
+              }
+              writeStarted.countDown();
+              while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+              }
+              throw new InterruptedIOException();
+            });
+  }
+}
