@@ -1,6 +1,8 @@
 package org.lorvik.cli;
 
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.JobRequest;
@@ -8,6 +10,8 @@ import picocli.CommandLine.Option;
 
 /** The options that describe a job's input. */
 final class InputOptions {
+  private static final List<String> VERTEX_ORDERS = List.of("auto", "id", "clustered");
+
   @Option(
       names = "--input",
       required = true,
@@ -36,6 +40,14 @@ final class InputOptions {
   private int partitionCount;
 
   @Option(
+      names = "--vertex-order",
+      paramLabel = "ORDER",
+      description =
+          "id (partitions are id ranges), clustered (linked vertices share a partition) or auto"
+              + " (clustered if that reduces traffic). Default: auto.")
+  private String vertexOrder = "auto";
+
+  @Option(
       names = "--format",
       paramLabel = "NAME",
       description =
@@ -51,6 +63,7 @@ final class InputOptions {
 
   /** Sets the input's fields under {@code path}. */
   void addFields(JobRequest request, String path) {
+    UsageException.checkChoice("--vertex-order", vertexOrder, VERTEX_ORDERS);
     Map<String, String> options = new LinkedHashMap<>(formatOptions);
     if (format != null) {
       UsageException.checkUsage(
@@ -60,7 +73,8 @@ final class InputOptions {
     request
         .setField(path + ".vertex_file_location", vertexFileLocation)
         .setField(path + ".undirected", isUndirected)
-        .setField(path + ".partition_count", partitionCount);
+        .setField(path + ".partition_count", partitionCount)
+        .setField(path + ".vertex_order", "VERTEX_ORDER_" + vertexOrder.toUpperCase(Locale.ROOT));
     if (!options.isEmpty()) {
       request.setField(path + ".options", options);
     }

@@ -95,15 +95,17 @@ public final class StoredGraph {
   /** Writes a manifest, with a version that 0.1.0 refuses if it would misread the graph's ids. */
   public static void writeManifest(Storage storage, String location, GraphManifest manifest)
       throws IOException {
-    boolean hasNewIds =
-        manifest.getProperties().getUnsignedIds()
-            || manifest.getColumnsList().stream()
-                .anyMatch(column -> column.getKind() == SectionKind.PARTITION_IDS);
+    boolean hasNewIds = manifest.getProperties().getUnsignedIds() || isClustered(manifest);
     MemorySegment section = Sections.createMessageSection(SectionKind.MANIFEST, manifest);
     if (hasNewIds) {
       Sections.setVersion(section, Sections.MAX_MANIFEST_VERSION);
     }
     Sections.writeSectionFile(storage, location, Durability.DURABLE, section);
+  }
+
+  public static boolean isClustered(GraphManifest manifest) {
+    return manifest.getColumnsList().stream()
+        .anyMatch(column -> column.getKind() == SectionKind.PARTITION_IDS);
   }
 
   /** Returns the names of the data files that {@code manifest} describes. */
@@ -144,6 +146,11 @@ public final class StoredGraph {
       return IdType.UNSIGNED;
     }
     return dictionary == null ? IdType.INTEGER : IdType.STRING;
+  }
+
+  /** Returns the value of {@code --vertex-order} that selects this graph's order. */
+  public String getVertexOrderName() {
+    return idMap.isClustered() ? "clustered" : "id";
   }
 
   /** Returns an integer id as the input spells it, or the number of a string id. */

@@ -61,6 +61,13 @@ final class ClusteringFiles implements ImportTask, AutoCloseable {
   }
 
   @Override
+  public void scanDegrees(int chunk, BatchSink sink) throws IOException {
+    PreparationState state = task.getState();
+    new ChunkReader(task, state, chunk)
+        .scanDegrees(state.getManifest().getProperties().getUndirected(), sink);
+  }
+
+  @Override
   public long[] getFirstRanks() {
     return firstRanks;
   }

@@ -7,13 +7,11 @@ import org.lorvik.engine.preparation.order.LocalitySample;
 import org.lorvik.engine.proto.ClusteringResult;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.ClusteringStep;
-import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.PreparationStateOrBuilder;
 import org.lorvik.engine.proto.RunSet;
-import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.VertexOrder;
 
 /**
@@ -23,18 +21,12 @@ import org.lorvik.engine.proto.VertexOrder;
 final class ClusteringStage implements PreparationStage {
   /** Returns whether the import selects the vertex order from a {@link LocalitySample}. */
   static boolean isOrderAutomatic(TaskContext context) {
-    // Jobs cannot run on a clustered graph yet.
-    return false;
+    return InputStage.getInput(context.spec()).getVertexOrder() == VertexOrder.VERTEX_ORDER_AUTO;
   }
 
   static boolean isClusteringForced(TaskContext context) {
     return InputStage.getInput(context.spec()).getVertexOrder()
         == VertexOrder.VERTEX_ORDER_CLUSTERED;
-  }
-
-  static boolean isClustered(GraphManifest manifest) {
-    return manifest.getColumnsList().stream()
-        .anyMatch(column -> column.getKind() == SectionKind.PARTITION_IDS);
   }
 
   /** Returns the stage that follows the planner's, given the one that follows it in id order. */

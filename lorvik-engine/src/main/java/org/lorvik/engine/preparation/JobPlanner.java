@@ -64,7 +64,7 @@ final class JobPlanner {
 
   private static void checkStoredOptions(InputSpec input, GraphManifest manifest) {
     GraphProperties properties = manifest.getProperties();
-    boolean isClustered = ClusteringStage.isClustered(manifest);
+    boolean isClustered = StoredGraph.isClustered(manifest);
     String conflict;
     int partitionCount = properties.getFirstVertexIdsCount();
     if (input.getPartitionCount() != 0 && input.getPartitionCount() != partitionCount) {

@@ -149,6 +149,7 @@ final class Manifests {
         OutputManifest.newBuilder()
             .putAllSummary(storedGraph.getProperties().getInputSummaryMap())
             .putSummary("id_type", storedGraph.getIdType().getName())
+            .putSummary("vertex_order", storedGraph.getVertexOrderName())
             .putSummary("vertex_count", Long.toString(storedGraph.getVertexCount()))
             .putSummary("edge_count", Long.toString(storedGraph.getEdgeCount()))
             .putSummary("partition_count", Integer.toString(storedGraph.getPartitionCount()));

@@ -139,7 +139,7 @@ final class PreparationTask implements SortContext {
       return openGraph().getFirstVertexIndexes();
     }
     long stringCount = getStringIdCount();
-    return stringCount > 0 && !ClusteringStage.isClustered(state.getManifest())
+    return stringCount > 0 && !StoredGraph.isClustered(state.getManifest())
         ? getFirstDenseIds(stringCount)
         : getUnfinishedTable().getFirstVertexIndexes();
   }

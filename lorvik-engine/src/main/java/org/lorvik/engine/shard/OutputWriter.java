@@ -62,7 +62,8 @@ final class OutputWriter {
             .addDirectories(
                 StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
             .putAllSummary(context.graph.getProperties().getInputSummaryMap())
-            .putSummary("id_type", context.graph.getIdType().getName());
+            .putSummary("id_type", context.graph.getIdType().getName())
+            .putSummary("vertex_order", context.graph.getVertexOrderName());
     for (TopValue row : topValues) {
       long bits = TopCollector.convertSortKey(row.getSortKey(), context.schema.isOutputDouble());
       manifest.addTopValues(

@@ -21,6 +21,9 @@ public interface ImportTask {
   /** Scans a chunk's directed edges, with its i-th smallest id replaced by the i-th int64. */
   void scanEdges(int chunk, NativeBuffer values, BatchSink sink) throws IOException;
 
+  /** Scans ascending records (i, count), whose sum is the out-degree of a chunk's i-th id. */
+  void scanDegrees(int chunk, BatchSink sink) throws IOException;
+
   /** Returns the first rank of each id range, followed by the vertex count. */
   long[] getFirstRanks();
 

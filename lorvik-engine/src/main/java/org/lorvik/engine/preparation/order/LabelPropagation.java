@@ -14,7 +14,7 @@ import org.lorvik.engine.proto.RunKind;
 final class LabelPropagation {
   static final int ROUND_COUNT = 4;
 
-  private static final int SAMPLE_SIZE = NeighborSampling.SAMPLE_SIZE;
+  private static final int SAMPLE_SIZE = SampleTable.SAMPLE_SIZE;
   private static final int LABEL_CODE_BITS = 16;
 
   private interface SampleSink {

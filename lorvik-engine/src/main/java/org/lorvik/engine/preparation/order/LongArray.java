@@ -63,6 +63,13 @@ public final class LongArray implements AutoCloseable {
         values, 0, buffer.getSegment(), ValueLayout.JAVA_LONG, (long) first * Long.BYTES, count);
   }
 
+  /** Replaces the first {@code count} of {@code indexes} by their elements. */
+  void gatherValues(long[] indexes, int count) {
+    for (int index = 0; index < count; index++) {
+      indexes[index] = getValue((int) indexes[index]);
+    }
+  }
+
   /** Sets the element {@code key - firstKey} to the value of each record. */
   void scatterRecords(RecordBatch batch, long firstKey) {
     for (int index = 0; index < batch.count; index++) {

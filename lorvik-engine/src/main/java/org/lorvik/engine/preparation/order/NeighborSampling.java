@@ -3,10 +3,6 @@ package org.lorvik.engine.preparation.order;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.lorvik.engine.preparation.sort.BatchSink;
-import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSink;
-import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.RunKind;
 import org.lorvik.engine.proto.SortedRun;
@@ -16,86 +12,32 @@ import org.lorvik.engine.proto.SortedRun;
  * priorities. A <i>sink</i>, which has no out-edges, samples its in-neighbors.
  */
 final class NeighborSampling {
-  static final int SAMPLE_SIZE = 8;
-
-  /** Drops most neighbors outside a sample before the shuffle, for consecutive edges and hubs. */
-  private static final class Combiner implements BatchSink, AutoCloseable {
-    private static final int ENTRY_COUNT = 256;
-
-    private final long[] ranks = new long[ENTRY_COUNT];
-    private final LongArray samples = new LongArray(ENTRY_COUNT * SAMPLE_SIZE, Priorities.NONE);
-    private final RecordSorter output;
-
-    Combiner(RecordSorter output) {
-      this.output = output;
-    }
-
-    /** Adds edges between priorities. The priority of a sink is complemented. */
-    @Override
-    public void addBatch(RecordBatch edges) throws IOException {
-      for (int index = 0; index < edges.count; index++) {
-        long target = edges.values[index];
-        addNeighbor(edges.keys[index], target ^ (target >> (Long.SIZE - 1)));
-        if (target < 0) {
-          addNeighbor(~target, edges.keys[index]);
-        }
-      }
-    }
-
-    void flushEntries() throws IOException {
-      for (int entry = 0; entry < ENTRY_COUNT; entry++) {
-        flushEntry(entry);
-      }
-    }
-
-    @Override
-    public void close() {
-      samples.close();
-    }
-
-    private void addNeighbor(long vertex, long neighbor) throws IOException {
-      long rank = Priorities.getRank(vertex);
-      int entry = (int) rank & (ENTRY_COUNT - 1);
-      if (ranks[entry] != rank) {
-        flushEntry(entry);
-        ranks[entry] = rank;
-      }
-      insertNeighbor(samples, entry, neighbor);
-    }
-
-    private void flushEntry(int entry) throws IOException {
-      for (int index = entry * SAMPLE_SIZE;
-          index < (entry + 1) * SAMPLE_SIZE && samples.getValue(index) != Priorities.NONE;
-          index++) {
-        output.addRecord(
-            ranks[entry], Priorities.getRank(samples.getValue(index)), RecordSink.UNIT_WEIGHT);
-        samples.setValue(index, Priorities.NONE);
-      }
-    }
-  }
+  private static final int SAMPLE_SIZE = SampleTable.SAMPLE_SIZE;
 
   private NeighborSampling() {}
 
   /** Writes a chunk's requests, and the out-degrees of its sources within the chunk. */
   static void countDegrees(ClusteringTask task, ImportTask input, int chunk) throws IOException {
-    int idCount = input.getIdCount(chunk);
-    try (LongArray degrees = new LongArray(idCount, 0)) {
-      try (LongArray positions = LongArray.createSequence(0, idCount)) {
-        input.scanEdges(chunk, positions.getBuffer(), batch -> countKeys(batch, degrees));
-      }
-      try (LongArray ranks = new LongArray(input.readRanks(chunk))) {
-        task.writeRun(RunKind.OUT_DEGREES, sink -> scanDegrees(ranks, degrees, sink));
-        task.writeRun(
-            RunKind.CHUNK_REQUESTS,
-            sink ->
-                ranks.scanRecords(
-                    0,
-                    batch -> {
-                      batch.swapKeysAndValues();
-                      Arrays.fill(batch.values, chunk);
-                      sink.addBatch(batch);
-                    }));
-      }
+    try (LongArray ranks = new LongArray(input.readRanks(chunk))) {
+      task.writeRun(
+          RunKind.OUT_DEGREES,
+          sink ->
+              input.scanDegrees(
+                  chunk,
+                  batch -> {
+                    ranks.gatherValues(batch.keys, batch.count);
+                    sink.addBatch(batch);
+                  }));
+      task.writeRun(
+          RunKind.CHUNK_REQUESTS,
+          sink ->
+              ranks.scanRecords(
+                  0,
+                  batch -> {
+                    batch.swapKeysAndValues();
+                    Arrays.fill(batch.values, chunk);
+                    sink.addBatch(batch);
+                  }));
     }
   }
 
@@ -151,10 +93,9 @@ final class NeighborSampling {
       task.shuffleRecords(
           RunKind.SHUFFLE,
           sorter -> {
-            try (Combiner combiner = new Combiner(sorter)) {
-              input.scanEdges(chunk, priorities.getBuffer(), combiner);
-              combiner.flushEntries();
-            }
+            SampleCombiner combiner = new SampleCombiner(sorter);
+            input.scanEdges(chunk, priorities.getBuffer(), combiner);
+            combiner.flushEntries();
           });
     }
   }
@@ -162,57 +103,23 @@ final class NeighborSampling {
   /** Builds the samples, requests their ranks, and runs the first round, which needs no labels. */
   static void collectNeighbors(ClusteringTask task) throws IOException {
     long firstRank = task.getFirstRank();
-    try (LongArray samples = new LongArray(task.getRankCount() * SAMPLE_SIZE, Priorities.NONE)) {
-      task.readRecords(
-          RunKind.SHUFFLE,
-          batch -> {
-            Priorities.convertRanks(batch.values, batch.count);
-            for (int index = 0; index < batch.count; index++) {
-              insertNeighbor(samples, (int) (batch.keys[index] - firstRank), batch.values[index]);
-            }
-          });
-      try (LongArray labels = new LongArray(task.getRankCount(), 0)) {
-        for (int vertex = 0; vertex < labels.getLength(); vertex++) {
-          long own = Priorities.getPriority(firstRank + vertex);
-          labels.setValue(
-              vertex, Priorities.getRank(Math.min(own, samples.getValue(vertex * SAMPLE_SIZE))));
-        }
+    try (SampleTable samples = new SampleTable(task.getRankCount())) {
+      task.readRecords(RunKind.SHUFFLE, batch -> samples.addRecords(batch, firstRank));
+      try (LongArray labels = chooseFirstLabels(samples, firstRank, task.getRankCount())) {
         task.writeArray(RunKind.LABELS, labels);
       }
-      RankLookup.writeRequests(task, RunKind.NEIGHBOR_REQUESTS, samples);
-      task.writeArray(RunKind.NEIGHBOR_SLOTS, firstRank * SAMPLE_SIZE, samples);
+      RankLookup.writeRequests(task, RunKind.NEIGHBOR_REQUESTS, samples.getEntries());
+      task.writeArray(RunKind.NEIGHBOR_SLOTS, firstRank * SAMPLE_SIZE, samples.getEntries());
     }
   }
 
-  /** Keeps the smallest distinct priorities of {@code vertex} in ascending order. */
-  private static void insertNeighbor(LongArray samples, int vertex, long priority) {
-    for (int index = 0; index < SAMPLE_SIZE; index++) {
-      // Comparisons of hashes are unpredictable, so this loop selects with masks.
-      long current = samples.getValue(vertex * SAMPLE_SIZE + index);
-      long difference = priority - current;
-      long decrease = difference & (difference >> (Long.SIZE - 1));
-      long noneIfDuplicate = (~(difference | -difference) >> (Long.SIZE - 1)) >>> 1;
-      samples.setValue(vertex * SAMPLE_SIZE + index, current + decrease);
-      priority = (priority - decrease) | noneIfDuplicate;
+  /** All initial labels differ, so each vertex takes the one with the smallest priority. */
+  private static LongArray chooseFirstLabels(SampleTable samples, long firstRank, int count) {
+    LongArray labels = new LongArray(count);
+    for (int vertex = 0; vertex < count; vertex++) {
+      long priority = Priorities.getPriority(firstRank + vertex);
+      labels.setValue(vertex, Priorities.getRank(Math.min(priority, samples.getEntry(vertex, 0))));
     }
-  }
-
-  private static void countKeys(RecordBatch batch, LongArray counts) {
-    for (int index = 0; index < batch.count; index++) {
-      int key = (int) batch.keys[index];
-      counts.setValue(key, counts.getValue(key) + 1);
-    }
-  }
-
-  private static void scanDegrees(LongArray ranks, LongArray degrees, BatchSink sink)
-      throws IOException {
-    RecordBatch batch = new RecordBatch();
-    for (int position = 0; position < ranks.getLength(); position++) {
-      if (degrees.getValue(position) > 0) {
-        batch.addRecord(
-            ranks.getValue(position), degrees.getValue(position), RecordSink.UNIT_WEIGHT, sink);
-      }
-    }
-    batch.flushRecords(sink);
+    return labels;
   }
 }

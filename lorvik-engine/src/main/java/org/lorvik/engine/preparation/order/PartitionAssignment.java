@@ -108,24 +108,13 @@ final class PartitionAssignment {
     int[] offsets = new int[task.getState().getPartitionCount() + 1];
     try (LongArray partitions = new LongArray(vertexCount, 0)) {
       try (SortKeys keys = new SortKeys(task, ranges.getFirstRank(), vertexCount)) {
-        for (int vertex = 0; vertex < vertexCount; vertex++) {
-          long rank = ranges.getFirstRank() + vertex;
-          int partition =
-              findPartition(bounds, keys.getHighBits(vertex), keys.getLowBits(vertex), rank);
-          partitions.setValue(vertex, partition);
-          offsets[partition + 1]++;
-        }
+        findPartitions(bounds, keys, ranges.getFirstRank(), partitions, offsets);
       }
       task.writeArray(RunKind.PARTITIONS, ranges.getFirstRank(), partitions);
-      Arrays.parallelPrefix(offsets, Integer::sum);
       try (LongArray sortedIds = new LongArray(vertexCount, 0)) {
         for (int range = ranges.first(); range < ranges.end(); range++) {
           try (LongArray ids = new LongArray(input.readIds(range))) {
-            int first = ranges.getOffset(range);
-            for (int index = 0; index < ids.getLength(); index++) {
-              int partition = (int) partitions.getValue(first + index);
-              sortedIds.setValue(offsets[partition]++, ids.getValue(index));
-            }
+            scatterIds(ids, partitions, ranges.getOffset(range), offsets, sortedIds);
           }
         }
         task.writeRun(RunKind.SHUFFLE, sink -> scanIds(sortedIds, offsets, task.getIndex(), sink));
@@ -170,13 +159,39 @@ final class PartitionAssignment {
       for (int range = ranges.first(); range < ranges.end(); range++) {
         int first = ranges.getOffset(range);
         int end = ranges.getOffset(range + 1);
-        for (int vertex = first; vertex < end; vertex++) {
-          indexes.setValue(vertex, nextIndexes[(int) indexes.getValue(vertex)]++);
-        }
+        numberVertices(indexes, first, end, nextIndexes);
         long address = indexes.getBuffer().getAddress() + (long) first * Long.BYTES;
         input.writeIndexes(range, address, end - first);
       }
       RankLookup.writeResponses(task, RunKind.CHUNK_REQUESTS, ranges.getFirstRank(), indexes);
+    }
+  }
+
+  /** Fills {@code partitions}, and sets each partition's offset among the vertices sorted by it. */
+  private static void findPartitions(
+      long[] bounds, SortKeys keys, long firstRank, LongArray partitions, int[] offsets) {
+    for (int vertex = 0; vertex < partitions.getLength(); vertex++) {
+      int partition =
+          findPartition(
+              bounds, keys.getHighBits(vertex), keys.getLowBits(vertex), firstRank + vertex);
+      partitions.setValue(vertex, partition);
+      offsets[partition + 1]++;
+    }
+    Arrays.parallelPrefix(offsets, Integer::sum);
+  }
+
+  private static void scatterIds(
+      LongArray ids, LongArray partitions, int firstVertex, int[] offsets, LongArray sortedIds) {
+    for (int index = 0; index < ids.getLength(); index++) {
+      int partition = (int) partitions.getValue(firstVertex + index);
+      sortedIds.setValue(offsets[partition]++, ids.getValue(index));
+    }
+  }
+
+  /** Replaces the partition of each vertex from {@code first} up to {@code end} by its index. */
+  private static void numberVertices(LongArray partitions, int first, int end, long[] nextIndexes) {
+    for (int vertex = first; vertex < end; vertex++) {
+      partitions.setValue(vertex, nextIndexes[(int) partitions.getValue(vertex)]++);
     }
   }
 
@@ -193,7 +208,7 @@ final class PartitionAssignment {
         boundField = bounds[hasEqualKey ? bound + 2 : bound + 1];
         field = hasEqualKey ? rank : lowBits;
       }
-      partition += boundField <= field ? half : 0;
+      partition += half & ~(Long.compare(field, boundField) >> 1);
       length -= half;
     }
     return partition;

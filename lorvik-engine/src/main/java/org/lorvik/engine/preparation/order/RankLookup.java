@@ -40,9 +40,7 @@ final class RankLookup {
             }
           }
         });
-    for (int index = 0; index < priorities.getLength(); index++) {
-      priorities.setValue(index, Math.max(EMPTY_SLOT, ~priorities.getValue(index)));
-    }
+    decodeSlots(priorities);
   }
 
   /** Responds to the requests for the ranks from {@code firstRank} on with {@code values}. */
@@ -134,6 +132,12 @@ final class RankLookup {
     }
     batch.flushRecords(sink);
     return slot;
+  }
+
+  private static void decodeSlots(LongArray complements) {
+    for (int index = 0; index < complements.getLength(); index++) {
+      complements.setValue(index, Math.max(EMPTY_SLOT, ~complements.getValue(index)));
+    }
   }
 
   /** Stores the complement of each slot, which later passes can distinguish from a priority. */
