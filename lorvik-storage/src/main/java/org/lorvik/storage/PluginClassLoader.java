@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads the S3 and HDFS backends and their libraries apart from the application's class path, so
@@ -33,6 +34,9 @@ final class PluginClassLoader extends URLClassLoader {
   /** Instantiates a backend; {@code className} is relative to this package. */
   static synchronized Storage createBackend(String className) throws IOException {
     if (instance == null) {
+      // The logging backend reads its configuration through the first caller's context class
+      // loader.
+      LoggerFactory.getILoggerFactory();
       instance = new PluginClassLoader(listClassPath());
     }
     PluginClassLoader loader = instance;

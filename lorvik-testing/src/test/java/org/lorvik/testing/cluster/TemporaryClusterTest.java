@@ -43,6 +43,28 @@ final class TemporaryClusterTest {
     assertThat(getClusterDirectory(result.stderr())).doesNotExist();
   }
 
+  @Test
+  void interruptWithHdfsInputPrintsNoHadoopWarning() throws Exception {
+    // No NameNode listens on this port, so the job is active when the signal arrives.
+    String input = "hdfs://127.0.0.1:" + TestCluster.allocatePortRange() + "/edges";
+    try (RunningCommand command =
+        RunningCommand.startCommand(
+            "run",
+            "wcc",
+            "--input",
+            input,
+            "--output",
+            directory.resolve("output"),
+            "--workers",
+            1)) {
+      command.awaitStderr("LOADING");
+      Signal.INT.sendToProcess(command.getHandle().pid());
+      CommandResult result = command.awaitExit();
+      assertThat(result.exitCode()).isEqualTo(130);
+      assertThat(result.stderr()).doesNotContain("\tat ", "WARN", "INFO");
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"INT", "KILL"})
   void signalLeavesNothingBehind(Signal signal) throws Exception {
