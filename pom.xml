@@ -132,6 +132,11 @@
         <version>3.16.0</version>
         <configuration>
           <fork>true</fork>
+          <!-- C2 would triple javac's CPU time, and not shorten its run. -->
+          <compilerArgs>
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
+          </compilerArgs>
         </configuration>
       </plugin>
       <plugin>
@@ -139,6 +144,15 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- One JVM per 4 cores, and at least one. -->
+          <forkCount>0.25C</forkCount>
+          <properties>
+            <!-- Tests that opt in run concurrently in one JVM, three per 4 cores. -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled=true
+              junit.jupiter.execution.parallel.config.dynamic.factor=0.75
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
     </plugins>
@@ -162,10 +176,6 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <proc>none</proc>
-              <compilerArgs>
-                <arg>-J-XX:TieredStopAtLevel=1</arg>
-                <arg>-J-XX:+UseSerialGC</arg>
-              </compilerArgs>
             </configuration>
           </plugin>
         </plugins>
@@ -183,7 +193,7 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <compilerArgs>
+              <compilerArgs combine.children="append">
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

@@ -20,5 +20,14 @@
 
   <build>
     <finalName>lorvik-benchmarks</finalName>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One JVM assigns the port ranges of all clusters. -->
+          <forkCount>1</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
   </build>
 </project>

@@ -96,8 +96,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One JVM per 8 cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <lorvik.forkNumber>$${surefire.forkNumber}</lorvik.forkNumber>
           </systemPropertyVariables>

@@ -96,8 +96,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One JVM per 8 cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
             <HADOOP_CONF_DIR>${project.basedir}/src/test/hadoop</HADOOP_CONF_DIR>

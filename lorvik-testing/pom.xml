@@ -28,6 +28,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- One JVM assigns the port ranges of all clusters. -->
+          <forkCount>1</forkCount>
           <environmentVariables>
             <!-- A short-lived coordinator spends about 40% of its CPU time on C2 and profiling. -->
             <LORVIK_COORDINATOR_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LORVIK_COORDINATOR_JAVA_OPTIONS>

@@ -12,9 +12,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.lorvik.testing.cluster.JobOutput;
 import picocli.CommandLine;
 
+@Execution(ExecutionMode.CONCURRENT)
 class SlicedCheckCommandTest {
   @TempDir Path directory;
 

@@ -18,11 +18,14 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
 import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 
+@Execution(ExecutionMode.CONCURRENT)
 class DamagedDiskTest {
   /** Several election timeouts. A slow machine can only make the test miss a wrong election. */
   private static final long OBSERVATION_MILLIS = 3000;

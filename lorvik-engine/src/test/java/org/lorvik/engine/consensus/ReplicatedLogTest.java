@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
@@ -17,6 +19,7 @@ import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.protocol.ProductVersion;
 
+@Execution(ExecutionMode.CONCURRENT)
 class ReplicatedLogTest {
   @TempDir Path root;
 

@@ -15,9 +15,10 @@ class SimulatorTest {
 
   @Test
   void seedsKeepEveryInvariantUnderEveryFault() throws Exception {
+    int coreCount = Runtime.getRuntime().availableProcessors();
     Simulator.Report report =
         Simulator.runProcesses(
-            0, SEED_COUNT, Math.min(4, Runtime.getRuntime().availableProcessors()));
+            0, SEED_COUNT, Math.clamp(coreCount / 4, Math.min(4, coreCount), coreCount));
 
     assertThat(report.failures()).isEmpty();
     assertThat(report.eventCounts())
