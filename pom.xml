@@ -35,6 +35,8 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- A module that users compile against sets this, to attach its sources and Javadoc. -->
     <documentation.phase>none</documentation.phase>
+    <!-- Every module waits for the parent, so it checks format and style only with -N. Otherwise lorvik-api does. -->
+    <source-checks.skip>${session.request.recursive}</source-checks.skip>
     <format.mode>--check</format.mode>
     <errorprone.disabledChecks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:OperatorPrecedence:OFF -Xep:InlineMeSuggester:OFF -Xep:AddressSelection:OFF</errorprone.disabledChecks>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* ${errorprone.disabledChecks}</errorprone.options>
@@ -143,7 +145,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -Dlorvik.checksBounds=true</argLine>
           <!-- One JVM per 4 cores, and at least one. -->
           <forkCount>0.25C</forkCount>
           <properties>
@@ -275,8 +277,9 @@
             <groupId>org.codehaus.mojo</groupId>
             <artifactId>exec-maven-plugin</artifactId>
             <version>3.6.4</version>
-            <inherited>false</inherited>
             <configuration>
+              <skip>${source-checks.skip}</skip>
+              <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
               <executable>java</executable>
               <includePluginDependencies>true</includePluginDependencies>
             </configuration>

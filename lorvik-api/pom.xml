@@ -12,5 +12,6 @@
 
   <properties>
     <documentation.phase>verify</documentation.phase>
+    <source-checks.skip>false</source-checks.skip>
   </properties>
 </project>

@@ -33,6 +33,7 @@
           <environmentVariables>
             <!-- A short-lived coordinator spends about 40% of its CPU time on C2 and profiling. -->
             <LORVIK_COORDINATOR_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LORVIK_COORDINATOR_JAVA_OPTIONS>
+            <LORVIK_WORKER_JAVA_OPTIONS>-Dlorvik.checksBounds=true</LORVIK_WORKER_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>

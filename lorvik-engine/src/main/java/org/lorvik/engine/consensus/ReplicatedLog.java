@@ -134,6 +134,10 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   /** Leaves the cluster. The event thread must still be running. */
+  long getRefusedCandidateCount() {
+    return voteGuard.getRefusedCandidateCount();
+  }
+
   @Override
   public void close() throws IOException {
     isClosed = true;

@@ -3,7 +3,7 @@ package org.lorvik.engine.consensus;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class VoteGuard {
   private final HighWaterMarks marks;
   private final HighWaterMarks candidacies;
   private volatile @Nullable Bounds bounds;
-  private final AtomicBoolean hasRefusedCandidate = new AtomicBoolean();
+  private final AtomicLong refusedCandidateCount = new AtomicLong();
 
   VoteGuard(HighWaterMarks marks, HighWaterMarks candidacies) {
     this.marks = marks;
@@ -65,11 +65,16 @@ final class VoteGuard {
     }
     if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(restored.entry()) < 0) {
       String reason = "waiting for a coordinator whose log reaches the entry " + restored.entry();
-      if (!hasRefusedCandidate.getAndSet(true)) {
+      if (refusedCandidateCount.getAndIncrement() == 0) {
         LOGGER.warn("{}", reason);
       }
       throw new IOException(reason);
     }
+  }
+
+  /** Returns how many vote requests were refused because the candidate's log is too short. */
+  long getRefusedCandidateCount() {
+    return refusedCandidateCount.get();
   }
 
   /** Throws unless this member may answer a leader or a candidate. */

@@ -20,13 +20,24 @@ public final class NativeBuffer implements AutoCloseable {
   private final long capacity;
   private final @Nullable Recycler recycler;
   // The buffer whose memory this one is a slice of.
-  private @Nullable NativeBuffer parent;
+  private final @Nullable NativeBuffer parent;
   // This buffer and its open slices.
   private int referenceCount = 1;
   private long size;
   private boolean closed;
 
   NativeBuffer(long address, long capacity, long size, @Nullable Recycler recycler) {
+    this(address, capacity, size, recycler, /* parent= */ null);
+    BoundsChecker.addRange(address, size);
+  }
+
+  private NativeBuffer(
+      long address,
+      long capacity,
+      long size,
+      @Nullable Recycler recycler,
+      @Nullable NativeBuffer parent) {
+    this.parent = parent;
     this.address = address;
     this.capacity = capacity;
     this.size = size;
@@ -78,10 +89,8 @@ public final class NativeBuffer implements AutoCloseable {
   /** Returns a view of some bytes, which keeps the memory allocated until it is closed too. */
   public synchronized NativeBuffer createSlice(long offset, long length) {
     Objects.checkFromIndexSize(offset, length, size);
-    NativeBuffer slice = new NativeBuffer(address + offset, length, length, null);
-    slice.parent = this;
     referenceCount++;
-    return slice;
+    return new NativeBuffer(address + offset, length, length, null, this);
   }
 
   public MemorySegment getSegment() {
@@ -100,6 +109,9 @@ public final class NativeBuffer implements AutoCloseable {
   private synchronized void releaseReference() {
     if (--referenceCount > 0) {
       return;
+    }
+    if (parent == null && address != EMPTY_ADDRESS) {
+      BoundsChecker.removeRange(address);
     }
     if (parent != null) {
       parent.releaseReference();

@@ -14,7 +14,8 @@ import java.util.zip.CRC32C;
 /**
  * Unchecked access to off-heap arrays by base address and element index, in little-endian order.
  *
- * <p>Callers use only indexes that the engine computed or that a checksum covers.
+ * <p>Callers use only indexes that the engine computed or that a checksum covers. Tests verify that
+ * with {@link BoundsChecker}.
  */
 public final class NativeMemory {
   // The segment is a constant that starts ORIGIN bytes before address 0. For a masked address and
@@ -43,51 +44,87 @@ public final class NativeMemory {
   }
 
   public static long getLong(long address, long index) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Long.BYTES);
+    }
     return ALL.get(JAVA_LONG_UNALIGNED, getOffset(address) + index * Long.BYTES);
   }
 
   public static void setLong(long address, long index, long value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Long.BYTES);
+    }
     ALL.set(JAVA_LONG_UNALIGNED, getOffset(address) + index * Long.BYTES, value);
   }
 
   /** Returns the long that starts {@code byteOffset} bytes after {@code address}. */
   public static long getLongAtOffset(long address, long byteOffset) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkBytes(address, byteOffset, Long.BYTES);
+    }
     return ALL.get(JAVA_LONG_UNALIGNED, getOffset(address) + byteOffset);
   }
 
   public static void setLongAtOffset(long address, long byteOffset, long value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkBytes(address, byteOffset, Long.BYTES);
+    }
     ALL.set(JAVA_LONG_UNALIGNED, getOffset(address) + byteOffset, value);
   }
 
   public static double getDouble(long address, long index) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Double.BYTES);
+    }
     return ALL.get(JAVA_DOUBLE_UNALIGNED, getOffset(address) + index * Double.BYTES);
   }
 
   public static void setDouble(long address, long index, double value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Double.BYTES);
+    }
     ALL.set(JAVA_DOUBLE_UNALIGNED, getOffset(address) + index * Double.BYTES, value);
   }
 
   public static int getInt(long address, long index) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Integer.BYTES);
+    }
     return ALL.get(JAVA_INT_UNALIGNED, getOffset(address) + index * Integer.BYTES);
   }
 
   public static void setInt(long address, long index, int value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Integer.BYTES);
+    }
     ALL.set(JAVA_INT_UNALIGNED, getOffset(address) + index * Integer.BYTES, value);
   }
 
   public static int getUnsignedShort(long address, long index) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Character.BYTES);
+    }
     return ALL.get(JAVA_CHAR_UNALIGNED, getOffset(address) + index * Character.BYTES);
   }
 
   public static void setUnsignedShort(long address, long index, int value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Character.BYTES);
+    }
     ALL.set(JAVA_CHAR_UNALIGNED, getOffset(address) + index * Character.BYTES, (char) value);
   }
 
   public static byte getByte(long address, long index) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Byte.BYTES);
+    }
     return ALL.get(JAVA_BYTE, getOffset(address) + index);
   }
 
   public static void setByte(long address, long index, byte value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Byte.BYTES);
+    }
     ALL.set(JAVA_BYTE, getOffset(address) + index, value);
   }
 
@@ -95,12 +132,19 @@ public final class NativeMemory {
    * Atomically replaces an aligned long that equals {@code expected}, and returns the old value.
    */
   public static long compareAndExchangeLong(long address, long index, long expected, long value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Long.BYTES);
+    }
     return (long)
         LONG_HANDLE.compareAndExchange(
             ALL, getOffset(address) + index * Long.BYTES, expected, value);
   }
 
   public static void copyBytes(long source, long target, long byteCount) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkBytes(source, 0, byteCount);
+      BoundsChecker.checkBytes(target, 0, byteCount);
+    }
     if (byteCount > MAX_BULK_BYTES) {
       copyInSteps(source, target, byteCount);
     } else {
@@ -144,6 +188,9 @@ public final class NativeMemory {
   }
 
   public static MemorySegment getSegment(long address, long byteCount) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkBytes(address, 0, byteCount);
+    }
     return ALL.asSlice(getOffset(address), byteCount);
   }
 

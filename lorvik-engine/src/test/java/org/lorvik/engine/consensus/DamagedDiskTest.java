@@ -27,8 +27,8 @@ import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DamagedDiskTest {
-  /** Several election timeouts. A slow machine can only make the test miss a wrong election. */
-  private static final long OBSERVATION_MILLIS = 3000;
+  /** An election sends one request to each of the two other members, so this spans several. */
+  private static final int OBSERVED_VOTE_REQUEST_COUNT = 8;
 
   @TempDir Path root;
 
@@ -53,8 +53,12 @@ class DamagedDiskTest {
       }
 
       cluster.startMember(damagedId);
-      cluster.startMember(laggingId);
-      Thread.sleep(OBSERVATION_MILLIS);
+      Member laggingMember = cluster.startMember(laggingId);
+      waitUntil(
+          "several elections have failed, or one has succeeded",
+          () ->
+              laggingMember.log().getRefusedCandidateCount() >= OBSERVED_VOTE_REQUEST_COUNT
+                  || cluster.streamLeaders().findAny().isPresent());
       assertThat(cluster.streamLeaders()).isEmpty();
 
       cluster.startMember(leader.id());
@@ -182,7 +186,10 @@ class DamagedDiskTest {
       cluster.stopMember(cluster.listOtherIds(leader).getFirst());
 
       CompletableFuture<Void> write = leader.proposeTexts(List.of("on two disks"));
-      Thread.sleep(OBSERVATION_MILLIS / 3);
+      long previousFailureCount = cluster.countFailedWrites(leader);
+      waitUntil(
+          "the leader has failed twice to write its mark",
+          () -> write.isDone() || cluster.countFailedWrites(leader) >= previousFailureCount + 2);
       assertThat(write).isNotDone();
       cluster.isUnwritable = _ -> false;
 

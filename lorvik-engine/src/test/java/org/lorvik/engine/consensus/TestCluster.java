@@ -74,6 +74,7 @@ final class TestCluster implements AutoCloseable {
   final List<String> committedTexts = new ArrayList<>();
 
   final AtomicInteger failedReadCount = new AtomicInteger();
+  private final List<String> failedWriteLocations = new CopyOnWriteArrayList<>();
   volatile boolean isStorageDown;
   volatile long storageDelayMillis;
   volatile Predicate<String> isUnwritable = _ -> false;
@@ -212,6 +213,12 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  long countFailedWrites(Member member) {
+    return failedWriteLocations.stream()
+        .filter(location -> location.startsWith("file:/m/" + member.id()))
+        .count();
+  }
+
   @Override
   public void close() {
     stopMembers();
@@ -236,6 +243,8 @@ final class TestCluster implements AutoCloseable {
                       && isUnwritable.test((String) arguments[0]))) {
                 if (method.getName().equals("readFile")) {
                   failedReadCount.incrementAndGet();
+                } else {
+                  failedWriteLocations.add((String) arguments[0]);
                 }
                 throw new IOException("storage is down");
               }

@@ -24,6 +24,7 @@ class SpillFileTest {
       if (request < 3000) {
         int length = request == 0 ? 1 << 22 : 32 << random.nextInt(11);
         blocks.add(new Block(file.acquireBlock((long) length * Long.BYTES), length, request));
+        BoundsChecker.addRange(blocks.getLast().address(), (long) length * Long.BYTES);
         NativeMemory.fillLongs(blocks.getLast().address(), length + 1, request);
       }
       if (request >= 3000 || blocks.size() > 100) {
@@ -31,6 +32,7 @@ class SpillFileTest {
         Block block = blocks.remove(random.nextInt(blocks.size()));
         assertThat(NativeMemory.getLong(block.address(), 0)).isEqualTo(block.value());
         assertThat(NativeMemory.getLong(block.address(), block.length())).isEqualTo(block.value());
+        BoundsChecker.removeRange(block.address());
         assertThat(file.recycleBlock(block.address(), (long) block.length() * Long.BYTES)).isTrue();
       }
     }

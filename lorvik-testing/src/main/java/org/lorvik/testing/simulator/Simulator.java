@@ -86,6 +86,7 @@ public final class Simulator {
             "-XX:ActiveProcessorCount=2",
             "-Xmx512m",
             "-Xmn128m",
+            "-Dlorvik.checksBounds=true",
             "-cp",
             System.getProperty("java.class.path"),
             Simulator.class.getName(),

@@ -8,10 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lorvik.client.JobStatus;
 
 /** Output bytes depend on the graph, the program and the partition count, and on nothing else. */
 final class DeterminismTest {
@@ -30,11 +28,11 @@ final class DeterminismTest {
     try (TestCluster cluster =
         TestCluster.startCluster(
             directory.resolve("cluster"), 1, "--threads", 1, "--worker-memory", "512M")) {
-      Map<String, String> expected = hashOutputs(cluster, input, 1);
+      Map<String, String> expected = TestGraphs.hashOutputs(cluster, input, 1);
       assertThat(expected.values()).doesNotHaveDuplicates();
       cluster.addWorkers(4, "--threads", 3);
-      assertThat(hashOutputs(cluster, input, 5)).isEqualTo(expected);
-      assertThat(hashOutputs(cluster, shuffledInput, 5)).isEqualTo(expected);
+      assertThat(TestGraphs.hashOutputs(cluster, input, 5)).isEqualTo(expected);
+      assertThat(TestGraphs.hashOutputs(cluster, shuffledInput, 5)).isEqualTo(expected);
       // These workers never use C2, which is cheaper and also varies the compiled code.
       try (RunningCommand command =
           RunningCommand.startWithEnvironment(
@@ -49,22 +47,7 @@ final class DeterminismTest {
               2)) {
         command.awaitExit().requireSuccess();
       }
-      assertThat(hashOutputs(cluster, input, 16)).isEqualTo(expected);
+      assertThat(TestGraphs.hashOutputs(cluster, input, 16)).isEqualTo(expected);
     }
-  }
-
-  private Map<String, String> hashOutputs(TestCluster cluster, Path input, int workerCount)
-      throws Exception {
-    Map<String, String> hashes = new TreeMap<>();
-    for (String algorithm : TestGraphs.ALGORITHMS) {
-      Path output = Files.createTempDirectory(directory, algorithm);
-      JobStatus status =
-          cluster.awaitCompletion(
-              cluster.submitJob(input, output, TestGraphs.getLayeredArguments(algorithm)));
-      assertThat(status.partitions().stream().map(JobStatus.Partition::worker).distinct())
-          .hasSize(workerCount);
-      hashes.put(algorithm, new JobOutput(output).computeHash());
-    }
-    return hashes;
   }
 }

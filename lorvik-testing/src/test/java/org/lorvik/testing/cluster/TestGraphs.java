@@ -1,11 +1,16 @@
 package org.lorvik.testing.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import org.lorvik.client.JobStatus;
 
 /** Seeded input graphs, and the arguments that run each algorithm on them. */
 final class TestGraphs {
@@ -60,5 +65,21 @@ final class TestGraphs {
 
   static Path writeTriangle(Path directory) throws IOException {
     return Files.writeString(directory.resolve("triangle.txt"), "1 2\n2 3\n3 1\n");
+  }
+
+  /** Runs every algorithm on the layered graph, and requires {@code workerCount} owners. */
+  static Map<String, String> hashOutputs(TestCluster cluster, Path input, int workerCount)
+      throws Exception {
+    Map<String, String> hashes = new TreeMap<>();
+    for (String algorithm : TestGraphs.ALGORITHMS) {
+      Path output = Files.createTempDirectory(input.getParent(), algorithm);
+      JobStatus status =
+          cluster.awaitCompletion(
+              cluster.submitJob(input, output, TestGraphs.getLayeredArguments(algorithm)));
+      assertThat(status.partitions().stream().map(JobStatus.Partition::worker).distinct())
+          .hasSize(workerCount);
+      hashes.put(algorithm, new JobOutput(output).computeHash());
+    }
+    return hashes;
   }
 }
