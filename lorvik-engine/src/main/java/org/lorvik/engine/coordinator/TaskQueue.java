@@ -43,7 +43,8 @@ final class TaskQueue {
   }
 
   void recordCompletion(int taskIndex, long incarnation) {
-    if (hasKey(taskIndex)) {
+    // A negative key prefers the worker of its complement, and leaves that unchanged.
+    if (hasKey(taskIndex) && affinityKeys.get(taskIndex) >= 0) {
       incarnationsByKey.put(affinityKeys.get(taskIndex), incarnation);
     }
   }
@@ -63,7 +64,8 @@ final class TaskQueue {
       return inputHosts.get(taskIndex).getHostsList().contains(worker.getHost());
     }
     return hasKey(taskIndex)
-        && incarnationsByKey.getOrDefault(affinityKeys.get(taskIndex), 0L)
+        && incarnationsByKey.getOrDefault(
+                Math.max(affinityKeys.get(taskIndex), ~affinityKeys.get(taskIndex)), 0L)
             == worker.getIncarnation();
   }
 

@@ -34,6 +34,10 @@ public final class StringCursor {
   private @Nullable CompletableFuture<byte[]> nextWindow;
   private int windowFirstBlock;
   private int windowEndBlock;
+
+  /** Holds the current block's records: the window, or a decompressed copy. */
+  private byte[] records = new byte[0];
+
   private int block = -1;
   private int offset;
   private int blockEndOffset;
@@ -165,13 +169,13 @@ public final class StringCursor {
     int mismatch =
         prefixLength > 0
             ? prefixLength
-            : Arrays.mismatch(bytes, 0, length, window, offset, offset + suffixLength);
+            : Arrays.mismatch(bytes, 0, length, records, offset, offset + suffixLength);
     sharedLength = mismatch < 0 ? length : mismatch;
     length = prefixLength + suffixLength;
     if (length > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * length);
     }
-    System.arraycopy(window, offset, bytes, prefixLength, suffixLength);
+    System.arraycopy(records, offset, bytes, prefixLength, suffixLength);
     offset += suffixLength;
     position++;
     return true;
@@ -196,6 +200,15 @@ public final class StringCursor {
         block,
         index.getChecksums(block));
     offset = startOffset + Sections.HEADER_BYTES;
+    if (index.getUncompressedSizesCount() == 0) {
+      records = window;
+    } else {
+      int size = index.getUncompressedSizes(block);
+      records =
+          BlockCompression.decompressBlock(window, offset, blockEndOffset - offset, size, records);
+      offset = 0;
+      blockEndOffset = size;
+    }
     position = index.getFirstPositions(block) - 1;
   }
 
@@ -264,7 +277,7 @@ public final class StringCursor {
   private long readVarint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      byte next = window[offset++];
+      byte next = records[offset++];
       value |= (next & 127L) << shift;
       if (next >= 0) {
         return value;

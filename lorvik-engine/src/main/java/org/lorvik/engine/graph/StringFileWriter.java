@@ -17,8 +17,8 @@ import org.lorvik.storage.StorageOutput;
  * Writes ascending strings, each with a non-negative number, in front-coded blocks.
  *
  * <p>A record is three LEB128 values (the length of the prefix that it shares with the block's
- * previous string, the suffix's length, the number) and the suffix. The index is a protobuf
- * message.
+ * previous string, the suffix's length, the number) and the suffix. In remote storage, a block is
+ * compressed. The index is a protobuf message.
  */
 public final class StringFileWriter implements AutoCloseable {
   /** The index holds each block's first string on the heap, so long strings need larger blocks. */
@@ -26,6 +26,7 @@ public final class StringFileWriter implements AutoCloseable {
 
   private final StorageOutput output;
   private final int blockBytes;
+  private final boolean compresses;
   private final SectionBuilder block;
   private final StringIndex.Builder index = StringIndex.newBuilder();
   private byte[] previous = new byte[0];
@@ -39,6 +40,7 @@ public final class StringFileWriter implements AutoCloseable {
       throws IOException {
     output = storage.createFile(location, durability);
     this.blockBytes = blockBytes;
+    compresses = storage.getRequestConcurrency(location) > 1;
     block = new SectionBuilder();
   }
 
@@ -115,6 +117,14 @@ public final class StringFileWriter implements AutoCloseable {
   }
 
   private void writeBlock() throws IOException {
+    if (compresses) {
+      long size = block.getSize() - Sections.HEADER_BYTES;
+      long payload = block.reserveBytes(0) - size;
+      byte[] records = NativeMemory.getSegment(payload, size).toArray(ValueLayout.JAVA_BYTE);
+      index.addUncompressedSizes(records.length);
+      block.appendReservedBytes(payload);
+      appendBytes(records, 0, BlockCompression.compressBlock(records, records.length));
+    }
     offset += block.getSize();
     index.addEndOffsets(offset);
     index.addChecksums(

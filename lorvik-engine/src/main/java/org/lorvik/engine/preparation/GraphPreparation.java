@@ -154,18 +154,17 @@ public final class GraphPreparation implements StageRunner {
     IntStream keys =
         switch (state.getPhase()) {
           case NUMBER_EDGES ->
-              tasks.map(task -> state.getInputChunks(state.getTaskBounds(task)).getTaskIndex());
+              tasks.map(task -> ~state.getInputChunks(state.getTaskBounds(task)).getTaskIndex());
           case READ_INPUT,
               READ_STRING_INPUT,
               BUILD_CHUNKS,
               BUILD_STRING_CHUNKS,
-              COLLECT_VERTICES,
-              SORT_STRING_IDS,
               WRITE_ADJACENCY,
               TRANSPOSE_EDGES,
               BUILD_EXPORTS,
               BUILD_ROWS ->
               tasks;
+          case COLLECT_VERTICES, SORT_STRING_IDS -> tasks.map(task -> ~task);
           case CLUSTER_VERTICES -> tasks.map(task -> ClusteringStage.getAffinityKey(state, task));
           default -> IntStream.empty();
         };

@@ -6,6 +6,7 @@ import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
 import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.proto.PreparationResult;
 
@@ -14,15 +15,15 @@ import org.lorvik.engine.proto.PreparationResult;
  * from a direct-mapped cache, and the sort at the chunk's end finds the remaining duplicates.
  */
 final class IdChunkBuilder implements BatchSink, AutoCloseable {
-  // A larger chunk costs page faults. It pays where many tasks read each chunk, or on a network.
-  private static final long MIN_USEFUL_BYTES = 64 << 20;
-  private static final long MIN_USEFUL_REMOTE_BYTES = 512 << 20;
-  private static final long USEFUL_BYTES_PER_TASK = 1 << 20;
 
   /** Holds the sort records of both endpoints of one batch. */
   private static final long MIN_SORT_BYTES = 2 * RecordBatch.CAPACITY * 32;
 
   private static final int MAX_SLOT_COUNT = 1 << 18;
+
+  /** Without locality most lookups miss, so the slots should fit in the L2 cache. */
+  private static final int MAX_UNSHUFFLED_SLOT_COUNT = 1 << 15;
+
   private static final int SLOT_BYTES = 2 * Long.BYTES;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
@@ -47,16 +48,15 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     this.result = result;
     this.idListener = idListener;
     chunks = new ChunkWriter(task, result);
+    int maxSlotCount =
+        task.getState().getShufflesSources() ? MAX_SLOT_COUNT : MAX_UNSHUFFLED_SLOT_COUNT;
     slots =
         new long
             [2
                 * Integer.highestOneBit(
-                    Math.clamp(task.getMemoryBytes(1) / 2 / SLOT_BYTES, 1, MAX_SLOT_COUNT))];
+                    Math.clamp(task.getMemoryBytes(1) / 2 / SLOT_BYTES, 1, maxSlotCount))];
     Arrays.fill(slots, -1);
-    long usefulBytes =
-        Math.max(
-            task.getRequestConcurrency() > 1 ? MIN_USEFUL_REMOTE_BYTES : MIN_USEFUL_BYTES,
-            USEFUL_BYTES_PER_TASK * task.getTaskCount());
+    long usefulBytes = 2 * RecordSorter.getUsefulBytes(task);
     ids = new RecordBuffer(false, Math.clamp(task.getMemoryBytes(11), MIN_SORT_BYTES, usefulBytes));
   }
 

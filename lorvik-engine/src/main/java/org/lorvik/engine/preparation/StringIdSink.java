@@ -23,7 +23,10 @@ final class StringIdSink extends StringRowSink {
   StringIdSink(PreparationTask task, PreparationResult.Builder result) {
     this.task = task;
     chunks = new ChunkWriter(task, result);
-    ids = new StringTable(task.getMemoryBytes(12));
+    // Shuffled rows repeat an id only within a short distance.
+    long usefulBytes =
+        task.getState().getShufflesSources() ? RecordSorter.getUsefulBytes(task) : Long.MAX_VALUE;
+    ids = new StringTable(Math.min(usefulBytes, task.getMemoryBytes(12)));
   }
 
   @Override

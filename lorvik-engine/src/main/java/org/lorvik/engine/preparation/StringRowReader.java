@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.BlockCompression;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -49,6 +50,7 @@ final class StringRowReader implements AutoCloseable {
   private final List<Window> windows = new ArrayList<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private byte[] blockBytes = new byte[0];
+  private byte[] rowBytes = new byte[0];
   private byte[] target = new byte[0];
 
   StringRowReader(PreparationTask task, StringRowSink sink) {
@@ -132,7 +134,7 @@ final class StringRowReader implements AutoCloseable {
     }
   }
 
-  /** Copies a block to {@code blockBytes}, verifies it, and returns the size of its rows. */
+  /** Verifies a block, copies its rows to {@code rowBytes}, and returns their size. */
   private int loadBlock(Block block) throws CorruptFileException {
     Window window = block.window();
     try {
@@ -159,12 +161,15 @@ final class StringRowReader implements AutoCloseable {
       throw new CorruptFileException(
           window.location, "checksum mismatch at offset " + (window.offset + block.start()));
     }
-    return size;
+    int storedSize = size - Integer.BYTES;
+    int rowSize = (int) StringRowWriter.INTS.get(blockBytes, storedSize);
+    rowBytes = BlockCompression.decompressBlock(blockBytes, 0, storedSize, rowSize, rowBytes);
+    return rowSize;
   }
 
   /** Returns the index after the row at {@code start}. */
   private int decodeRow(int start) {
-    byte[] bytes = blockBytes;
+    byte[] bytes = rowBytes;
     int sourceLength = (int) StringRowWriter.INTS.get(bytes, start);
     int sourceStart = start + Long.BYTES;
     sink.setSource(bytes, sourceStart, sourceLength);

@@ -8,10 +8,12 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.lorvik.engine.graph.BlockCompression;
 import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.StorageOutput;
@@ -25,8 +27,8 @@ import org.lorvik.storage.StorageOutput;
  * in 6, 3 and 7 bits. The length {@link #LONG_TARGET} stands for a following int32, and {@link
  * #WEIGHT} for the next target's int64 weight.
  *
- * <p>A block is whole rows and their CRC32C. The index has each block's first source, and as its
- * number the block's offset and size.
+ * <p>A block is whole rows, which may be compressed, their int32 size, and a CRC32C. The index has
+ * each block's first source, and as its number the block's offset and size.
  */
 final class StringRowWriter extends StringRowSink {
   static final VarHandle SHORTS =
@@ -41,14 +43,9 @@ final class StringRowWriter extends StringRowSink {
   static final int WEIGHT = 63;
   static final int BLOCK_SIZE_BITS = 21;
 
-  private static final int MAX_BLOCK_BYTES = 16 << 10;
+  private static final int MAX_BLOCK_BYTES = 48 << 10;
   private static final int MAX_HEADER_BYTES = 16;
   private static final int PREFETCH_COUNT = 32;
-
-  // A larger buffer costs page faults, and only saves the readers some requests.
-  private static final long MIN_USEFUL_BYTES = 64 << 20;
-  private static final long USEFUL_BYTES_PER_TASK = 2 << 20;
-  private static final long MAX_USEFUL_BYTES = 4L << 30;
 
   private final PreparationTask task;
   private final PreparationResult.Builder result;
@@ -69,11 +66,7 @@ final class StringRowWriter extends StringRowSink {
   StringRowWriter(PreparationTask task, PreparationResult.Builder result) {
     this.task = task;
     this.result = result;
-    maxRowBytes =
-        Math.min(
-            task.getMemoryBytes(10),
-            Math.clamp(
-                USEFUL_BYTES_PER_TASK * task.getTaskCount(), MIN_USEFUL_BYTES, MAX_USEFUL_BYTES));
+    maxRowBytes = Math.min(task.getMemoryBytes(10), RecordSorter.getUsefulBytes(task));
     maxRowCount = task.getMemoryBytes(3) / (2 * StringEntries.RECORD_BYTES);
     blockBytes = Math.clamp(maxRowBytes >> 10, 64, MAX_BLOCK_BYTES);
   }
@@ -185,7 +178,7 @@ final class StringRowWriter extends StringRowSink {
         StorageOutput output = task.getStorage().createFile(location, Durability.TEMPORARY);
         var index =
             new StringFileWriter(
-                task.getStorage(), indexLocation, Durability.TEMPORARY, blockBytes)) {
+                task.getStorage(), indexLocation, Durability.TEMPORARY, blockBytes / 16)) {
       long row = rows.getAddress();
       for (int position = 0; position < rowCount; position++, row += getRowBytes(row)) {
         StringEntries.setEntry(records.getAddress(), position, row);
@@ -216,7 +209,7 @@ final class StringRowWriter extends StringRowSink {
         }
         long row = StringEntries.getEntry(records, position);
         int rowBytes = getRowBytes(row);
-        if (size + rowBytes + Integer.BYTES > block.length) {
+        if (size + rowBytes + Long.BYTES > block.length) {
           block = Arrays.copyOf(block, 2 * (size + rowBytes));
         }
         MemorySegment.copy(
@@ -228,6 +221,10 @@ final class StringRowWriter extends StringRowSink {
             rowBytes);
         size += rowBytes;
       }
+      int rowBytes = size;
+      size = task.getRequestConcurrency() > 1 ? BlockCompression.compressBlock(block, size) : size;
+      INTS.set(block, size, rowBytes);
+      size += Integer.BYTES;
       INTS.set(
           block, size, NativeMemory.computeChecksum(MemorySegment.ofArray(block).asSlice(0, size)));
       size += Integer.BYTES;

@@ -33,6 +33,20 @@ final class ByteWords {
     }
   }
 
+  /**
+   * Like {@link #findCharacterOrControl}, but also stops at a space or a byte that is not ASCII.
+   */
+  static int findPlainTextEnd(byte[] bytes, int start, char character) {
+    for (int index = start; ; index += Long.BYTES) {
+      long word = getWord(bytes, index);
+      long matches =
+          (((word ^ character * ONES) - ONES) | (word - SPACES - ONES) | word) & SIGN_BITS;
+      if (matches != 0) {
+        return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+      }
+    }
+  }
+
   /** Returns whether every byte in the range is ASCII and at least a space. */
   static boolean isPrintableAscii(byte[] bytes, int start, int end) {
     long signBits = 0;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Buffers the complete lines that start in a byte range of a file.
  *
  * <p>CR and LF each end a line, so CRLF yields an extra empty line. Every buffered line has its
- * terminator, and 16 bytes can be read at any index, so a parser needs no end-of-buffer checks.
+ * terminator, and 25 bytes can be read at any index, so a parser needs no end-of-buffer checks.
  */
 final class LineBuffer implements Closeable {
   static final int BLOCK_BYTES = 1 << 16;

@@ -17,11 +17,26 @@ final class NumberParser {
   private static final long ZERO_DIGITS = 0x3030303030303030L;
   private static final Pattern GROUPED_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
 
-  /** The first 16 of the 20 digits of 2^64. */
-  private static final long MAX_LEADING_DIGITS = 1844_6744_0737_0955L;
+  /**
+   * By the count of further digits, a bound of an id's first 16 digits that prevents an overflow.
+   */
+  private static final long[] LEADING_DIGIT_LIMITS = {
+    Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 1844_6744_0737_0955L, 0, 0, 0, 0
+  };
 
   /** The result of {@link #scanPlainId}. */
   long scannedId;
+
+  /** Whether an id had more than 8 digits. */
+  private boolean hasLongIds;
+
+  // The previous id of scanRepeatedId. The words include the byte after it.
+  private int repeatedLength;
+  private int lastWordOffset;
+  private long repeatedId;
+  private long firstWord;
+  private long middleWord;
+  private long lastWord;
 
   private final LineBuffer lines;
   private final IntegerIds integerIds;
@@ -60,23 +75,52 @@ final class NumberParser {
    * text that may not be a valid id.
    */
   int scanPlainId(byte[] bytes, int start) {
-    int signLength = bytes[start] == '-' ? 1 : 0;
-    int digitCount = countDigits(bytes, start + signLength);
-    if (digitCount == 0) {
-      return -1;
-    }
-    long magnitude = convertDigits(bytes, start + signLength, digitCount);
-    int end = start + signLength + digitCount;
-    int extraCount = digitCount == 16 ? countWordDigits(bytes, end) : 0;
-    if (extraCount > 0) {
-      if (extraCount > 4 || (extraCount == 4 && magnitude >= MAX_LEADING_DIGITS)) {
+    int signLength = (((bytes[start] & 255) ^ '-') - 1) >>> 31;
+    int first = start + signLength;
+    int firstCount = countWordDigits(bytes, first);
+    int secondCount = countWordDigits(bytes, first + 8) & -(firstCount >>> 3);
+    long magnitude = convertWord(bytes, first, firstCount);
+    int end = first + firstCount;
+    // No branch depends on a long id's length or sign: a rare one would deoptimize the parser.
+    if (hasLongIds || secondCount > 0) {
+      hasLongIds = true;
+      int thirdCount = countWordDigits(bytes, first + 16) & -(secondCount >>> 3);
+      magnitude =
+          magnitude * POWERS_OF_TEN[secondCount] + convertWord(bytes, first + 8, secondCount);
+      if (magnitude >= LEADING_DIGIT_LIMITS[thirdCount]) {
         return -1;
       }
-      magnitude = magnitude * POWERS_OF_TEN[extraCount] + convertWord(bytes, end, extraCount);
+      magnitude =
+          magnitude * POWERS_OF_TEN[thirdCount] + convertWord(bytes, first + 16, thirdCount);
+      end += secondCount + thirdCount;
     }
-    // The signs of hashes are random, so no branch may depend on them.
     scannedId = (magnitude ^ -signLength) + signLength;
-    return (hasUnsignedIds ? signLength == 0 : magnitude >= 0) ? end + extraCount : -1;
+    return firstCount > 0 && (hasUnsignedIds ? signLength == 0 : magnitude >= 0) ? end : -1;
+  }
+
+  /** Like {@link #scanPlainId}, but faster if a long id equals that of the previous call. */
+  int scanRepeatedId(byte[] bytes, int start) {
+    if (!hasLongIds) {
+      return scanPlainId(bytes, start);
+    }
+    long first = ByteWords.getWord(bytes, start);
+    long middle = ByteWords.getWord(bytes, start + Long.BYTES);
+    long last = ByteWords.getWord(bytes, start + lastWordOffset);
+    if (((first ^ firstWord) | (middle ^ middleWord) | (last ^ lastWord)) == 0
+        && repeatedLength > 0) {
+      scannedId = repeatedId;
+      return start + repeatedLength;
+    }
+    int end = scanPlainId(bytes, start);
+    if (end >= 0) {
+      repeatedLength = end - start;
+      repeatedId = scannedId;
+      lastWordOffset = Math.max(0, repeatedLength + 1 - Long.BYTES);
+      firstWord = first;
+      middleWord = middle;
+      lastWord = ByteWords.getWord(bytes, start + lastWordOffset);
+    }
+    return end;
   }
 
   private static int countWordDigits(byte[] bytes, int start) {
@@ -86,7 +130,9 @@ final class NumberParser {
   }
 
   private static long convertWord(byte[] bytes, int start, int count) {
-    long digits = (ByteWords.getWord(bytes, start) ^ ZERO_DIGITS) << (64 - 8 * count);
+    // Two shifts give 0 for a count of 0.
+    long digits =
+        (ByteWords.getWord(bytes, start) ^ ZERO_DIGITS) << (32 - 4 * count) << (32 - 4 * count);
     long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
     long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
     return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;

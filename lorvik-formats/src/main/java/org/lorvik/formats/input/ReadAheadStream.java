@@ -9,17 +9,29 @@ import org.apache.commons.io.input.ReadAheadInputStream;
 final class ReadAheadStream extends BlockInputStream {
   private static final int BUFFER_BYTES = 1 << 20;
 
-  ReadAheadStream(InputStream source) throws IOException {
-    // The library takes an EOFException for the end of the data, so it sees only unchecked ones.
-    super(
-        ReadAheadInputStream.builder()
-            .setInputStream(BlockInputStream.uncheckExceptions(source))
-            .setBufferSize(BUFFER_BYTES)
-            .get());
+  /** Format detection reads only the start of a file, so that is read without a thread. */
+  private long remainingDirectBytes = BUFFER_BYTES;
+
+  ReadAheadStream(InputStream source) {
+    super(source);
   }
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
+    if (remainingDirectBytes > 0) {
+      int count = delegate.read(buffer, offset, length);
+      remainingDirectBytes -= Math.max(0, count);
+      if (remainingDirectBytes <= 0) {
+        // The library takes an EOFException for the end of the data, so it sees only unchecked
+        // ones.
+        delegate =
+            ReadAheadInputStream.builder()
+                .setInputStream(BlockInputStream.uncheckExceptions(delegate))
+                .setBufferSize(BUFFER_BYTES)
+                .get();
+      }
+      return count;
+    }
     try {
       return delegate.read(buffer, offset, length);
     } catch (IOException exception) {

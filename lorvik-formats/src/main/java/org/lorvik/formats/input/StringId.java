@@ -36,13 +36,17 @@ public final class StringId {
 
   /** Points the view at a range. Returns why the range is not a valid id, or an empty string. */
   String setRange(byte[] newBytes, int start, int end) {
-    bytes = newBytes;
-    offset = start;
-    length = end - start;
+    setValidRange(newBytes, start, end);
     if (length > MAX_BYTES) {
       return "an id has " + length + " bytes, but the limit is " + MAX_BYTES;
     }
     return length > 0 && ByteWords.isPrintableAscii(newBytes, start, end) ? "" : findDefect();
+  }
+
+  void setValidRange(byte[] newBytes, int start, int end) {
+    bytes = newBytes;
+    offset = start;
+    length = end - start;
   }
 
   boolean hasSameBytes(StringId other) {

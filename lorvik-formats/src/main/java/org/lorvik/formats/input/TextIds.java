@@ -86,10 +86,18 @@ final class TextIds {
   }
 
   void setString(StringId id, int start, int end) throws IOException {
-    byte[] bytes = lines.bytes;
-    boolean isPlain = getStyle(bytes, start, end) == plainStyle && bytes[start] != '\\';
     setRange(id, start, end);
-    if (!isPlain) {
+    checkStyle(id, start, end);
+  }
+
+  /** Like {@link #setString}, for a range that is known to be a valid id. */
+  void setValidString(StringId id, int start, int end) throws IOException {
+    id.setValidRange(lines.bytes, start, end);
+    checkStyle(id, start, end);
+  }
+
+  private void checkStyle(StringId id, int start, int end) throws IOException {
+    if (getStyle(lines.bytes, start, end) != plainStyle || lines.bytes[start] == '\\') {
       applyStyle(id, start, end);
     }
   }

@@ -1,6 +1,7 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Reads the lines of one split of any text format, as its {@link TextLayout} describes them. */
 final class TextReader {
@@ -19,6 +20,11 @@ final class TextReader {
   private final StringId sourceId = new StringId();
   private final StringId targetId = new StringId();
   private boolean endsWithTotalLabel;
+
+  /** The source of the last plain line with string ids, and its delimiter. */
+  private byte[] plainSource = new byte[0];
+
+  private int plainSourceLength;
 
   private TextReader(InputFile file, TextLayout layout, LineBuffer lines, SplitOutput output) {
     this.file = file;
@@ -101,10 +107,21 @@ final class TextReader {
             && columns.source() == firstColumn
             && columns.target() == firstColumn + 1
             && (columns.weight() == Columns.NONE || columns.weight() > columns.target());
+    boolean mayHavePlainStringLines =
+        hasStringIds
+            && !layout.hasAttributeDictionary
+            && firstColumn == 0
+            && columns.source() == 0
+            && columns.target() == 1
+            && (columns.weight() == Columns.NONE || columns.weight() > 1)
+            && layout.minFieldCount <= 2
+            && layout.tabSeparatedFieldCount <= 2;
     while (lines.startLine()) {
       if (isAdjacency) {
         readAdjacencyList();
       } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
+        continue;
+      } else if (mayHavePlainStringLines && readPlainStringLine()) {
         continue;
       } else if (layout.hasAttributeDictionary) {
         readAttributeRow();
@@ -126,7 +143,7 @@ final class TextReader {
         && (bytes[sourceStart - 2] != layout.edgeTag || bytes[sourceStart - 1] != ' ')) {
       return false;
     }
-    int sourceEnd = numbers.scanPlainId(bytes, sourceStart);
+    int sourceEnd = numbers.scanRepeatedId(bytes, sourceStart);
     if (sourceEnd < 0 || !isDelimiter(bytes[sourceEnd])) {
       return false;
     }
@@ -152,11 +169,49 @@ final class TextReader {
       return false;
     }
     edges.addEdge(source, numbers.scannedId, weight);
-    lines.position = end + 1;
-    if (bytes[end] == '\r') {
+    finishPlainLine(end);
+    return true;
+  }
+
+  /** Like {@link #readPlainLine}, for two ASCII ids without spaces or quotes. */
+  private boolean readPlainStringLine() throws IOException {
+    byte[] bytes = lines.bytes;
+    int start = lines.position;
+    int targetStart = Math.min(start + plainSourceLength, bytes.length);
+    if (targetStart == start
+        || !Arrays.equals(plainSource, 0, plainSourceLength, bytes, start, targetStart)) {
+      targetStart = findPlainStringEnd(start) + 1;
+      if (targetStart == 0 || !isDelimiter(bytes[targetStart - 1])) {
+        return false;
+      }
+      plainSourceLength = targetStart - start;
+      if (plainSourceLength > plainSource.length) {
+        plainSource = new byte[2 * plainSourceLength];
+      }
+      System.arraycopy(bytes, start, plainSource, 0, plainSourceLength);
+    }
+    int end = findPlainStringEnd(targetStart);
+    if (end < 0 || !LineBuffer.isTerminator(bytes[end])) {
+      return false;
+    }
+    sourceIds.setValidString(sourceId, start, targetStart - 1);
+    targetIds.setValidString(targetId, targetStart, end);
+    edges.addEdge(sourceId, targetId, 1);
+    finishPlainLine(end);
+    return true;
+  }
+
+  /** Returns -1 if the text is empty or too long, or may start with a quote or a comment marker. */
+  private int findPlainStringEnd(int start) {
+    int end = ByteWords.findPlainTextEnd(lines.bytes, start, layout.delimiter);
+    return lines.bytes[start] > '%' && end > start && end - start <= StringId.MAX_BYTES ? end : -1;
+  }
+
+  private void finishPlainLine(int terminatorIndex) {
+    lines.position = terminatorIndex + 1;
+    if (lines.bytes[terminatorIndex] == '\r') {
       lines.skipLineFeed();
     }
-    return true;
   }
 
   private boolean isDelimiter(byte value) {

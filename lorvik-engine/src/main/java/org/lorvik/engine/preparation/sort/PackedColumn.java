@@ -128,8 +128,14 @@ final class PackedColumn {
   }
 
   private void addKeys(int count, PackedColumn keys) {
+    if (keys.isConstant) {
+      long firstValue = base;
+      addToValues(count, keys.base);
+      values[0] = firstValue;
+      return;
+    }
     for (int index = 1; index < count; index++) {
-      values[index] += keys.getValue(index);
+      values[index] += keys.values[index];
     }
   }
 

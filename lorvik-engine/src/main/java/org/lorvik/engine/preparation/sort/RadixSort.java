@@ -1,5 +1,6 @@
 package org.lorvik.engine.preparation.sort;
 
+import org.lorvik.engine.graph.BitPacking;
 import org.lorvik.engine.memory.NativeMemory;
 
 /** Sorts off-heap records of two or three int64 fields lexicographically. */
@@ -10,6 +11,9 @@ public final class RadixSort {
 
   /** Larger ranges are split by their top digit first, so that the other passes stay in cache. */
   private static final int MAX_LSD_COUNT = 1 << 20;
+
+  /** A range of this size fits in the L2 cache, and is split into buckets of about one record. */
+  private static final int MAX_CACHED_COUNT = 1 << 14;
 
   private final int fieldCount;
   private final int sortedFieldCount;
@@ -71,14 +75,7 @@ public final class RadixSort {
       int digitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
       int passCount = Math.ceilDiv(bitCount, digitBits);
       if (passCount > MAX_LSD_PASS_COUNT || (passCount > 1 && count > MAX_LSD_COUNT)) {
-        int topBits = digitBits - 3;
-        int start = 0;
-        for (int end :
-            scatterRecords(source, other, count, field, min, bitCount - topBits, topBits)) {
-          long offset = start * recordBytes;
-          sortByField(other + offset, source + offset, end - start, field, result + offset);
-          start = end;
-        }
+        splitRecords(source, other, count, field, min, bitCount, result);
         return;
       }
       digitBits = Math.ceilDiv(bitCount, passCount);
@@ -91,6 +88,40 @@ public final class RadixSort {
     }
     if (source != result) {
       NativeMemory.copyBytes(source, result, count * recordBytes);
+    }
+  }
+
+  /**
+   * Moves the records to {@code other} by their top digit, and sorts the buckets into {@code
+   * result}.
+   */
+  private void splitRecords(
+      long source, long other, int count, int field, long min, int bitCount, long result) {
+    int usefulBits =
+        count <= MAX_CACHED_COUNT
+            ? BitPacking.countBits(count)
+            : Math.min(MAX_DIGIT_BITS, BitPacking.countBits(count / (MAX_CACHED_COUNT / 2)));
+    int topBits = Math.min(bitCount, usefulBits);
+    int start = 0;
+    // Consecutive small buckets are sorted together.
+    int unsortedStart = 0;
+    for (int end : scatterRecords(source, other, count, field, min, bitCount - topBits, topBits)) {
+      if (end - start > MAX_INSERTION_COUNT) {
+        sortSmallBuckets(other, unsortedStart, start, field, result);
+        long offset = start * recordBytes;
+        sortByField(other + offset, source + offset, end - start, field, result + offset);
+        unsortedStart = end;
+      }
+      start = end;
+    }
+    sortSmallBuckets(other, unsortedStart, count, field, result);
+  }
+
+  private void sortSmallBuckets(long source, int start, int end, int field, long result) {
+    long offset = start * recordBytes;
+    sortByInsertion(source + offset, end - start, field);
+    if (source != result) {
+      NativeMemory.copyBytes(source + offset, result + offset, (end - start) * recordBytes);
     }
   }
 

@@ -11,9 +11,10 @@ import org.lorvik.engine.proto.SortedRun;
  */
 public final class RecordSorter implements RecordSink, BatchSink, RecordSource, AutoCloseable {
   // A larger buffer costs page faults and cache misses, and only saves the readers some requests.
-  // In remote storage the requests cost more, so these limits do not apply.
+  // In remote storage the requests cost more.
   private static final long MIN_USEFUL_BYTES = 32 << 20;
   private static final long USEFUL_BYTES_PER_READER = 512 << 10;
+  private static final int REMOTE_FACTOR = 4;
 
   private final SortContext task;
   private final long memoryBytes;
@@ -36,11 +37,16 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
     this.sortsValues = sortsValues;
     this.task = task;
 
-    long usefulBytes =
-        Math.max(MIN_USEFUL_BYTES, (task.getTaskCount() + 1) * USEFUL_BYTES_PER_READER);
     long maxBytes = task.getMemoryBytes(memoryShare);
-    memoryBytes = task.getRequestConcurrency() > 1 ? maxBytes : Math.min(maxBytes, usefulBytes);
+    memoryBytes = Math.min(maxBytes, getUsefulBytes(task));
     records = new PackedRecords(memoryBytes < maxBytes ? memoryBytes / 2 : memoryBytes);
+  }
+
+  /** Returns the buffer size beyond which larger runs cost more than they save. */
+  public static long getUsefulBytes(SortContext task) {
+    long localBytes =
+        Math.max(MIN_USEFUL_BYTES, (task.getTaskCount() + 1) * USEFUL_BYTES_PER_READER);
+    return task.getRequestConcurrency() > 1 ? REMOTE_FACTOR * localBytes : localBytes;
   }
 
   /** Creates a sorter that orders only the keys, which is all that the next stage needs. */

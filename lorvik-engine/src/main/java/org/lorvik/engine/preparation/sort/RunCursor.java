@@ -1,11 +1,13 @@
 package org.lorvik.engine.preparation.sort;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
 
 /** Reads the records of a key range from one run, a window of whole blocks at a time. */
@@ -34,31 +36,31 @@ final class RunCursor implements AutoCloseable {
       throws IOException {
     this.storage = storage;
     this.run = run;
-    try (NativeBuffer section =
-        Sections.readSection(
-            storage::readImmutableRange,
-            run.getLocation(),
-            run.getIndexOffset(),
-            run.getIndexLength(),
-            SectionKind.RUN_INDEX,
+    int firstPage =
+        Math.max(
             0,
-            run.getIndexChecksum())) {
-      long index = Sections.getPayloadAddress(section.getAddress());
+            (int) run.getPageFirstKeysList().stream().filter(first -> first < minKey).count() - 1);
+    int endPage =
+        (int) run.getPageFirstKeysList().stream().filter(first -> first <= maxKey).count();
+    try (NativeBuffer entries = readPages(firstPage, endPage)) {
+      long index = entries.getAddress();
+      long entryCount = entries.getSize() / RunWriter.INDEX_ENTRY_BYTES;
       int first = 0;
-      while (first + 1 < run.getBlockCount() && getIndexField(index, first + 1, 0) < minKey) {
+      while (first + 1 < entryCount && getIndexField(index, first + 1, 0) < minKey) {
         first++;
       }
       int end = first;
-      while (end < run.getBlockCount() && getIndexField(index, end, 0) <= maxKey) {
+      while (end < entryCount && getIndexField(index, end, 0) <= maxKey) {
         end++;
       }
-      firstBlock = first;
+      firstBlock = firstPage * RunWriter.getBlocksPerPage(run) + first;
       checksums = new int[end - first];
       offsets = new long[end - first + 1];
-      offsets[0] = first == 0 ? 0 : getIndexField(index, first - 1, 1);
+      offsets[0] = getIndexField(index, first, 1);
       for (int block = 0; block < checksums.length; block++) {
-        offsets[block + 1] = getIndexField(index, first + block, 1);
-        checksums[block] = (int) getIndexField(index, first + block, 2);
+        long sizeAndChecksum = getIndexField(index, first + block, 2);
+        offsets[block + 1] = offsets[block] + (sizeAndChecksum >>> Integer.SIZE);
+        checksums[block] = (int) sizeAndChecksum;
         windowBytes = Math.max(windowBytes, offsets[block + 1] - offsets[block]);
       }
     }
@@ -175,7 +177,31 @@ final class RunCursor implements AutoCloseable {
     return true;
   }
 
+  private NativeBuffer readPages(int firstPage, int endPage) throws IOException {
+    long pageBytes = RunWriter.getBlocksPerPage(run) * RunWriter.INDEX_ENTRY_BYTES;
+    long endOffset =
+        Math.min(endPage * pageBytes, run.getBlockCount() * RunWriter.INDEX_ENTRY_BYTES);
+    NativeBuffer entries = NativeBuffer.allocate(endOffset - firstPage * pageBytes);
+    try {
+      Sections.readRange(
+          storage::readImmutableRange,
+          run.getLocation(),
+          run.getIndexOffset() + firstPage * pageBytes,
+          entries.getSegment());
+      int pageIndex = firstPage;
+      for (MemorySegment page : RunWriter.splitPages(run, entries.getSegment())) {
+        if (NativeMemory.computeChecksum(page) != run.getPageChecksums(pageIndex++)) {
+          throw new CorruptFileException(run.getLocation(), "checksum mismatch in the index");
+        }
+      }
+      return entries;
+    } catch (IOException | RuntimeException exception) {
+      entries.close();
+      throw exception;
+    }
+  }
+
   private static long getIndexField(long indexAddress, int block, int field) {
-    return NativeMemory.getLong(indexAddress, (long) block * RunWriter.INDEX_FIELD_COUNT + field);
+    return NativeMemory.getLong(indexAddress + block * RunWriter.INDEX_ENTRY_BYTES, field);
   }
 }

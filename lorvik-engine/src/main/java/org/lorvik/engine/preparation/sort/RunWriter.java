@@ -1,10 +1,16 @@
 package org.lorvik.engine.preparation.sort;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.engine.proto.SortedRunOrBuilder;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.StorageOutput;
 
@@ -12,13 +18,18 @@ import org.lorvik.storage.StorageOutput;
  * Writes the file of a sorted run, which {@link RunCursor} reads.
  *
  * <p>A block is a sequence of frames. A frame is a uint16 record count and a {@link PackedColumn}
- * each for the keys, values and weights. The index holds three int64 per block: first key, end
- * offset and checksum.
+ * each for the keys, values and weights. The index holds three int64 per block: first key, offset,
+ * and size << 32 | checksum. It is divided into pages, whose first keys and checksums are in the
+ * {@link SortedRun}.
  *
  * <p>A run whose records are not sorted can only be read whole.
  */
 public final class RunWriter implements BatchSink, AutoCloseable {
-  static final int INDEX_FIELD_COUNT = 3;
+  static final long INDEX_ENTRY_BYTES = 3 * Long.BYTES;
+
+  private static final int MAX_BLOCK_BYTES = 16 << 10;
+  private static final int MAX_PAGE_COUNT = 12;
+  private static final int MIN_BLOCKS_PER_PAGE = 64;
 
   private final StorageOutput output;
   private final SectionBuilder block;
@@ -33,7 +44,7 @@ public final class RunWriter implements BatchSink, AutoCloseable {
     Arrays.setAll(encoders, _ -> new ColumnEncoder(task.getRequestConcurrency() > 1));
     run.setLocation(task.createRunLocation());
     output = task.getStorage().createFile(run.getLocation(), Durability.TEMPORARY);
-    blockBytes = RecordSorter.getBlockBytes(memoryBytes);
+    blockBytes = Math.min(MAX_BLOCK_BYTES, RecordSorter.getBlockBytes(memoryBytes));
     block = new SectionBuilder();
     index = new SectionBuilder();
   }
@@ -47,10 +58,29 @@ public final class RunWriter implements BatchSink, AutoCloseable {
     }
   }
 
+  static int getBlocksPerPage(SortedRunOrBuilder run) {
+    return Math.max(MIN_BLOCKS_PER_PAGE, Math.ceilDiv(run.getBlockCount(), MAX_PAGE_COUNT));
+  }
+
+  /** Divides index entries that start with a page's first entry. */
+  static List<MemorySegment> splitPages(SortedRunOrBuilder run, MemorySegment entries) {
+    long pageBytes = getBlocksPerPage(run) * INDEX_ENTRY_BYTES;
+    List<MemorySegment> pages = new ArrayList<>();
+    for (long offset = 0; offset < entries.byteSize(); offset += pageBytes) {
+      pages.add(entries.asSlice(offset, Math.min(pageBytes, entries.byteSize() - offset)));
+    }
+    return pages;
+  }
+
   public SortedRun commitRun() throws IOException {
     finishBlock();
-    run.setIndexLength(index.getSize())
-        .setIndexChecksum(index.writeSection(output, SectionKind.RUN_INDEX, 0));
+    long indexBytes = run.getBlockCount() * INDEX_ENTRY_BYTES;
+    MemorySegment entries = NativeMemory.getSegment(index.reserveBytes(0) - indexBytes, indexBytes);
+    for (MemorySegment page : splitPages(run, entries)) {
+      run.addPageFirstKeys(page.get(ValueLayout.JAVA_LONG_UNALIGNED, 0))
+          .addPageChecksums(NativeMemory.computeChecksum(page));
+    }
+    output.write(entries);
     output.commit();
     return run.build();
   }
@@ -89,10 +119,12 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   private void finishBlock() throws IOException {
     if (isBlockStarted) {
       isBlockStarted = false;
-      run.setIndexOffset(run.getIndexOffset() + block.getSize());
+      long size = block.getSize();
       index.appendBytes(run.getIndexOffset(), Long.BYTES);
       index.appendBytes(
-          block.writeSection(output, SectionKind.RUN_BLOCK, run.getBlockCount()), Long.BYTES);
+          block.writeSection(output, SectionKind.RUN_BLOCK, run.getBlockCount()), Integer.BYTES);
+      index.appendBytes(size, Integer.BYTES);
+      run.setIndexOffset(run.getIndexOffset() + size);
       run.setBlockCount(run.getBlockCount() + 1);
     }
   }
