@@ -19,8 +19,10 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * or on when it was cleared, and it is in no checkpoint.
  */
 public final class CandidateTable implements AutoCloseable {
-  // A block is 64 words of the bitmap.
-  private static final int BLOCK_SHIFT = 12;
+  // A block is one cache line of the bitmap.
+  private static final int BLOCK_SHIFT = 9;
+  private static final int WORDS_PER_BLOCK = (1 << BLOCK_SHIFT) / Long.SIZE;
+  private static final boolean[] UNCHANGED_BLOCKS = new boolean[1024];
 
   private final MonotoneChannel channel;
   private final long firstIndex;
@@ -95,13 +97,34 @@ public final class CandidateTable implements AutoCloseable {
     return sum;
   }
 
-  /** Returns false only if no vertex in {@code [startIndex, endIndex)} has improved. */
-  public boolean mayHaveChanges(long startIndex, long endIndex) {
-    int lastBlock = (int) (endIndex - firstIndex - 1) >> BLOCK_SHIFT;
-    for (int block = (int) (startIndex - firstIndex) >> BLOCK_SHIFT; block <= lastBlock; block++) {
-      if (changedBlocks[block]) {
-        return true;
+  /**
+   * Returns the first index of the next word of 64 vertices with a change, which may precede {@code
+   * startIndex}. Without one, the result is at least {@code endIndex}.
+   */
+  public long findChange(long startIndex, long endIndex) {
+    int endWord = Math.ceilDiv((int) (endIndex - firstIndex), Long.SIZE);
+    return firstIndex
+        + (long) findChangedWord((int) (startIndex - firstIndex) >>> 6, endWord) * Long.SIZE;
+  }
+
+  /** Returns whether a change improves the partition's property. If none does, it drains them. */
+  public boolean hasImprovement(Partition partition) {
+    int start = (int) (partition.getTopology().getFirstVertexIndex() - firstIndex);
+    int end = start + partition.getTopology().getVertexCount();
+    int endWord = Math.ceilDiv(end, Long.SIZE);
+    long bounds = partition.getColumnAddress(channel.getProperty());
+    for (int word = findChangedWord(start >>> 6, endWord);
+        word < endWord;
+        word = findChangedWord(word + 1, endWord)) {
+      for (long bits = getLong(changedBits, word) & getMask(word, start, end);
+          bits != 0;
+          bits &= bits - 1) {
+        int offset = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if (getLong(ranks, offset) < channel.toRank(getLong(bounds, offset - start))) {
+          return true;
+        }
       }
+      var _ = takeChangedBits(word, start, end);
     }
     return false;
   }
@@ -118,13 +141,15 @@ public final class CandidateTable implements AutoCloseable {
   public MessageRun drainMessages(long startIndex, long endIndex, ScratchBuffer scratch) {
     int start = (int) (startIndex - firstIndex);
     int end = (int) (endIndex - firstIndex);
-    int startWord = start >>> 6;
     int endWord = Math.ceilDiv(end, Long.SIZE);
-    long maxCount =
-        NativeMemory.countBits(changedBits + (long) startWord * Long.BYTES, endWord - startWord);
+    int startWord = findChangedWord(start >>> 6, endWord);
+    long maxCount = 0;
+    for (int word = startWord; word < endWord; word = findChangedWord(word + 1, endWord)) {
+      maxCount += Long.bitCount(getLong(changedBits, word));
+    }
     long keys = scratch.reserveLongs(2 * maxCount);
     int count = 0;
-    for (int word = startWord; word < endWord && count < maxCount; word++) {
+    for (int word = startWord; word < endWord; word = findChangedWord(word + 1, endWord)) {
       long wordIndex = firstIndex + (long) word * Long.SIZE;
       for (long bits = takeChangedBits(word, start, end); bits != 0; bits &= bits - 1) {
         setLong(keys, count++, wordIndex + Long.numberOfTrailingZeros(bits));
@@ -176,8 +201,7 @@ public final class CandidateTable implements AutoCloseable {
     if (current == 0) {
       return 0;
     }
-    long mask =
-        (word == start >>> 6 ? -1L << start : -1) & (word == end >>> 6 ? (1L << end) - 1 : -1);
+    long mask = getMask(word, start, end);
     if (mask == -1) {
       setLong(changedBits, word, 0);
     } else {
@@ -186,6 +210,31 @@ public final class CandidateTable implements AutoCloseable {
       }
     }
     return current & mask;
+  }
+
+  /**
+   * Returns the first word in {@code [startWord, endWord)} with a changed bit, or {@code endWord}.
+   */
+  private int findChangedWord(int startWord, int endWord) {
+    int endBlock = Math.ceilDiv(endWord, WORDS_PER_BLOCK);
+    for (int word = startWord; word < endWord; ) {
+      int block = word / WORDS_PER_BLOCK;
+      if (!changedBlocks[block]) {
+        int length = Math.min(endBlock - block, UNCHANGED_BLOCKS.length);
+        int offset =
+            Arrays.mismatch(changedBlocks, block, block + length, UNCHANGED_BLOCKS, 0, length);
+        word = (block + (offset < 0 ? length : offset)) * WORDS_PER_BLOCK;
+      } else if (getLong(changedBits, word) == 0) {
+        word++;
+      } else {
+        return word;
+      }
+    }
+    return endWord;
+  }
+
+  private static long getMask(int word, int start, int end) {
+    return (word == start >>> 6 ? -1L << start : -1) & (word == end >>> 6 ? (1L << end) - 1 : -1);
   }
 
   /** Returns -1 if {@code left < right}, and otherwise 0. */

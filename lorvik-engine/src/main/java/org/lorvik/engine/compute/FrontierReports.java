@@ -15,17 +15,24 @@ public final class FrontierReports {
    * may always push, and a bitmap would save little with fewer messages than vertices.
    */
   public static boolean hasSmallOutboxes(Partition[] partitions) {
-    long messageCount = 0;
-    long vertexCount = 0;
-    for (Partition partition : partitions) {
-      vertexCount += partition.getTopology().getVertexCount();
-      for (Outbox outbox : partition.getOutboxes()) {
-        if (outbox.hasExportVector()) {
-          return false;
-        }
-        messageCount += outbox.estimateMessageCount();
+    for (Outbox outbox : partitions[0].getOutboxes()) {
+      if (outbox.hasExportVector()) {
+        return false;
       }
     }
+    long messageCount = 0;
+    for (Partition partition : partitions) {
+      if (!partition.wasIdle()) {
+        for (Outbox outbox : partition.getOutboxes()) {
+          messageCount += outbox.estimateMessageCount();
+        }
+      }
+    }
+    PartitionTopology last = partitions[partitions.length - 1].getTopology();
+    long vertexCount =
+        last.getFirstVertexIndex()
+            + last.getVertexCount()
+            - partitions[0].getTopology().getFirstVertexIndex();
     return messageCount <= Math.min(MAX_SMALL_MESSAGE_COUNT, vertexCount);
   }
 
@@ -38,6 +45,9 @@ public final class FrontierReports {
       boolean isMixed = false;
       boolean hasOutbox = false;
       for (Partition partition : partitions) {
+        if (partition.wasIdle()) {
+          continue;
+        }
         Outbox outbox = partition.getOutbox(channel.index());
         if (!outbox.getSenders().isEmpty()) {
           long value = outbox.getSenders().getCommonValue();

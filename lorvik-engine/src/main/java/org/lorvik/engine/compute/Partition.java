@@ -29,6 +29,7 @@ public final class Partition implements AutoCloseable {
   private PartitionResult result = new PartitionResult(new long[0], 0, 0);
   private int activeVertexCount;
   private int computeCount;
+  private boolean wasIdle;
 
   /** Creates the state before superstep 0. The caller keeps ownership of {@code topology}. */
   public Partition(
@@ -97,6 +98,16 @@ public final class Partition implements AutoCloseable {
 
   public boolean hasActiveVertex() {
     return activeVertexCount > 0;
+  }
+
+  /** Returns whether this object's last superstep computed no vertex, and so sent nothing. */
+  public boolean wasIdle() {
+    return wasIdle;
+  }
+
+  /** Completes a superstep without input, after one that {@link #wasIdle}. */
+  public void skipSuperstep() {
+    computeCount++;
   }
 
   /** Returns the number of supersteps that this object has executed. */
@@ -200,14 +211,10 @@ public final class Partition implements AutoCloseable {
     return activeVertexCount < vertexCount;
   }
 
-  /** Returns whether this object's last superstep computed no vertex. */
-  boolean wasIdle() {
-    return computeCount > 0 && result.computedVertexCount() == 0;
-  }
-
   void finishSuperstep(PartitionResult newResult) {
     result = newResult;
-    activeVertexCount = newResult.computedVertexCount() == 0 ? 0 : countActiveVertices();
+    wasIdle = newResult.computedVertexCount() == 0;
+    activeVertexCount = wasIdle ? 0 : countActiveVertices();
     computeCount++;
   }
 }

@@ -18,6 +18,7 @@ public final class PartitionRunner implements AutoCloseable {
   private final ChannelReader[] readers;
   private final BytesAccess bytesAccess;
   private final FailureLatch latch;
+  private final VertexPrefetcher prefetcher;
 
   /** Creates a runner that owns {@code instance}. */
   public PartitionRunner(
@@ -33,6 +34,7 @@ public final class PartitionRunner implements AutoCloseable {
         channels.stream()
             .map(channel -> createReader(channel, graph))
             .toArray(ChannelReader[]::new);
+    this.prefetcher = new VertexPrefetcher(readers);
     this.latch = new FailureLatch(instance.program());
     this.bytesAccess = new BytesAccess(graph, instance.schema(), readers, latch);
   }
@@ -52,7 +54,7 @@ public final class PartitionRunner implements AutoCloseable {
       hasWork |= !input.isEmpty();
     }
     if (!hasWork && partition.wasIdle()) {
-      partition.finishSuperstep(partition.getResult());
+      partition.skipSuperstep();
       return;
     }
     int computedVertexCount = 0;
@@ -63,6 +65,9 @@ public final class PartitionRunner implements AutoCloseable {
     VertexCursor cursor =
         new VertexCursor(
             graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess, latch);
+    if (computedVertexCount > 0) {
+      prefetcher.prefetchVertices(partition, computedVertexCount);
+    }
     partition
         .getChangedBlocks()
         .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);

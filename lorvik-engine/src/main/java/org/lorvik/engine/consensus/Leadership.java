@@ -1,5 +1,8 @@
 package org.lorvik.engine.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +20,14 @@ import org.lorvik.engine.proto.Command;
  */
 final class Leadership {
   /** A command, or a read that any later log entry confirms. */
-  private record Proposal(@Nullable Command command, Runnable onApplied, Runnable onAbandoned) {}
+  private record Proposal(@Nullable Command command, Runnable onApplied, Runnable onAbandoned) {
+    boolean isRecord() {
+      return command != null && command.hasAppendRecord();
+    }
+  }
+
+  // No superstep waits for its record, and a commit costs more CPU time than a short superstep.
+  private static final long RECORD_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final long term;
   private final LocalServer server;
@@ -25,6 +35,8 @@ final class Leadership {
   private final Queue<Proposal> queuedProposals = new ArrayDeque<>();
   private final Queue<Proposal> submittedProposals = new ArrayDeque<>();
   private boolean isBusy;
+  private boolean isTimerPending;
+  private long nextRecordNanos = System.nanoTime();
 
   Leadership(long term, LocalServer server, Executor eventThread) {
     this.term = term;
@@ -70,17 +82,38 @@ final class Leadership {
 
   private void addProposal(Proposal proposal) {
     queuedProposals.add(proposal);
-    if (!isBusy) {
+    if (!isBusy && !(isTimerPending && proposal.isRecord())) {
       isBusy = true;
       eventThread.execute(this::submitBatch);
     }
   }
 
+  /** Returns whether the queue has only records that must wait, and then sets their timer. */
+  private boolean delayRecords() {
+    long delayNanos = nextRecordNanos - System.nanoTime();
+    if (delayNanos <= 0 || !queuedProposals.stream().allMatch(Proposal::isRecord)) {
+      return false;
+    }
+    if (!isTimerPending) {
+      isTimerPending = true;
+      CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS, eventThread)
+          .execute(
+              () -> {
+                isTimerPending = false;
+                if (!isBusy) {
+                  submitBatch();
+                }
+              });
+    }
+    return true;
+  }
+
   private void submitBatch() {
-    isBusy = !queuedProposals.isEmpty();
+    isBusy = !queuedProposals.isEmpty() && !delayRecords();
     if (!isBusy) {
       return;
     }
+    nextRecordNanos = System.nanoTime() + RECORD_INTERVAL_NANOS;
     List<Command> commands = new ArrayList<>();
     long batchBytes = 0;
     while (!queuedProposals.isEmpty()) {

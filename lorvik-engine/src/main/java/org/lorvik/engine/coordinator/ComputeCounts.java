@@ -49,7 +49,9 @@ final class ComputeCounts {
       int recordedCount = getCompletedSuperstep(shard) - getRestoredSuperstep(shard);
       for (int index = 0; index < shard.getPartitionCount(); index++) {
         counts[shard.getFirstPartition() + index] +=
-            report == null ? recordedCount : report.getComputeCounts(index);
+            report == null
+                ? recordedCount
+                : report.getComputeCounts(Math.min(index, report.getComputeCountsCount() - 1));
       }
     }
     return Arrays.stream(counts).boxed().toList();

@@ -119,9 +119,9 @@ public final class IndexLookup {
     List<Outbox> outboxes = new ArrayList<>();
     for (BoundChannel channel : context.channels) {
       for (Partition partition : partitions) {
-        Outbox outbox = partition.getOutbox(channel.index());
-        if (outbox.getMessages(KeySpace.ID).getCount() > 0) {
-          outboxes.add(outbox);
+        if (!partition.wasIdle()
+            && partition.getOutbox(channel.index()).getMessages(KeySpace.ID).getCount() > 0) {
+          outboxes.add(partition.getOutbox(channel.index()));
         }
       }
     }

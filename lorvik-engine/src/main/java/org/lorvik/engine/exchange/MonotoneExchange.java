@@ -1,10 +1,10 @@
 package org.lorvik.engine.exchange;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,8 @@ final class MonotoneExchange implements AutoCloseable {
   private static final int MAX_MARKED_VERTICES_PER_EDGE = 512;
   // Placement does not count the table's remote part, so it must fit in the unplanned memory.
   private static final int MIN_MEMORY_PER_TABLE = 12;
-  private static final int SLICE_LENGTH = 1 << 16;
+  // Each slice costs a list and a log chunk, and draining it needs 16 bytes per vertex.
+  private static final int SLICE_LENGTH = 1 << 18;
   // Partitions that share a list and a log chunk, since each alone has too few senders.
   private static final int MAX_GROUP_LENGTH = 8;
   private static final int MIN_GROUPS_PER_THREAD = 8;
@@ -108,7 +109,7 @@ final class MonotoneExchange implements AutoCloseable {
             ? new CandidateTable(channel, 0, (int) vertexCount, true)
             : new CandidateTable(
                 channel, firstIndex, Math.toIntExact(endIndex - firstIndex), false);
-    this.inbox = new MonotoneInbox(context, channel, table);
+    this.inbox = new MonotoneInbox(context, channel, table, range);
     try {
       if (canBroadcast) {
         frontier.allocateBitmaps();
@@ -141,6 +142,7 @@ final class MonotoneExchange implements AutoCloseable {
   void encodeOutboxes(
       Partition[] partitions, int[] indexes, long denseChannels, @Nullable LogSegment segment) {
     if (indexes.length == 0) {
+      table.markDrained();
       return;
     }
     // After an epoch change the same outboxes are sent again, which the table would suppress.
@@ -171,7 +173,11 @@ final class MonotoneExchange implements AutoCloseable {
 
   /** Returns the source of a partition's messages, or null if it has none. */
   @Nullable CandidateSource findCandidates(Partition partition) {
-    return inbox.mayHaveCandidates(partition.getTopology()) ? inbox : null;
+    return inbox.mayHaveCandidates(partition) ? inbox : null;
+  }
+
+  void markReceivers(BitSet partitionIndexes) {
+    inbox.markReceivers(partitionIndexes);
   }
 
   @Override
@@ -214,7 +220,7 @@ final class MonotoneExchange implements AutoCloseable {
   }
 
   private void pushCandidates(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
-    context.executor.runLoop(
+    context.executor.runShortLoop(
         Math.ceilDiv(indexes.length, groupLength),
         (threadIndex, group) -> {
           List<Partition> members = new ArrayList<>(groupLength);
@@ -224,14 +230,8 @@ final class MonotoneExchange implements AutoCloseable {
           }
           encodeGroup(threadIndex, group, members, segment);
         });
-    int[] changedSlices =
-        IntStream.range(0, slices.size())
-            .filter(
-                index -> table.mayHaveChanges(slices.get(index).start(), slices.get(index).end()))
-            .toArray();
-    context.executor.runLoop(
-        changedSlices.length,
-        (threadIndex, position) -> drainSlice(threadIndex, changedSlices[position], segment));
+    context.executor.runShortLoop(
+        slices.size(), (threadIndex, index) -> drainSlice(threadIndex, index, segment));
   }
 
   private void encodeGroup(
@@ -256,9 +256,13 @@ final class MonotoneExchange implements AutoCloseable {
 
   private void drainSlice(int threadIndex, int index, @Nullable LogSegment segment) {
     Slice slice = slices.get(index);
-    MessageList list = candidates.getOwnList(index);
-    list.addRun(table.drainMessages(slice.start(), slice.end(), context.scratches[threadIndex]));
-    candidates.addList(index, list, segment);
+    MessageRun run =
+        table.drainMessages(slice.start(), slice.end(), context.scratches[threadIndex]);
+    if (run.count() > 0) {
+      MessageList list = candidates.getOwnList(index);
+      list.addRun(run);
+      candidates.addList(index, list, segment);
+    }
   }
 
   private static Stream<Slice> splitRange(long start, long end) {

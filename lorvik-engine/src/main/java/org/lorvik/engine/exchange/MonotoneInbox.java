@@ -1,5 +1,6 @@
 package org.lorvik.engine.exchange;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,9 @@ import org.lorvik.engine.compute.CandidateTable;
 import org.lorvik.engine.compute.MonotoneChannel;
 import org.lorvik.engine.compute.MonotoneReader;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.ScratchBuffer;
 
@@ -19,16 +21,22 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
   private final ExchangeContext context;
   private final MonotoneChannel channel;
   private final CandidateTable table;
+  private final PartitionRange range;
   private final ScratchBuffer frontierStorage = new ScratchBuffer();
   // Valid during a superstep.
   private List<Part> receivedTargets = List.of();
   private @Nullable FrontierBitmap receivedFrontier;
 
   /** The caller owns {@code table}, which also has the candidates that the shard sends itself. */
-  MonotoneInbox(ExchangeContext context, MonotoneChannel channel, CandidateTable table) {
+  MonotoneInbox(
+      ExchangeContext context,
+      MonotoneChannel channel,
+      CandidateTable table,
+      PartitionRange range) {
     this.context = context;
     this.channel = channel;
     this.table = table;
+    this.range = range;
   }
 
   /** Allocates and touches the frontier bitmap, so that no superstep waits for its page faults. */
@@ -45,7 +53,7 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
         frontierParts.isEmpty()
             ? null
             : new FrontierBitmap(context, channel, frontierParts, frontierStorage);
-    context.executor.runLoop(
+    context.executor.runShortLoop(
         candidateParts.size(),
         (threadIndex, index) -> {
           CandidateBatch batch =
@@ -59,11 +67,26 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
   }
 
   /** Returns false only if {@link #offerCandidates} would offer nothing. */
-  boolean mayHaveCandidates(PartitionTopology topology) {
-    long start = topology.getFirstVertexIndex();
-    return receivedFrontier != null
-        || !receivedTargets.isEmpty()
-        || table.mayHaveChanges(start, start + topology.getVertexCount());
+  boolean mayHaveCandidates(Partition partition) {
+    return hasBitmaps() || table.hasImprovement(partition);
+  }
+
+  void markReceivers(BitSet partitionIndexes) {
+    int count = range.end() - range.first();
+    if (hasBitmaps()) {
+      partitionIndexes.set(0, count);
+      return;
+    }
+    long[] firstIndexes = context.getFirstKeys(KeySpace.INDEX);
+    long end = firstIndexes[range.end()];
+    for (long index = firstIndexes[range.first()]; index < end; ) {
+      index = Math.max(index, table.findChange(index, end));
+      if (index < end) {
+        int partition = ExchangeContext.findPartition(firstIndexes, range.first(), count, index);
+        partitionIndexes.set(partition - range.first());
+        index = firstIndexes[partition + 1];
+      }
+    }
   }
 
   @Override
@@ -86,5 +109,9 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
   @Override
   public void close() {
     frontierStorage.close();
+  }
+
+  private boolean hasBitmaps() {
+    return receivedFrontier != null || !receivedTargets.isEmpty();
   }
 }

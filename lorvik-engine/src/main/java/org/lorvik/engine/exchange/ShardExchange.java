@@ -1,6 +1,7 @@
 package org.lorvik.engine.exchange;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -135,6 +136,15 @@ public final class ShardExchange implements AutoCloseable {
           }
           return hasSlotValues;
         });
+  }
+
+  /** Returns the indexes of the partitions that may have messages from others, except slots. */
+  public BitSet findSparseReceivers() {
+    BitSet partitionIndexes = new BitSet();
+    for (SparseExchange sparse : sparseExchanges) {
+      sparse.markReceivers(partitionIndexes);
+    }
+    return partitionIndexes;
   }
 
   /** Returns a partition's input on each channel, valid until {@link #clearInputs}. */

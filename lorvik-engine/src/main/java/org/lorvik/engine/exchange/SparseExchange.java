@@ -1,6 +1,8 @@
 package org.lorvik.engine.exchange;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
@@ -102,6 +104,14 @@ final class SparseExchange implements AutoCloseable {
     }
   }
 
+  void markReceivers(BitSet partitionIndexes) {
+    indexInbox.markReceivers(partitionIndexes);
+    idInbox.markReceivers(partitionIndexes);
+    if (monotone != null) {
+      monotone.markReceivers(partitionIndexes);
+    }
+  }
+
   /** Returns a partition's messages in delivery order. Called once per superstep. */
   List<MessageRun> collectRuns(int partitionIndex, Partition partition) {
     List<MessageRun> runs = new ArrayList<>();
@@ -170,14 +180,24 @@ final class SparseExchange implements AutoCloseable {
   }
 
   private int[] selectPartitions(Partition[] partitions, Predicate<Outbox> condition) {
-    return IntStream.range(0, partitions.length)
-        .filter(index -> condition.test(partitions[index].getOutbox(channel.index())))
-        .toArray();
+    int[] indexes = new int[partitions.length];
+    int count = 0;
+    for (int index = 0; index < partitions.length; index++) {
+      if (!partitions[index].wasIdle()
+          && condition.test(partitions[index].getOutbox(channel.index()))) {
+        indexes[count++] = index;
+      }
+    }
+    return Arrays.copyOf(indexes, count);
   }
 
   private List<Part> selectParts(List<Part> parts, Part.Type type) {
-    return parts.stream()
-        .filter(part -> part.channel() == channel.index() && part.type() == type)
-        .toList();
+    List<Part> selected = new ArrayList<>();
+    for (Part part : parts) {
+      if (part.channel() == channel.index() && part.type() == type) {
+        selected.add(part);
+      }
+    }
+    return selected;
   }
 }

@@ -2,6 +2,7 @@ package org.lorvik.engine.exchange;
 
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 
+import java.util.BitSet;
 import java.util.List;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.message.KeySpace;
@@ -18,6 +19,7 @@ final class SparseInbox {
   private final long[] firstKeys;
   private final int firstPartition;
   private final MessageList[] lists;
+  private boolean hasMessages;
 
   SparseInbox(ExchangeContext context, KeySpace keySpace, ShardAssignment shard) {
     this.context = context;
@@ -29,7 +31,8 @@ final class SparseInbox {
 
   /** Distributes the messages with a parallel counting sort, which keeps the parts' order. */
   void receiveParts(List<Part> parts) {
-    if (parts.isEmpty()) {
+    hasMessages = !parts.isEmpty();
+    if (!hasMessages) {
       return;
     }
     int groupCount = Math.min(parts.size(), context.executor.getThreadCount());
@@ -45,6 +48,14 @@ final class SparseInbox {
       lists[partitionIndex].setCount(total);
     }
     scanParts(parts, positions, true);
+  }
+
+  void markReceivers(BitSet partitionIndexes) {
+    for (int index = 0; hasMessages && index < lists.length; index++) {
+      if (lists[index].getCount() > 0) {
+        partitionIndexes.set(index);
+      }
+    }
   }
 
   /** Adds a partition's messages, keyed by dense index, to {@code runs}. Called once. */

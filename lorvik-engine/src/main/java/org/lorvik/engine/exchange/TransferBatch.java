@@ -58,7 +58,7 @@ final class TransferBatch {
   /** Sends the added parts, and returns the whole batch's number of bytes for other workers. */
   long sendParts() {
     int firstIndex = nextPartIndex.get();
-    context.executor.runLoop(
+    context.executor.runShortLoop(
         parts.size(),
         (_, index) -> {
           if (isAbandoned()) {

@@ -16,6 +16,9 @@ public final class ParallelExecutor implements AutoCloseable {
     void runIteration(int threadIndex, int index) throws IOException;
   }
 
+  // Waking a thread and waiting for it takes about this long.
+  private static final long MAX_SEQUENTIAL_NANOS = 150_000;
+
   private final int threadCount;
   private final ExecutorService threads;
 
@@ -64,6 +67,25 @@ public final class ParallelExecutor implements AutoCloseable {
       case IOException exception -> throw new UncheckedIOException(exception);
       case Error error -> throw error;
       case Throwable other -> throw (RuntimeException) other;
+    }
+  }
+
+  /** Like {@link #runLoop}, but wakes no thread unless the first iterations take long. */
+  public void runShortLoop(int count, LoopBody body) {
+    long startNanos = System.nanoTime();
+    int index = 0;
+    try {
+      while (index < count && System.nanoTime() - startNanos < MAX_SEQUENTIAL_NANOS) {
+        body.runIteration(0, index++);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    if (index < count) {
+      int startIndex = index;
+      runLoop(
+          count - index,
+          (threadIndex, offset) -> body.runIteration(threadIndex, startIndex + offset));
     }
   }
 

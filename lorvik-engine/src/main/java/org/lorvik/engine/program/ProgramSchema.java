@@ -182,7 +182,11 @@ public final class ProgramSchema implements Schema {
 
   /** Returns each aggregator's identity in a new array. */
   public long[] createAggregates() {
-    return aggregators.stream().mapToLong(Reducer::getIdentityBits).toArray();
+    long[] aggregates = new long[aggregators.size()];
+    for (int index = 0; index < aggregates.length; index++) {
+      aggregates[index] = aggregators.get(index).getIdentityBits();
+    }
+    return aggregates;
   }
 
   public int getPropertyCount() {

@@ -215,20 +215,27 @@ final class Shard implements AutoCloseable {
 
   private ShardReport buildReport(ShardReport.Builder report) {
     report.setShard(assignment.getId()).setSuperstep(completedSuperstep);
+    long digest = 0;
+    int lastComputeCount = contents.getComputeCount(partitions.length - 1);
+    int listedCount = 1;
     for (int index = 0; index < partitions.length; index++) {
       Partition partition = partitions[index];
+      digest += partition.getResult().digest();
+      listedCount = contents.getComputeCount(index) == lastComputeCount ? listedCount : index + 2;
       // An idle partition has only identities, which change no aggregate.
-      if (partition.getResult().computedVertexCount() > 0) {
+      if (!partition.wasIdle()) {
         for (long bits : partition.getResult().aggregates()) {
           report.addAggregates(bits);
         }
+        report
+            .setComputedVertexCount(
+                report.getComputedVertexCount() + partition.getResult().computedVertexCount())
+            .setHasActiveVertex(report.getHasActiveVertex() || partition.hasActiveVertex());
       }
-      report
-          .setDigest(report.getDigest() + partition.getResult().digest())
-          .setComputedVertexCount(
-              report.getComputedVertexCount() + partition.getResult().computedVertexCount())
-          .setHasActiveVertex(report.getHasActiveVertex() || partition.hasActiveVertex())
-          .addComputeCounts(contents.getComputeCount(index));
+    }
+    report.setDigest(digest);
+    for (int index = 0; index < listedCount; index++) {
+      report.addComputeCounts(contents.getComputeCount(index));
     }
     FrontierReports.addFrontiers(context.channels, partitions, report);
     return report.build();

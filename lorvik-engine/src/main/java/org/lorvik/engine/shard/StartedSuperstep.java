@@ -3,7 +3,9 @@ package org.lorvik.engine.shard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportPipeline;
 import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.ShardExchange;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
@@ -23,6 +26,7 @@ import org.lorvik.engine.proto.SuperstepRecord;
  */
 final class StartedSuperstep implements AutoCloseable {
   private static final int MIN_MEASURED_MICROS = 5000;
+  private static final int MAX_SHORT_LOOP_PERCENT = 25;
 
   private final JobContext context;
   private final ShardExchange exchange;
@@ -34,6 +38,8 @@ final class StartedSuperstep implements AutoCloseable {
   private final ShardReport.Builder report;
   private final int[] computeMicros;
   private final AtomicInteger computedCount = new AtomicInteger();
+  // The indexes of the partitions that may have work. Null until the input has been read.
+  private int @Nullable [] selectedIndexes;
   private @Nullable ExportPipeline pipeline;
 
   /** Removes the buffers from {@code payloads}, and owns them. */
@@ -66,7 +72,7 @@ final class StartedSuperstep implements AutoCloseable {
    * null.
    */
   ShardReport.@Nullable Builder computePartitions(BooleanSupplier shouldSuspend) {
-    if (computedCount.get() == 0) {
+    if (selectedIndexes == null) {
       exchange.receivePayloads(payloads);
       if (nextDelivery != null
           && !nextDelivery.sink().isAbandoned()
@@ -74,22 +80,31 @@ final class StartedSuperstep implements AutoCloseable {
         pipeline =
             sender.openPipeline(previous == null ? 0 : previous.getSuperstep() + 1, nextDelivery);
       }
+      selectedIndexes = skipIdlePartitions();
     }
-    context.runLoop(
-        partitions.length - computedCount.get(),
+    int selectedCount = selectedIndexes.length;
+    ParallelExecutor.LoopBody body =
         (threadIndex, iteration) -> {
           if (iteration == 0 || !shouldSuspend.getAsBoolean()) {
             runNextPartition(threadIndex);
           }
-        });
-    if (computedCount.get() < partitions.length
-        || IndexLookup.isNeeded(context.exchange, partitions)) {
+        };
+    if (100L * selectedCount < (long) MAX_SHORT_LOOP_PERCENT * partitions.length) {
+      context.executor.runShortLoop(selectedCount - computedCount.get(), body);
+    } else {
+      context.runLoop(selectedCount - computedCount.get(), body);
+    }
+    if (computedCount.get() < selectedCount || IndexLookup.isNeeded(context.exchange, partitions)) {
       return null;
     }
     if (pipeline != null) {
       sender.finishPipeline(pipeline);
     }
-    if (Arrays.stream(computeMicros).asLongStream().sum() >= MIN_MEASURED_MICROS) {
+    long totalMicros = 0;
+    for (int index : selectedIndexes) {
+      totalMicros += computeMicros[index];
+    }
+    if (totalMicros >= MIN_MEASURED_MICROS) {
       Arrays.stream(computeMicros).forEach(report::addComputeMicros);
     }
     return report;
@@ -98,7 +113,8 @@ final class StartedSuperstep implements AutoCloseable {
   /** Returns a lookup, which is empty before the last partition has computed. */
   IndexLookup planLookup(List<ShardAssignment> shards) {
     boolean isWaiting =
-        computedCount.get() == partitions.length
+        selectedIndexes != null
+            && computedCount.get() == selectedIndexes.length
             && IndexLookup.isNeeded(context.exchange, partitions);
     return new IndexLookup(context.exchange, isWaiting ? partitions : new Partition[0], shards);
   }
@@ -115,8 +131,28 @@ final class StartedSuperstep implements AutoCloseable {
     }
   }
 
+  /** Completes the partitions without active vertices or input, and returns the others' indexes. */
+  private int[] skipIdlePartitions() {
+    boolean runsAll =
+        pipeline != null
+            || previous == null
+            || previous.getActivatesAllVertices()
+            || previous.getDenseChannels() != 0;
+    BitSet receivers = runsAll ? new BitSet() : exchange.findSparseReceivers();
+    int[] indexes = new int[partitions.length];
+    int count = 0;
+    for (int index = 0; index < partitions.length; index++) {
+      if (runsAll || !partitions[index].wasIdle() || receivers.get(index)) {
+        indexes[count++] = index;
+      } else {
+        partitions[index].skipSuperstep();
+      }
+    }
+    return Arrays.copyOf(indexes, count);
+  }
+
   private void runNextPartition(int threadIndex) throws IOException {
-    int index = computedCount.getAndIncrement();
+    int index = Objects.requireNonNull(selectedIndexes)[computedCount.getAndIncrement()];
     if (pipeline == null) {
       computePartition(threadIndex, index);
     } else {

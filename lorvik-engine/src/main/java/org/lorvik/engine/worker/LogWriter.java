@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class LogWriter implements LogSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
   private static final int MAX_PENDING_BATCH_COUNT = 2;
+  // Segments of a small frontier wait for each other, since each write wakes a thread.
+  private static final int MIN_IMMEDIATE_BYTES = 256 << 10;
+  private static final int BATCH_DELAY_MILLIS = 50;
   private static final int MEMORY_PER_CACHED_BYTE = 10;
 
   private record Request(LogSegment segment, boolean isRelease) {}
@@ -35,6 +38,8 @@ final class LogWriter implements LogSink {
   private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
   private final Map<LogSegment, Long> segmentSizes = new HashMap<>();
   private final Set<LogSegment> unwrittenSegments = new HashSet<>();
+  private List<Request> nextBatch = new ArrayList<>();
+  private boolean isBatchScheduled;
   private long usedBytes;
   private int pendingBatchCount;
   private volatile int restoreSuperstep = -1;
@@ -78,9 +83,11 @@ final class LogWriter implements LogSink {
 
   /** Starts the requests that the compute lane has made. */
   void submitRequests() {
-    List<Request> batch = new ArrayList<>();
+    long previousBytes = usedBytes;
+    boolean hasRelease = false;
     for (Request request = requests.poll(); request != null; request = requests.poll()) {
-      batch.add(request);
+      nextBatch.add(request);
+      hasRelease |= request.isRelease();
       LogSegment segment = request.segment();
       if (request.isRelease()) {
         usedBytes -= segmentSizes.getOrDefault(segment, 0L);
@@ -90,9 +97,25 @@ final class LogWriter implements LogSink {
         usedBytes += segmentSizes.computeIfAbsent(segment, LogSegment::getSize);
       }
     }
+    if (hasRelease || usedBytes - previousBytes >= MIN_IMMEDIATE_BYTES) {
+      submitBatch();
+    } else if (!nextBatch.isEmpty() && !isBatchScheduled) {
+      isBatchScheduled = true;
+      channel.scheduler.scheduleCallback(
+          BATCH_DELAY_MILLIS,
+          () -> {
+            isBatchScheduled = false;
+            submitBatch();
+          });
+    }
+  }
+
+  private void submitBatch() {
+    List<Request> batch = nextBatch;
     if (batch.isEmpty()) {
       return;
     }
+    nextBatch = new ArrayList<>();
     pendingBatchCount++;
     channel.submitWork(
         Scheduler.Lane.LOG,
