@@ -45,7 +45,8 @@ final class BoundsChecker {
   }
 
   static void removeRange(long address) {
-    if (IS_ENABLED && RANGES_BY_ADDRESS.remove(address) instanceof Range range) {
+    Range range = IS_ENABLED ? RANGES_BY_ADDRESS.remove(address) : null;
+    if (range != null) {
       range.isRemoved = true;
     }
   }
