@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.lorvik.engine.job.CheckpointIntervals;
+import org.lorvik.engine.placement.AdopterMap;
+import org.lorvik.engine.proto.Adopters;
 import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
@@ -187,7 +189,8 @@ final class MoveScheduler {
                         > countPartitions(plannedShards, shard.getAssignment().getIncarnation()))
             .toList();
     retainValidReservations();
-    if (preloads.requestPreloads(futureShards) || areShardsSmall(plannedShards)) {
+    if (preloads.requestPreloads(futureShards, this::planAdopters)
+        || areShardsSmall(plannedShards)) {
       checkpointsUntilWait = areShardsSmall(plannedShards) ? 1 : AWAITING_CHECKPOINT_COUNT;
     }
     planPartialMove();
@@ -205,6 +208,11 @@ final class MoveScheduler {
 
   private boolean isPreloaded() {
     return futureShards.stream().allMatch(preloads::isConfirmed);
+  }
+
+  private Adopters planAdopters() {
+    return AdopterMap.updateMap(
+        job.data.getAdopters(), plannedShards, job.context.state.getWorkers());
   }
 
   private void planPartialMove() {

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.lorvik.engine.proto.Adopters;
 import org.lorvik.engine.proto.FutureShard;
 
 /** The future shards that workers were told to preload, and those that they have confirmed. */
@@ -21,7 +23,7 @@ final class PreloadTracker {
   }
 
   /** Makes the workers preload exactly {@code shards}. Returns whether any command was sent. */
-  boolean requestPreloads(List<FutureShard> shards) {
+  boolean requestPreloads(List<FutureShard> shards, Supplier<Adopters> futureAdopters) {
     confirmedShards.retainAll(Set.copyOf(shards));
     Map<Long, List<FutureShard>> shardsByIncarnation =
         shards.stream()
@@ -43,7 +45,14 @@ final class PreloadTracker {
             entry.getKey(),
             job.createMessage()
                 .setEpoch(job.data.getEpoch())
-                .setPreload(job.createConfiguration().addAllFutureShards(request.shards()))
+                .setPreload(
+                    job.createConfiguration()
+                        .setAdopters(
+                            job.replicated.getShardsOf(entry.getKey()).isEmpty()
+                                    && !request.shards().isEmpty()
+                                ? futureAdopters.get()
+                                : Adopters.getDefaultInstance())
+                        .addAllFutureShards(request.shards()))
                 .build());
       }
     }

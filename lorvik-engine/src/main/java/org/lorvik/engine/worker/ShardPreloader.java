@@ -125,7 +125,8 @@ final class ShardPreloader {
         },
         _ -> {
           if (job.isIdle()) {
-            warmUpShard(preload, load);
+            job.standbyCopier.copyAhead(
+                configuration, () -> preload.isCancelled, () -> warmUpShard(preload, load));
           } else {
             endPreload(preload);
           }
@@ -134,6 +135,10 @@ final class ShardPreloader {
   }
 
   private void warmUpShard(Preload preload, ShardLoad load) {
+    if (!job.isIdle() || preload.isCancelled) {
+      endPreload(preload);
+      return;
+    }
     job.runOnShards(
         () -> {
           load.warmUpShard(() -> preload.isCancelled || job.hasWaitingStep());

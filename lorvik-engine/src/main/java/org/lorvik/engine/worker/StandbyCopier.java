@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.SectionRange;
 import org.lorvik.engine.graph.StoredGraph;
@@ -30,6 +32,8 @@ final class StandbyCopier {
   // slowly. A smaller chunk's duration is mostly latency, and its delay is reduced in proportion.
   private static final long DELAY_FACTOR = 16;
   private static final long MAX_DELAY_MILLIS = 1000;
+  // Limits the time by which a joining worker's copies delay its move.
+  private static final long MAX_AHEAD_MILLIS = 5000;
 
   private final WorkerJob job;
   private final StandbyCopies copies;
@@ -68,6 +72,40 @@ final class StandbyCopier {
         startRequest();
       }
     }
+  }
+
+  /**
+   * Copies without pacing what this idle worker will adopt after the move of {@code preload}, until
+   * {@code isCancelled}. It then runs {@code onEnd}, also after a failure.
+   */
+  void copyAhead(Configure preload, BooleanSupplier isCancelled, Runnable onEnd) {
+    setConfiguration(preload);
+    StoredGraph graph = job.shards.getGraph();
+    if (isCopying || graph == null || !keepsCopies(graph)) {
+      onEnd.run();
+      return;
+    }
+    isCopying = true;
+    long endMillis = job.channel.scheduler.getMonotonicMillis() + MAX_AHEAD_MILLIS;
+    Consumer<Object> finish =
+        _ -> {
+          isCopying = false;
+          onEnd.run();
+        };
+    job.channel.submitWork(
+        Scheduler.Lane.CONCURRENT,
+        () -> {
+          planCopies(graph, preload);
+          boolean hasMore = true;
+          while (hasMore
+              && !isCancelled.getAsBoolean()
+              && job.channel.scheduler.getMonotonicMillis() < endMillis) {
+            hasMore = copies.copyNextChunk(CHUNK_BYTES) > 0;
+          }
+          return true;
+        },
+        finish::accept,
+        finish::accept);
   }
 
   private void startRequest() {

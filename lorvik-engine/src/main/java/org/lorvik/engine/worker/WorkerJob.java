@@ -34,7 +34,7 @@ final class WorkerJob {
   final MovePreparation move;
   final PeerBlockStore peerBlocks;
   private final StandbyCopies standbyCopies;
-  private final StandbyCopier standbyCopier;
+  final StandbyCopier standbyCopier;
   final SubscriptionTable subscriptions = new SubscriptionTable();
   final RetainedParts retainedParts = new RetainedParts();
   final ShardLoader loader = new ShardLoader(this);

@@ -116,7 +116,10 @@ final class Cluster {
     String cause = removal.getCause();
     if (workers.stream()
         .noneMatch(
-            worker -> worker.process.isAlive() && worker.incarnation == removal.getIncarnation())) {
+            worker ->
+                worker.process.isAlive()
+                    && !worker.isLeaving
+                    && worker.incarnation == removal.getIncarnation())) {
       return;
     }
     List<Fault> explanations;

@@ -210,10 +210,10 @@ final class ComputeHistory {
     }
     Set<ShardAssignment> resettableShards =
         peerCheckpoints.observeEpoch(start, shards, mayRollBack);
+    resettableShards.forEach(shard -> revocationEpochs.put(shard, cluster.log.getLastEpoch()));
     for (ShardAssignment shard : shards) {
       if (resettableShards.contains(shard)) {
         cluster.countEvent("rollback of a partial log");
-        revocationEpochs.put(shard, cluster.log.getLastEpoch());
         markRecovering(shard);
       } else if (adoptedShards.contains(shard)
           && !mayRollBack

@@ -88,7 +88,9 @@ final class FaultInjector {
       case RESET_PEER_CONNECTION -> pendingFrameLossCount += directions;
       case ADD_WORKER -> cluster.addWorker();
       case DRAIN_WORKER -> {
-        if (leader != null) {
+        if (directions == 1) {
+          worker.leaveCluster(() -> restartWorker(worker, duration));
+        } else if (leader != null) {
           var _ = leader.coordinator.drainWorker(worker.getId());
         }
         queue.scheduleEvent(duration, () -> restartWorker(worker, duration));

@@ -69,6 +69,10 @@ final class PeerCheckpointHistory {
         receivers.addAll(collectOwners(newShards));
         if (superstep > storageSuperstep) {
           cluster.countEvent("move from peers");
+          // A rollback of the new shards repeats the calls of the shards that they replace.
+          shards.stream()
+              .filter(shard -> !start.getShardsList().contains(shard))
+              .forEach(restoredShards::add);
           restoredShards.addAll(newShards);
         }
       }

@@ -40,6 +40,8 @@ final class WorkerNode implements WorkerNetwork {
   /** The incarnation that it last registered with. */
   long incarnation;
 
+  boolean isLeaving;
+
   WorkerNode(Cluster cluster, int host) {
     this.cluster = cluster;
     this.host = host;
@@ -88,11 +90,18 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasRunTask()) {
       countTask(message.getRunTask());
     }
+    if (message.hasPrepareMove()) {
+      cluster.countEvent(
+          message.getPrepareMove().hasHandoverSuperstep() ? "handover" : "advance subscription");
+    }
     if (message.hasCancelAttempt()) {
       cluster.countEvent("cancelled attempt");
     }
     if (message.hasPreload() && message.getEpoch() == process.epoch) {
       cluster.countEvent("preload on owner");
+    }
+    if (message.getConfigure().getAdvanceRound() != 0) {
+      cluster.countEvent("move with advance rounds");
     }
     if (message.getConfigure().getFutureShardsCount() > 0) {
       cluster.countEvent("preload across epochs");
@@ -104,6 +113,7 @@ final class WorkerNode implements WorkerNetwork {
               || message.getRunTask().getStage().getReadsTemporaryFiles()
               || message.hasTakeCheckpoint()
               || message.hasTakePeerCheckpoint()
+              || message.hasPrepareMove()
               || message.hasReleaseLog()
               || message.hasWriteOutput();
       cluster.faults.drawFault(isRare ? 4 : 1);
@@ -122,6 +132,19 @@ final class WorkerNode implements WorkerNetwork {
     if (connection != null) {
       connection.resetConnection();
     }
+  }
+
+  /** Drains the worker as SIGTERM does, and runs {@code onLeft} when its process would exit. */
+  void leaveCluster(Runnable onLeft) {
+    isLeaving = true;
+    process.scheduleAction(
+        0,
+        () ->
+            worker.leaveCluster(
+                () -> {
+                  cluster.countEvent("worker left");
+                  cluster.queue.scheduleEvent(0, onLeft);
+                }));
   }
 
   /** Ends the process. Its state machine then frees its memory, without storage or network. */

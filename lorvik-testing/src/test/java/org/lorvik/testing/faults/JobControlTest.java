@@ -5,10 +5,13 @@ import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
+import org.lorvik.testing.cluster.Signal;
 
 /** Cancellation, failing programs, and moves of partitions. */
 final class JobControlTest extends FaultTestBase {
@@ -58,6 +61,27 @@ final class JobControlTest extends FaultTestBase {
     gate.releaseSuperstep(FAULT_SUPERSTEP);
     assertThat(checkAbort(JobState.FAILED))
         .contains("not deterministic", "superstep " + REDO_SUPERSTEP);
+  }
+
+  @Test
+  void drainsWorkerOnSigterm() throws Exception {
+    String worker = runUntil("pagerank", 2);
+    gate.holdSuperstep(Workload.SUPERSTEP_COUNT);
+
+    cluster.getProcesses().sendSignal(worker, Signal.TERM);
+    waitUntil(
+        "the worker is draining",
+        () ->
+            client.getClusterStatus().workers().stream().anyMatch(ClusterStatus.Worker::draining));
+    gate.releaseSuperstep(2);
+    waitUntil("the worker has exited", () -> !cluster.listProcessIds("w").contains(worker));
+    gate.releaseSuperstep(Workload.SUPERSTEP_COUNT);
+
+    checkCompletion();
+    assertThat(getEvents("worker_lost")).isEmpty();
+    assertThat(client.getClusterStatus().workers())
+        .extracting(ClusterStatus.Worker::id)
+        .doesNotContain(worker);
   }
 
   /** The checker requires every compute_count to equal that of the failure-free run. */

@@ -5,11 +5,13 @@ import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.FaultScripts.killWorkers;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.RecoveryStrategy;
@@ -69,6 +71,53 @@ class MoveTest {
     assertThat(runJob(seed, WORKER_COUNT, cluster -> interruptDrain(cluster, 3)))
         .containsKey(MOVE)
         .doesNotContainKey("rollback of a partial log");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void leavingWorkerExitsWithoutLoss(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          WorkerNode worker = cluster.workers.getFirst();
+          worker.leaveCluster(
+              () -> {
+                worker.killProcess();
+                assertThat(
+                        Objects.requireNonNull(cluster.log.findLeader()).coordinator.listWorkers())
+                    .hasSize(WORKER_COUNT - 1);
+              });
+        };
+
+    assertThat(runJob(seed, WORKER_COUNT, faults))
+        .containsKeys("worker left", "move with advance rounds")
+        .doesNotContainKey("recovery");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "KILL_WORKER",
+        "POWER_OFF_WORKER",
+        "PAUSE_WORKER",
+        "RESET_CONTROL_CONNECTION",
+        "RESET_PEER_CONNECTION",
+        "ADD_WORKER",
+        "DRAIN_WORKER",
+        "FILL_LOG_DISK",
+        "CHANGE_LEADER"
+      })
+  void moveSurvivesFaultInEachPhase(Fault fault) {
+    List<String> phases = List.of("advance subscription", "handover", MOVE);
+    for (int seed = 0; seed < 6; seed++) {
+      String phase = phases.get(seed % phases.size());
+      Consumer<Cluster> faults =
+          cluster -> {
+            addWorkers(cluster);
+            runAfterEvent(cluster, phase, () -> cluster.faults.injectFault(fault));
+          };
+
+      assertThat(runJob(seed, 5, faults)).containsKey(fault.name());
+    }
   }
 
   /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
