@@ -22,17 +22,13 @@ import org.lorvik.engine.proto.SectionKind;
 final class ClusteringFiles implements ImportTask, AutoCloseable {
   private final PreparationTask task;
   private final SectionTable table;
-  private final long[] firstRanks;
+  private long @Nullable [] cachedFirstRanks;
   private final SectionBuilder section = new SectionBuilder();
   private @Nullable SectionWriter writer;
 
   ClusteringFiles(PreparationTask task) {
     this.task = task;
     table = task.getUnfinishedTable();
-    firstRanks =
-        task.getStringIdCount() > 0
-            ? task.getFirstDenseIds(task.getStringIdCount())
-            : table.getFirstElementIndexes(SectionKind.VERTEX_IDS);
   }
 
   @Override
@@ -69,7 +65,13 @@ final class ClusteringFiles implements ImportTask, AutoCloseable {
 
   @Override
   public long[] getFirstRanks() {
-    return firstRanks;
+    if (cachedFirstRanks == null) {
+      cachedFirstRanks =
+          task.getStringIdCount() > 0
+              ? task.getFirstDenseIds(task.getStringIdCount())
+              : table.getFirstElementIndexes(SectionKind.VERTEX_IDS);
+    }
+    return cachedFirstRanks;
   }
 
   @Override
@@ -78,6 +80,7 @@ final class ClusteringFiles implements ImportTask, AutoCloseable {
       // The manifest has no partition ids yet, so its partitions are still the id ranges.
       return table.loadVertexIds(idRange);
     }
+    long[] firstRanks = getFirstRanks();
     int count = SectionWriter.checkElementCount(firstRanks[idRange + 1] - firstRanks[idRange]);
     return LongArray.createSequence(firstRanks[idRange], count).getBuffer();
   }

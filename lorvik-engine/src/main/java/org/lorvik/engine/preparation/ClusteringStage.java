@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.order.Clustering;
 import org.lorvik.engine.preparation.order.LocalitySample;
@@ -10,15 +11,19 @@ import org.lorvik.engine.proto.ClusteringStep;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
-import org.lorvik.engine.proto.PreparationStateOrBuilder;
 import org.lorvik.engine.proto.RunSet;
+import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.VertexOrder;
+import org.lorvik.storage.Durability;
 
 /**
  * Runs the steps of {@link Clustering} after the ids are sorted and before the edges are numbered,
  * so a clustered graph's edges are shuffled and stored only once.
  */
 final class ClusteringStage implements PreparationStage {
+  /** Exceeds the affinity key of every task that writes chunks. */
+  private static final int FIRST_RANGE_KEY = 1 << 20;
+
   /** Returns whether the import selects the vertex order from a {@link LocalitySample}. */
   static boolean isOrderAutomatic(TaskContext context) {
     return InputStage.getInput(context.spec()).getVertexOrder() == VertexOrder.VERTEX_ORDER_AUTO;
@@ -39,7 +44,7 @@ final class ClusteringStage implements PreparationStage {
           ? startClustering(planner, next)
           : next;
     }
-    boolean hasNewBounds = countPartitions(previous) == 0 && countPartitions(next) > 0;
+    boolean hasNewBounds = results.getVertexSampleRunsCount() > 0 && countPartitions(next) > 0;
     if (!hasNewBounds || !shouldCluster(planner, results, next)) {
       return next;
     }
@@ -58,8 +63,8 @@ final class ClusteringStage implements PreparationStage {
   /** Sends a task to the worker that has its chunks, or that last had its range. */
   static int getAffinityKey(PreparationState state, int task) {
     return Clustering.readsChunks(state.getClustering())
-        ? state.getInputChunks(state.getTaskBounds(task)).getTaskIndex()
-        : ~task;
+        ? ~state.getInputChunks(state.getTaskBounds(task)).getTaskIndex()
+        : FIRST_RANGE_KEY + task;
   }
 
   @Override
@@ -91,6 +96,7 @@ final class ClusteringStage implements PreparationStage {
         .map(RunSet::getDirectory)
         .distinct()
         .forEach(state::addRunDirectories);
+    omitUnusedFields(planner, state);
     boolean isFinished = clustering.getStep() == ClusteringStep.CLUSTERING_FINISHED;
     if (isFinished || Clustering.readsChunks(clustering)) {
       TaskBounds.assignChunks(planner.getContext(), state);
@@ -101,7 +107,39 @@ final class ClusteringStage implements PreparationStage {
         isFinished ? state.setPhase(PreparationPhase.NUMBER_EDGES) : state);
   }
 
-  private static int countPartitions(PreparationStateOrBuilder state) {
+  /** Every task reads the state, so its largest fields stay in a file while no step uses them. */
+  private static void omitUnusedFields(PreparationTask planner, PreparationState.Builder state)
+      throws IOException {
+    TaskContext context = planner.getContext();
+    ClusteringState.Builder clustering = state.getClusteringBuilder();
+    if (clustering.getOmittedFieldsLocation().isEmpty()) {
+      clustering.setOmittedFieldsLocation(
+          context.locations().getShuffleDirectory() + "/chunks-" + context.attemptName());
+      PreparationState fields =
+          PreparationState.newBuilder()
+              .setManifest(state.getManifest())
+              .addAllInputChunks(state.getInputChunksList())
+              .build();
+      Sections.writeMessageFile(
+          context.storage(),
+          clustering.getOmittedFieldsLocation(),
+          Durability.DURABLE,
+          SectionKind.PREPARATION_STATE,
+          fields);
+    }
+    if (!Clustering.usesImportTask(clustering.getStep())) {
+      state.clearManifest().clearInputChunks();
+    } else if (state.getInputChunksCount() == 0) {
+      state.mergeFrom(
+          Sections.readMessageFile(
+              context.storage(),
+              clustering.getOmittedFieldsLocation(),
+              SectionKind.PREPARATION_STATE,
+              PreparationState.parser()));
+    }
+  }
+
+  private static int countPartitions(PreparationState.Builder state) {
     return state.getManifest().getProperties().getFirstVertexIdsCount();
   }
 

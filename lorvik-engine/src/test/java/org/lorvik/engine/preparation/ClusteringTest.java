@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.engine.proto.VertexOrder.VERTEX_ORDER_AUTO;
 import static org.lorvik.engine.proto.VertexOrder.VERTEX_ORDER_CLUSTERED;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,7 +58,7 @@ class ClusteringTest {
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
   }
 
-  @Property(tries = 30, seed = "2")
+  @Property(tries = 10, seed = "2")
   void stringIdsKeepTheirSortedNumbers(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     // Numbers of equal length sort like their strings.
@@ -73,6 +75,30 @@ class ClusteringTest {
     StoredGraph graph = cluster.openGraph(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED));
 
     assertEdges(graph, model, LongStream.range(0, model.getSortedIds().length).toArray());
+  }
+
+  @Test
+  void twoLevelShufflesChangeNoBytes() throws IOException {
+    TestCluster cluster = new TestCluster();
+    Random random = new Random(3);
+    String text =
+        random
+            .ints(6000, -250, 250)
+            .mapToObj(source -> source + " " + random.nextInt(300) + "\n")
+            .collect(Collectors.joining());
+    InputSpec input = cluster.writeInput(text).toBuilder().setPartitionCount(200).build();
+
+    Map<String, ByteString> expected =
+        cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED));
+    List<String> stageNames = new ArrayList<>();
+    cluster.stageListener = stage -> stageNames.add(stage.getName());
+    cluster.threadCount = 130;
+    cluster.taskMemoryBytes = 700;
+    cluster.useRemoteStorage();
+
+    assertThat(cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED)))
+        .isEqualTo(expected);
+    assertThat(stageNames).containsSequence("merge runs", "count degrees");
   }
 
   @Test

@@ -54,6 +54,12 @@ public final class Clustering {
         || state.getStep() == ClusteringStep.SAMPLE_NEIGHBORS;
   }
 
+  public static boolean usesImportTask(ClusteringStep step) {
+    return step == ClusteringStep.COUNT_DEGREES
+        || step == ClusteringStep.SAMPLE_NEIGHBORS
+        || step.getNumber() >= ClusteringStep.ASSIGN_PARTITIONS_VALUE;
+  }
+
   public static int getRangeCount(ClusteringState state) {
     return (int) Math.ceilDiv(state.getVertexCount(), state.getRangeSize());
   }

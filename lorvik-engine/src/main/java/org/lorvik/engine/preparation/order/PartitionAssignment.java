@@ -208,7 +208,7 @@ final class PartitionAssignment {
         boundField = bounds[hasEqualKey ? bound + 2 : bound + 1];
         field = hasEqualKey ? rank : lowBits;
       }
-      partition += half & ~(Long.compare(field, boundField) >> 1);
+      partition += boundField <= field ? half : 0;
       length -= half;
     }
     return partition;
