@@ -197,7 +197,9 @@ final class InProcessCluster implements AutoCloseable {
               configuration.getShardsList(),
               (_, target, _, payload) -> {
                 responses.add(payload);
-                workers.get(target.getId()).answerIndexRequests(List.of(payload));
+                workers
+                    .get(target.getId())
+                    .answerIndexRequests(configuration.build(), List.of(payload));
               });
       supersteps.applyIndexes(lookup, responses::get);
     } finally {

@@ -233,9 +233,10 @@ public final class ShardSet implements AutoCloseable {
   }
 
   /** Turns each request of an index lookup into its response. */
-  public void answerIndexRequests(List<NativeBuffer> requests) {
+  public void answerIndexRequests(Configure configuration, List<NativeBuffer> requests)
+      throws IOException {
     if (idRanges == null) {
-      idRanges = new IdRangeCache(Objects.requireNonNull(context));
+      idRanges = new IdRangeCache(openContext(configuration));
     }
     idRanges.answerRequests(requests);
   }

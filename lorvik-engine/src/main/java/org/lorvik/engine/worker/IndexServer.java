@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.util.ArrayList;
 import java.util.List;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.protocol.Frame;
 
@@ -12,23 +13,19 @@ import org.lorvik.engine.protocol.Frame;
  */
 final class IndexServer {
   private final WorkerJob job;
+  private final Configure configuration;
   private final EpochPeers peers;
   private final EpochSteps steps;
   private List<Frame> requests = new ArrayList<>();
-  // False before startServing, and while a batch runs or waits for its retry.
-  private boolean isIdle;
+  // False while a batch runs or waits for its retry.
+  private boolean isIdle = true;
   private int failureCount;
 
-  IndexServer(WorkerJob job, EpochPeers peers, EpochSteps steps) {
+  IndexServer(WorkerJob job, Configure configuration, EpochPeers peers, EpochSteps steps) {
     this.job = job;
+    this.configuration = configuration;
     this.peers = peers;
     this.steps = steps;
-  }
-
-  /** Requires that the graph is open. */
-  void startServing() {
-    isIdle = true;
-    answerRequests();
   }
 
   /** Takes the frame's payload. */
@@ -42,6 +39,11 @@ final class IndexServer {
     requests.clear();
   }
 
+  private void startNextBatch() {
+    isIdle = true;
+    answerRequests();
+  }
+
   private void answerRequests() {
     if (!isIdle || requests.isEmpty()) {
       return;
@@ -51,13 +53,14 @@ final class IndexServer {
     requests = new ArrayList<>();
     job.runOnShards(
         () -> {
-          job.shards.answerIndexRequests(batch.stream().map(Frame::payload).toList());
+          job.shards.answerIndexRequests(
+              configuration, batch.stream().map(Frame::payload).toList());
           batch.forEach(this::sendResponse);
           return true;
         },
         _ -> {
           failureCount = 0;
-          startServing();
+          startNextBatch();
         },
         throwable -> {
           requests.addAll(batch);
@@ -71,7 +74,9 @@ final class IndexServer {
     Failure failure =
         Failures.classifyFailure(throwable).toBuilder().setBlocksSuperstep(true).build();
     return steps.scheduleRetry(
-        Failures.reclassifyFailure(failure, failure.getKind()), ++failureCount, this::startServing);
+        Failures.reclassifyFailure(failure, failure.getKind()),
+        ++failureCount,
+        this::startNextBatch);
   }
 
   private void sendResponse(Frame request) {
@@ -79,8 +84,8 @@ final class IndexServer {
         peers.getOwnerIndex(request.sourceShard()),
         Frame.Kind.INDEX_RESPONSE,
         request.round(),
-        request.targetShard(),
-        request.sourceShard(),
+        /* sourceShard= */ request.targetShard(),
+        /* targetShard= */ request.sourceShard(),
         request.partIndex(),
         0,
         request.payload());

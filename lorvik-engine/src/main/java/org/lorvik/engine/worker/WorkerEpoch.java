@@ -60,7 +60,7 @@ final class WorkerEpoch {
     this.receiver = new EpochReceiver(peers, job.resources.pool(), this::reportMemoryLimit);
     this.steps = new EpochSteps(job, number, this::advanceCommands);
     this.indexClient = new IndexClient(job, peers, steps);
-    this.indexServer = new IndexServer(job, peers, steps);
+    this.indexServer = new IndexServer(job, configuration, peers, steps);
     this.epochOutput = new EpochOutput(job, peers, receiver, steps);
     this.suspended =
         new SuspendedSupersteps(job, steps, indexClient, this::reportResumedSupersteps);
@@ -123,7 +123,6 @@ final class WorkerEpoch {
         reports -> {
           loadedReports = new ArrayList<>(reports);
           suspended.getSupersteps().putAll(startedSupersteps);
-          indexServer.startServing();
         });
   }
 

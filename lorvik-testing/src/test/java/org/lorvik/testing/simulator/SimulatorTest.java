@@ -58,10 +58,20 @@ class SimulatorTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"SSSP", "BFS", "WCC", "CDLP"})
+  void outputFilesIgnoreTheVertexOrder(Workload.Program program) {
+    for (int graphIndex = 0; graphIndex <= Workload.MEDIUM_GRAPH; graphIndex++) {
+      Workload clustered = new Workload(program, graphIndex, /* isClustered= */ true);
+      assertThat(Simulation.getReferenceResult(clustered).output())
+          .isEqualTo(Simulation.getReferenceResult(new Workload(program, graphIndex)).output());
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = "ORDERED_API", mode = EnumSource.Mode.EXCLUDE)
   void referenceRunMatchesTheNaiveModel(Workload.Program program) {
-    for (int graphIndex = 0; graphIndex <= Workload.MEDIUM_GRAPH; graphIndex++) {
-      Workload workload = new Workload(program, graphIndex);
+    for (int index = 0; index < 2 * (Workload.MEDIUM_GRAPH + 1); index++) {
+      Workload workload = new Workload(program, index / 2, /* isClustered= */ index % 2 == 1);
       Map<Long, String> output =
           Simulation.getReferenceResult(workload).output().values().stream()
               .flatMap(String::lines)
