@@ -1,6 +1,7 @@
 package org.lorvik.testkit;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -189,6 +190,7 @@ final class InProcessCluster implements AutoCloseable {
     if (!reports.isEmpty()) {
       return reports.getFirst();
     }
+    List<ShardSet> targets = new ArrayList<>();
     List<NativeBuffer> responses = new ArrayList<>();
     try {
       IndexLookup lookup =
@@ -197,11 +199,16 @@ final class InProcessCluster implements AutoCloseable {
               configuration.getShardsList(),
               (_, target, _, payload) -> {
                 responses.add(payload);
-                workers
-                    .get(target.getId())
-                    .answerIndexRequests(configuration.build(), List.of(payload));
+                targets.add(workers.get(target.getId()));
               });
+      for (int index = 0; index < targets.size(); index++) {
+        targets
+            .get(index)
+            .answerIndexRequests(configuration.build(), List.of(responses.get(index)));
+      }
       supersteps.applyIndexes(lookup, responses::get);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     } finally {
       closeBuffers(responses);
     }

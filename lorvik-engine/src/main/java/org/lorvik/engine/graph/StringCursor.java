@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ public final class StringCursor {
   // Windows before this block are full, and each is read while the one before it is in use.
   private int readAheadEndBlock;
   private @Nullable CompletableFuture<byte[]> nextWindow;
+  private final BitSet selectedBlocks = new BitSet(0);
   private int windowFirstBlock;
   private int windowEndBlock;
 
@@ -141,11 +143,23 @@ public final class StringCursor {
     return false;
   }
 
+  /**
+   * Declares a later read at {@code target}, and returns the position after its block. A window
+   * that starts at a selected block has exactly the selected blocks that follow it without a gap.
+   */
+  long selectBlock(long target) {
+    int selected = findBlock(target);
+    selectedBlocks.set(selected);
+    return selected + 1 < index.getFirstPositionsCount()
+        ? index.getFirstPositions(selected + 1)
+        : Long.MAX_VALUE;
+  }
+
   /** Moves forward to the string at {@code target}, which must exist. */
   void advanceToPosition(long target) throws IOException {
     if (block + 1 < index.getFirstPositionsCount()
         && index.getFirstPositions(block + 1) <= target) {
-      startBlock(convertToFloor(Collections.binarySearch(index.getFirstPositionsList(), target)));
+      startBlock(findBlock(target));
     }
     while (position < target) {
       if (!readNextString()) {
@@ -184,6 +198,10 @@ public final class StringCursor {
   /** Converts a binary search's result to the index of the last element that is at most the key. */
   static int convertToFloor(int searchResult) {
     return searchResult >= 0 ? searchResult : -searchResult - 2;
+  }
+
+  private int findBlock(long target) {
+    return convertToFloor(Collections.binarySearch(index.getFirstPositionsList(), target));
   }
 
   private void startBlock(int newBlock) throws IOException {
@@ -231,12 +249,13 @@ public final class StringCursor {
   }
 
   private int findWindowEnd(int firstBlock) {
-    boolean readsAhead = firstBlock < readAheadEndBlock;
+    int neededEndBlock = Math.max(readAheadEndBlock, selectedBlocks.nextClearBit(firstBlock));
+    boolean isNeeded = firstBlock < neededEndBlock;
     long previousBytes = getFileOffset(windowEndBlock) - getFileOffset(windowFirstBlock);
     long grownBytes =
         firstBlock == windowEndBlock ? Math.min(maxWindowBytes, 4 * previousBytes) : 0;
-    long maxOffset = getFileOffset(firstBlock) + (readsAhead ? maxWindowBytes : grownBytes);
-    int maxEndBlock = readsAhead ? readAheadEndBlock : index.getEndOffsetsCount();
+    long maxOffset = getFileOffset(firstBlock) + (isNeeded ? maxWindowBytes : grownBytes);
+    int maxEndBlock = isNeeded ? neededEndBlock : index.getEndOffsetsCount();
     int endBlock = firstBlock + 1;
     while (endBlock < maxEndBlock && getFileOffset(endBlock + 1) <= maxOffset) {
       endBlock++;

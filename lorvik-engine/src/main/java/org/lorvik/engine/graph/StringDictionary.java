@@ -10,12 +10,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
+import org.lorvik.formats.output.ResultColumn;
 import org.lorvik.storage.Storage;
 
 /**
  * Converts between a graph's string ids and its vertex ids, their sorted positions. Thread-safe.
  */
-public final class StringDictionary {
+public final class StringDictionary implements ResultColumn.StringDecoder {
   private static final long MAX_WINDOW_BYTES = 1 << 20;
 
   private final Storage storage;
@@ -63,31 +64,59 @@ public final class StringDictionary {
         : OptionalLong.empty();
   }
 
-  /** Returns the UTF-8 text of each id, which is empty for a number that is not a vertex id. */
+  /**
+   * Returns the UTF-8 text of each id, which is empty for a number that is not a vertex id. Equal
+   * ids share one array.
+   */
+  @Override
   public byte[][] readStrings(long[] ids) throws IOException {
-    long[] sortedIds = ids.clone();
-    Arrays.sort(sortedIds);
-    byte[][] sortedStrings = new byte[ids.length][];
-    Arrays.fill(sortedStrings, new byte[0]);
-    int index = 0;
-    while (index < ids.length && sortedIds[index] < 0) {
-      index++;
-    }
-    while (index < ids.length && sortedIds[index] < firstIds[files.size()]) {
-      int file = StringCursor.convertToFloor(Arrays.binarySearch(firstIds, sortedIds[index]));
-      StringCursor cursor = openCursor(file);
-      for (; index < ids.length && sortedIds[index] < firstIds[file + 1]; index++) {
-        cursor.advanceToPosition(sortedIds[index] - firstIds[file]);
-        sortedStrings[index] = Arrays.copyOf(cursor.getBytes(), cursor.getLength());
-      }
+    long[] sortedIds = sortDistinctIds(ids);
+    byte[][] sortedStrings = new byte[sortedIds.length][];
+    for (int start = 0; start < sortedIds.length; ) {
+      start = readFromFile(sortedIds, start, sortedStrings);
     }
     byte[][] strings = new byte[ids.length][];
-    Arrays.setAll(
-        strings,
-        row ->
-            sortedStrings[
-                ids[row] == sortedIds[row] ? row : Arrays.binarySearch(sortedIds, ids[row])]);
+    int index = -1;
+    for (int row = 0; row < ids.length; row++) {
+      // Most rows repeat the previous row's id, or have the next one.
+      if (row == 0 || ids[row] != ids[row - 1]) {
+        boolean isNext =
+            index >= 0 && index + 1 < sortedIds.length && sortedIds[index + 1] == ids[row];
+        index = isNext ? index + 1 : Arrays.binarySearch(sortedIds, ids[row]);
+      }
+      strings[row] = index < 0 ? new byte[0] : sortedStrings[index];
+    }
     return strings;
+  }
+
+  /** Omits the numbers that are not vertex ids. */
+  private long[] sortDistinctIds(long[] ids) {
+    long[] sortedIds = ids.clone();
+    Arrays.sort(sortedIds);
+    int count = 0;
+    for (long id : sortedIds) {
+      if (id >= 0 && id < firstIds[files.size()] && (count == 0 || id != sortedIds[count - 1])) {
+        sortedIds[count++] = id;
+      }
+    }
+    return Arrays.copyOf(sortedIds, count);
+  }
+
+  /** Reads the ids from {@code start} on that are in one file, and returns the index after them. */
+  private int readFromFile(long[] sortedIds, int start, byte[][] strings) throws IOException {
+    int file = StringCursor.convertToFloor(Arrays.binarySearch(firstIds, sortedIds[start]));
+    StringCursor cursor = openCursor(file);
+    int end = start;
+    for (long blockEnd = 0; end < sortedIds.length && sortedIds[end] < firstIds[file + 1]; end++) {
+      if (sortedIds[end] - firstIds[file] >= blockEnd) {
+        blockEnd = cursor.selectBlock(sortedIds[end] - firstIds[file]);
+      }
+    }
+    for (int index = start; index < end; index++) {
+      cursor.advanceToPosition(sortedIds[index] - firstIds[file]);
+      strings[index] = Arrays.copyOf(cursor.getBytes(), cursor.getLength());
+    }
+    return end;
   }
 
   private StringCursor openCursor(int file) throws IOException {

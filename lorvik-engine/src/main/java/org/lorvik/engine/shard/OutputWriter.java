@@ -86,7 +86,7 @@ final class OutputWriter {
     StringDictionary dictionary = context.graph.getDictionary();
     return dictionary == null
         ? new ResultColumn.Longs(ids)
-        : new ResultColumn.Strings(ids, dictionary::readStrings, dictionary.getMaxStringBytes());
+        : new ResultColumn.Strings(ids, dictionary, dictionary.getMaxStringBytes());
   }
 
   private ResultColumn createValueColumn(List<MemorySegment> values) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive rows of a result column, with their strings if it has any. */
@@ -21,7 +22,7 @@ final class ResultBatch {
   final long[] values;
   final boolean isDouble;
   final boolean isUnsigned;
-  final byte @Nullable [][] strings;
+  byte @Nullable [][] strings;
 
   private ResultBatch(ResultColumn column, int segmentIndex, long offset, long maxBytes)
       throws IOException {
@@ -33,8 +34,23 @@ final class ResultBatch {
     for (int row = 0; isUnsigned && row < values.length; row++) {
       values[row] ^= Long.MIN_VALUE;
     }
-    strings =
-        column instanceof ResultColumn.Strings text ? text.decoder().readStrings(values) : null;
+  }
+
+  private void decodeStrings(ResultColumn column) throws IOException {
+    if (column instanceof ResultColumn.Strings text) {
+      strings = text.decoder().readStrings(values);
+    }
+  }
+
+  /** Labels are mostly ids of nearby rows, so one call reads their strings once. */
+  private static void decodeTogether(
+      ResultColumn.StringDecoder decoder, ResultBatch ids, ResultBatch labels) throws IOException {
+    int rowCount = ids.values.length;
+    long[] numbers = Arrays.copyOf(ids.values, 2 * rowCount);
+    System.arraycopy(labels.values, 0, numbers, rowCount, rowCount);
+    byte[][] decoded = decoder.readStrings(numbers);
+    ids.strings = Arrays.copyOf(decoded, rowCount);
+    labels.strings = Arrays.copyOfRange(decoded, rowCount, 2 * rowCount);
   }
 
   private static int getMaxRowCount(ResultColumn column) {
@@ -48,9 +64,17 @@ final class ResultBatch {
     long maxBytes = (long) Long.BYTES * Math.min(getMaxRowCount(ids), getMaxRowCount(values));
     for (int index = 0; index < ids.segments().size(); index++) {
       for (long offset = 0; offset < ids.segments().get(index).byteSize(); offset += maxBytes) {
-        consumer.writeBatch(
-            new ResultBatch(ids, index, offset, maxBytes),
-            new ResultBatch(values, index, offset, maxBytes));
+        ResultBatch idBatch = new ResultBatch(ids, index, offset, maxBytes);
+        ResultBatch valueBatch = new ResultBatch(values, index, offset, maxBytes);
+        if (ids instanceof ResultColumn.Strings idText
+            && values instanceof ResultColumn.Strings valueText
+            && idText.decoder().equals(valueText.decoder())) {
+          decodeTogether(idText.decoder(), idBatch, valueBatch);
+        } else {
+          idBatch.decodeStrings(ids);
+          valueBatch.decodeStrings(values);
+        }
+        consumer.writeBatch(idBatch, valueBatch);
       }
     }
   }
