@@ -4,7 +4,8 @@ import java.util.Arrays;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
- * Packs arrays of uint16 or int32 that consist of ascending runs. See journal/layout-stages.md.
+ * Packs arrays of unsigned numbers of up to 32 bits that consist of ascending runs. See
+ * journal/layout-stages.md.
  *
  * <p>Each element becomes its difference from the element {@code stride} before it, modulo the
  * range of its chunk. A chunk starts with that range's bit count. A block of 32 differences has the
@@ -25,20 +26,26 @@ final class ArrayCodec {
   private final int[] elements = new int[MAX_STRIDE + CHUNK_LENGTH];
   private final int[] differences = new int[CHUNK_LENGTH];
 
-  static long getMaxEncodedSize(int count, int elementBytes) {
-    long blockBytes = 2L + Long.BYTES + (long) BLOCK_LENGTH * elementBytes;
+  private final long[] fields = new long[CHUNK_LENGTH];
+
+  static long getMaxEncodedSize(int count, int elementBits) {
+    long blockBytes = 2L + Long.BYTES + (long) BLOCK_LENGTH * elementBits / Byte.SIZE;
     return Math.ceilDiv(count, BLOCK_LENGTH) * blockBytes;
   }
 
   /** Returns the end address in {@code target}. */
-  long encodeArray(long source, int count, int elementBytes, int stride, long target) {
+  long encodeArray(long source, int count, int elementBits, int stride, long target) {
     Arrays.fill(elements, 0, MAX_STRIDE, 0);
     long address = target;
     for (long first = 0; first < count; first += CHUNK_LENGTH) {
       int length = (int) Math.min(CHUNK_LENGTH, count - first);
-      long chunk = source + first * elementBytes;
+      long chunk = source + first * elementBits / Byte.SIZE;
       int usedBits =
-          elementBytes == Integer.BYTES ? loadInts(chunk, length) : loadShorts(chunk, length);
+          switch (elementBits) {
+            case Integer.SIZE -> loadInts(chunk, length);
+            case Short.SIZE -> loadShorts(chunk, length);
+            default -> loadFields(chunk, length, elementBits);
+          };
       int bitCount = countBits(usedBits);
       NativeMemory.setByte(address++, 0, (byte) bitCount);
       subtractElements(length, stride, getMask(bitCount));
@@ -52,7 +59,7 @@ final class ArrayCodec {
   }
 
   /** Reverses {@link #encodeArray}, and returns the end address in {@code source}. */
-  long decodeArray(long source, int count, int elementBytes, int stride, long target) {
+  long decodeArray(long source, int count, int elementBits, int stride, long target) {
     Arrays.fill(elements, 0, MAX_STRIDE, 0);
     long address = source;
     for (long first = 0; first < count; first += CHUNK_LENGTH) {
@@ -62,10 +69,11 @@ final class ArrayCodec {
         address = decodeBlock(address, start);
       }
       addDifferences(length, stride, mask);
-      if (elementBytes == Integer.BYTES) {
-        storeInts(target + first * elementBytes, length);
-      } else {
-        storeShorts(target + first * elementBytes, length);
+      long chunk = target + first * elementBits / Byte.SIZE;
+      switch (elementBits) {
+        case Integer.SIZE -> storeInts(chunk, length);
+        case Short.SIZE -> storeShorts(chunk, length);
+        default -> storeFields(chunk, length, elementBits);
       }
       System.arraycopy(elements, length, elements, 0, MAX_STRIDE);
     }
@@ -93,6 +101,23 @@ final class ArrayCodec {
     return usedBits;
   }
 
+  private int loadFields(long source, int length, int bitCount) {
+    BitPacking.unpackValues(source, 0, bitCount, fields, 0, length);
+    int usedBits = 0;
+    for (int index = 0; index < length; index++) {
+      elements[MAX_STRIDE + index] = (int) fields[index];
+      usedBits |= (int) fields[index];
+    }
+    return usedBits;
+  }
+
+  private void storeFields(long target, int length, int bitCount) {
+    for (int index = 0; index < length; index++) {
+      fields[index] = Integer.toUnsignedLong(elements[MAX_STRIDE + index]);
+    }
+    BitPacking.packValues(fields, 0, length, target, 0, bitCount);
+  }
+
   private void storeInts(long target, int length) {
     for (int index = 0; index < length; index++) {
       NativeMemory.setInt(target, index, elements[MAX_STRIDE + index]);
@@ -118,9 +143,10 @@ final class ArrayCodec {
   }
 
   private long encodeBlock(int start, long target) {
+    int[] block = differences;
     int usedBits = 0;
     for (int index = 0; index < BLOCK_LENGTH; index++) {
-      usedBits |= differences[start + index];
+      usedBits |= block[start + index];
     }
     int maxWidth = countBits(usedBits);
     int step = getWidthStep(maxWidth);
@@ -130,7 +156,7 @@ final class ArrayCodec {
     long pending = 0;
     int pendingCount = 0;
     for (int index = 0; index < BLOCK_LENGTH; index++) {
-      int difference = differences[start + index];
+      int difference = block[start + index];
       int widthClass = CLASSES[maxWidth * Long.SIZE + countBits(difference)];
       classes = Long.rotateRight(classes | widthClass, 2);
       pending |= Integer.toUnsignedLong(difference) << pendingCount;
@@ -148,6 +174,7 @@ final class ArrayCodec {
   }
 
   private long decodeBlock(long source, int start) {
+    int[] block = differences;
     int maxWidth = NativeMemory.getByte(source, 0);
     int step = getWidthStep(maxWidth);
     int minWidth = maxWidth - MAX_CLASS * step;
@@ -156,7 +183,7 @@ final class ArrayCodec {
     for (int index = 0; index < BLOCK_LENGTH; index++, classes >>>= 2) {
       int width = minWidth + ((int) classes & MAX_CLASS) * step;
       long bits = NativeMemory.getLongAtOffset(source, bitOffset >>> 3) >>> (bitOffset & 7);
-      differences[start + index] = (int) bits & getMask(width);
+      block[start + index] = (int) bits & getMask(width);
       bitOffset += width;
     }
     return source + ((bitOffset + 7) >>> 3);

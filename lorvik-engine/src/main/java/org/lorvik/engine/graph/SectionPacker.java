@@ -9,15 +9,21 @@ import org.lorvik.engine.memory.NativeMemory;
  * Builds one section at a time, like {@link SectionBuilder}, and packs it for storage.
  *
  * <p>The packed payload has, for each array, an int64 element count, a byte each for the element
- * size and the stride, and then the elements: unchanged if they are bytes, or else encoded by
- * {@link ArrayCodec}.
+ * size in bits and the stride, and then the elements: unchanged if the stride is 0, or else encoded
+ * by {@link ArrayCodec}.
  */
 public final class SectionPacker implements AutoCloseable {
   private static final int ARRAY_HEADER_BYTES = Long.BYTES + 2;
 
-  private record ArrayType(long count, int elementBytes, int stride) {
+  private static final int TRIAL_FIELD_COUNT = 16 << 10;
+
+  private record ArrayType(long count, int elementBits, int stride) {
+    long getSize() {
+      return Math.ceilDiv(count * elementBits, Byte.SIZE);
+    }
+
     long getAlignedSize() {
-      return Sections.alignSize(count * elementBytes);
+      return Sections.alignSize(getSize());
     }
   }
 
@@ -33,13 +39,13 @@ public final class SectionPacker implements AutoCloseable {
 
   /** Appends an array of int32 that is stored unchanged. */
   public void appendInts(int... values) {
-    arrays.add(new ArrayType((long) values.length * Integer.BYTES, 1, 0));
+    arrays.add(new ArrayType((long) values.length * Integer.BYTES, Byte.SIZE, 0));
     unpacked.appendInts(values);
   }
 
   /** Appends an array of zero bytes that is stored unchanged, and returns its address. */
   public long appendBytes(long byteCount) {
-    arrays.add(new ArrayType(byteCount, 1, 0));
+    arrays.add(new ArrayType(byteCount, Byte.SIZE, 0));
     return unpacked.appendArray(byteCount);
   }
 
@@ -50,8 +56,30 @@ public final class SectionPacker implements AutoCloseable {
    * @param stride the distance, from 1 to 8, between elements that mostly ascend
    */
   public long appendNumbers(int count, int elementBytes, int stride) {
-    arrays.add(new ArrayType(count, elementBytes, stride));
+    arrays.add(new ArrayType(count, elementBytes * Byte.SIZE, stride));
     return unpacked.appendArray((long) count * elementBytes);
+  }
+
+  /**
+   * Returns the section, for a caller that fills it with fields and then calls {@link
+   * #declareFields}.
+   */
+  public SectionBuilder getUnpackedSection() {
+    return unpacked;
+  }
+
+  /**
+   * Declares the whole payload as {@link BitPacking} fields. They are encoded if that shrinks the
+   * first of them by a quarter.
+   */
+  public void declareFields(int count, int bitCount) {
+    ArrayType array = new ArrayType(count, bitCount, 1);
+    ArrayType trial = new ArrayType(Math.min(count, TRIAL_FIELD_COUNT), bitCount, 1);
+    boolean isEncoded =
+        bitCount <= Integer.SIZE
+            && packArray(trial, unpacked.reserveBytes(0) - array.getSize()) - packed.reserveBytes(0)
+                < trial.getSize() / 4 * 3;
+    arrays.add(isEncoded ? array : new ArrayType(array.getSize(), Byte.SIZE, 0));
   }
 
   /** Returns the unpacked size of the section so far. */
@@ -65,7 +93,7 @@ public final class SectionPacker implements AutoCloseable {
     long source = payload;
     for (ArrayType array : arrays) {
       packed.appendBytes(array.count, Long.BYTES);
-      packed.appendBytes(array.stride << Byte.SIZE | array.elementBytes, 2);
+      packed.appendBytes(array.stride << Byte.SIZE | array.elementBits, 2);
       packed.appendReservedBytes(packArray(array, source));
       source += array.getAlignedSize();
     }
@@ -87,13 +115,12 @@ public final class SectionPacker implements AutoCloseable {
               NativeMemory.getByte(source, Long.BYTES),
               NativeMemory.getByte(source, Long.BYTES + 1));
       source += ARRAY_HEADER_BYTES;
-      if (array.elementBytes == 1) {
+      if (array.stride == 0) {
         NativeMemory.copyBytes(source, target, array.count);
         source += array.count;
       } else {
         source =
-            decoder.decodeArray(
-                source, (int) array.count, array.elementBytes, array.stride, target);
+            decoder.decodeArray(source, (int) array.count, array.elementBits, array.stride, target);
       }
       target += array.getAlignedSize();
     }
@@ -108,13 +135,13 @@ public final class SectionPacker implements AutoCloseable {
 
   /** Returns the end address in {@code packed}. */
   private long packArray(ArrayType array, long source) {
-    if (array.elementBytes == 1) {
+    if (array.stride == 0) {
       long target = packed.reserveBytes(array.count);
       NativeMemory.copyBytes(source, target, array.count);
       return target + array.count;
     }
     int count = (int) array.count;
-    long target = packed.reserveBytes(ArrayCodec.getMaxEncodedSize(count, array.elementBytes));
-    return codec.encodeArray(source, count, array.elementBytes, array.stride, target);
+    long target = packed.reserveBytes(ArrayCodec.getMaxEncodedSize(count, array.elementBits));
+    return codec.encodeArray(source, count, array.elementBits, array.stride, target);
   }
 }

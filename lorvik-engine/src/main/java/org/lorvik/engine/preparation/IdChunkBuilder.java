@@ -21,9 +21,6 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
 
   private static final int MAX_SLOT_COUNT = 1 << 18;
 
-  /** Without locality most lookups miss, so the slots should fit in the L2 cache. */
-  private static final int MAX_UNSHUFFLED_SLOT_COUNT = 1 << 15;
-
   private static final int SLOT_BYTES = 2 * Long.BYTES;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
@@ -38,9 +35,13 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   /** Per slot: an id, and its number, which is -1 in a free slot. */
   private final long[] slots;
 
+  private final int[] slotIndexes = new int[RecordBatch.CAPACITY];
   private final long[] numbers = new long[RecordBatch.CAPACITY];
   private final long[] groupSources = new long[RecordBatch.CAPACITY];
   private final RecordBatch newIds = new RecordBatch();
+
+  /** Keeps the compiler from removing the loads that prefetch the slots. */
+  long prefetchedBits;
 
   /** {@code idListener} receives each chunk's distinct ids as keys. */
   IdChunkBuilder(PreparationTask task, PreparationResult.Builder result, BatchSink idListener) {
@@ -48,13 +49,12 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     this.result = result;
     this.idListener = idListener;
     chunks = new ChunkWriter(task, result);
-    int maxSlotCount =
-        task.getState().getShufflesSources() ? MAX_SLOT_COUNT : MAX_UNSHUFFLED_SLOT_COUNT;
+
     slots =
         new long
             [2
                 * Integer.highestOneBit(
-                    Math.clamp(task.getMemoryBytes(1) / 2 / SLOT_BYTES, 1, maxSlotCount))];
+                    Math.clamp(task.getMemoryBytes(1) / 2 / SLOT_BYTES, 1, MAX_SLOT_COUNT))];
     Arrays.fill(slots, -1);
     long usefulBytes = 2 * RecordSorter.getUsefulBytes(task);
     ids = new RecordBuffer(false, Math.clamp(task.getMemoryBytes(11), MIN_SORT_BYTES, usefulBytes));
@@ -156,20 +156,39 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
 
   private void convertIdsToNumbers(long[] column, int count) {
     int firstNumber = ids.getCount();
+    computeSlots(column, count);
+    prefetchSlots(count);
     lookUpIds(column, count, firstNumber);
     numberNewIds(firstNumber, collectNewIds(column, count, firstNumber));
     ids.tryAddRecords(newIds, 0, newIds.count);
     System.arraycopy(numbers, 0, column, 0, count);
   }
 
-  /** Has no branch, because hits are unpredictable and the cache misses must overlap. */
+  private void computeSlots(long[] column, int count) {
+    for (int index = 0; index < count; index++) {
+      long id = column[index];
+      // Consecutive ids get consecutive slots.
+      slotIndexes[index] =
+          (int) (id + ((id >>> 12) * HASH_MULTIPLIER >>> 46)) << 1 & (slots.length - 1);
+    }
+  }
+
+  /** Cache misses overlap only in a loop without stores. */
+  private void prefetchSlots(int count) {
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      bits |= slots[slotIndexes[index]];
+    }
+    prefetchedBits = bits;
+  }
+
+  /** Has no branch, because hits are unpredictable. */
   private void lookUpIds(long[] column, int count, int firstNumber) {
     long[] table = slots;
     long nextNumber = firstNumber;
     for (int index = 0; index < count; index++) {
       long id = column[index];
-      // Consecutive ids get consecutive slots.
-      int slot = (int) (id + ((id >>> 12) * HASH_MULTIPLIER >>> 46)) << 1 & (table.length - 1);
+      int slot = slotIndexes[index];
       long cachedNumber = table[slot + 1];
       long missMask = -countDifference(table[slot], id) | cachedNumber >> 63;
       long number = cachedNumber ^ ((cachedNumber ^ nextNumber) & missMask);

@@ -17,12 +17,14 @@ import org.lorvik.storage.StorageOutput;
 final class SectionWriter implements AutoCloseable {
   private final String fileName;
   private final StorageOutput output;
+  private final int endPartition;
   private final Map<SectionKind, SectionColumn.Builder> columnsByKind =
       new EnumMap<>(SectionKind.class);
   private long offset;
 
   /** Starts a file whose name includes {@code contentName}. */
   SectionWriter(PreparationTask task, String contentName) throws IOException {
+    endPartition = task.getEndItem();
     fileName = createFileName(task, contentName, task.getTaskIndex());
     String directory = task.getState().getDestination().getDataDirectory();
     output = task.getStorage().createFile(directory + "/" + fileName, Durability.DURABLE);
@@ -47,6 +49,11 @@ final class SectionWriter implements AutoCloseable {
               .formatted(count, Integer.MAX_VALUE - 1));
     }
     return (int) count;
+  }
+
+  /** Returns the partition after the last one of the task. */
+  int getEndPartition() {
+    return endPartition;
   }
 
   /** Writes and clears {@code section}. Partitions ascend without gaps within each kind. */

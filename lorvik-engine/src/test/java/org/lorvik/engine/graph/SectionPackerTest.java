@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -39,6 +40,41 @@ class SectionPackerTest {
           }
           assertThat(offset).isEqualTo(size);
         }
+      }
+    }
+  }
+
+  @Property(tries = 200, seed = "1")
+  void unpackingRestoresFieldsOfEveryWidth(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    int bitCount = random.nextInt(41);
+    long[] expected =
+        random
+            .longs(random.nextInt(1 << random.nextInt(16)), 0, 1L << random.nextInt(bitCount + 1))
+            .toArray();
+    Arrays.parallelPrefix(expected, (left, right) -> (left + right) % (1L << bitCount));
+    InMemoryStorage storage = new InMemoryStorage();
+    try (SectionPacker packer = new SectionPacker()) {
+      int byteCount = Math.ceilDiv(expected.length * bitCount, Byte.SIZE);
+      long address = packer.getUnpackedSection().reserveBytes(byteCount);
+      BitPacking.packValues(expected, 0, expected.length, address, 0, bitCount);
+      packer.getUnpackedSection().appendReservedBytes(address + byteCount);
+      packer.declareFields(expected.length, bitCount);
+      long size = packer.getSize();
+      packer.packSection().writeFile(storage, "mem:/section", SectionKind.PACKED, 0);
+
+      try (NativeBuffer packed =
+              Sections.readSectionFile(storage, "mem:/section", SectionKind.PACKED, 0);
+          NativeBuffer unpacked = SectionPacker.unpackSection(packed, size)) {
+        long[] actual = new long[expected.length];
+        BitPacking.unpackValues(
+            Sections.getPayloadAddress(unpacked.getAddress()),
+            0,
+            bitCount,
+            actual,
+            0,
+            actual.length);
+        assertThat(actual).isEqualTo(expected);
       }
     }
   }

@@ -45,7 +45,13 @@ class AdjacencyWriterTest {
             .build();
     PreparationTask task =
         new PreparationTask(
-            context, PreparationState.newBuilder().setDestination(reference).build(), 0);
+            context,
+            PreparationState.newBuilder()
+                .setDestination(reference)
+                .addTaskBounds(0)
+                .addTaskBounds(1)
+                .build(),
+            0);
     GraphManifest.Builder manifest = GraphManifest.newBuilder().setName(reference.getName());
     try (SectionWriter sections = new SectionWriter(task, "edges");
         AdjacencyWriter writer =
