@@ -1,17 +1,22 @@
 package org.lorvik.engine.placement;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.Adopters;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /**
- * Selects the owner that would adopt each partition if its present owner were lost. An adopter
- * holds copies of the partition, so it changes only if it must. See journal/peer-checkpoints.md.
+ * Selects the owner that would adopt each partition if its present owner were lost. The owners form
+ * a ring, and each one's partitions are cut into one run for each of its successors. A new owner
+ * takes a lost one's position, which restores the earlier map and so reuses the standby copies. See
+ * journal/adopter-map.md.
  */
 public final class AdopterMap {
   // More adopters did not shorten a recovery (journal/separate-machines.md).
@@ -19,44 +24,49 @@ public final class AdopterMap {
   // One holder of data, and two of parity.
   private static final int MIN_REMOTE_COUNT = 3;
 
-  private final List<WorkerInfo> owners = new ArrayList<>();
-  private final Map<Long, Integer> ownerIndexes = new LinkedHashMap<>();
-  // By partition, an index into owners.
-  private final int[] adopters;
-  private final int[] totalCounts;
+  private record Owner(int position, List<Integer> partitions) {}
 
-  private AdopterMap(List<ShardAssignment> shards, Map<Long, WorkerInfo> workers) {
-    for (ShardAssignment shard : shards) {
-      if (ownerIndexes.putIfAbsent(shard.getIncarnation(), owners.size()) == null) {
-        owners.add(workers.getOrDefault(shard.getIncarnation(), WorkerInfo.getDefaultInstance()));
-      }
-    }
-    adopters = new int[shards.getLast().getFirstPartition() + shards.getLast().getPartitionCount()];
-    Arrays.fill(adopters, Placement.NO_WORKER);
-    totalCounts = new int[owners.size()];
-  }
+  private AdopterMap() {}
 
   /**
-   * Returns the map for {@code shards}, with few changes from {@code previous}.
+   * Returns the map for {@code shards}, with the ring of {@code previous}.
    *
    * @param shards in partition order, covering every partition
    * @param workers by incarnation
    */
   public static Adopters updateMap(
       Adopters previous, List<ShardAssignment> shards, Map<Long, WorkerInfo> workers) {
-    AdopterMap map = new AdopterMap(shards, workers);
-    if (map.owners.size() == 1) {
+    Map<Long, List<Integer>> partitionsByOwner = new LinkedHashMap<>();
+    for (ShardAssignment shard : shards) {
+      PartitionRange.of(shard)
+          .streamPartitions()
+          .forEach(
+              partitionsByOwner.computeIfAbsent(shard.getIncarnation(), _ -> new ArrayList<>())
+                  ::add);
+    }
+    if (partitionsByOwner.size() == 1) {
       return Adopters.getDefaultInstance();
     }
-    for (ShardAssignment run : listRuns(previous)) {
-      int first = run.getFirstPartition();
-      Arrays.fill(map.adopters, first, first + run.getPartitionCount(), map.findOwnerIndex(run));
+    List<Long> ring = updateRing(previous.getIncarnationsList(), partitionsByOwner.keySet());
+    List<Owner> owners = new ArrayList<>();
+    List<WorkerInfo> infos = new ArrayList<>();
+    for (int position = 0; position < ring.size(); position++) {
+      List<Integer> partitions = partitionsByOwner.get(ring.get(position));
+      if (partitions != null) {
+        owners.add(new Owner(position, partitions));
+        infos.add(workers.getOrDefault(ring.get(position), WorkerInfo.getDefaultInstance()));
+      }
     }
-    List<List<Placement>> runsByOwner = map.groupRunsByOwner(shards);
-    for (int owner = 0; owner < runsByOwner.size(); owner++) {
-      map.assignRuns(runsByOwner.get(owner), selectCandidates(map.owners, owner));
+    int[] positions = new int[PartitionRange.of(shards.getLast()).end()];
+    for (int index = 0; index < owners.size(); index++) {
+      List<Owner> adopters =
+          selectCandidates(infos, index).stream()
+              .limit(MAX_ADOPTER_COUNT)
+              .map(owners::get)
+              .toList();
+      assignPartitions(owners.get(index).partitions(), adopters, positions);
     }
-    return map.encodeRuns();
+    return encodeRuns(ring, positions);
   }
 
   /** Returns the runs in partition order, each with its adopter's incarnation and without an id. */
@@ -91,84 +101,41 @@ public final class AdopterMap {
     return remote.size() >= MIN_REMOTE_COUNT ? remote : others;
   }
 
-  private int findOwnerIndex(ShardAssignment shard) {
-    return ownerIndexes.getOrDefault(shard.getIncarnation(), Placement.NO_WORKER);
+  /** Former owners stay in the ring until a new owner takes their position. */
+  private static List<Long> updateRing(List<Long> previousRing, Set<Long> owners) {
+    SequencedSet<Long> newOwners = new LinkedHashSet<>(owners);
+    previousRing.forEach(newOwners::remove);
+    List<Long> ring = new ArrayList<>(previousRing);
+    ring.replaceAll(
+        worker ->
+            owners.contains(worker) || newOwners.isEmpty() ? worker : newOwners.removeFirst());
+    ring.addAll(newOwners);
+    return ring;
   }
 
-  /** Returns each owner's runs, with their previous adopters as workers. */
-  private List<List<Placement>> groupRunsByOwner(List<ShardAssignment> shards) {
-    List<List<Placement>> runsByOwner = new ArrayList<>();
-    while (runsByOwner.size() < owners.size()) {
-      runsByOwner.add(new ArrayList<>());
-    }
-    for (ShardAssignment shard : shards) {
-      int first = shard.getFirstPartition();
-      appendRuns(runsByOwner.get(findOwnerIndex(shard)), first, first + shard.getPartitionCount());
-    }
-    return runsByOwner;
-  }
-
-  private void appendRuns(List<Placement> runs, int first, int end) {
-    for (int start = first, next = first + 1; start < end; next++) {
-      if (next == end || adopters[next] != adopters[start]) {
-        Placement.appendRun(runs, new Placement(start, next - start, adopters[start]));
-        start = next;
+  /** Each adopter's share is proportional to its own partition count, which reflects its speed. */
+  private static void assignPartitions(
+      List<Integer> partitions, List<Owner> adopters, int[] positions) {
+    long totalWeight = adopters.stream().mapToLong(adopter -> adopter.partitions().size()).sum();
+    long weight = 0;
+    int index = 0;
+    for (Owner adopter : adopters) {
+      weight += adopter.partitions().size();
+      for (long end = (partitions.size() * weight + totalWeight / 2) / totalWeight;
+          index < end;
+          index++) {
+        positions[partitions.get(index)] = adopter.position();
       }
     }
   }
 
-  /** Runs are cut only to the quota, because each becomes a shard of its own in a recovery. */
-  private void assignRuns(List<Placement> runs, List<Integer> candidates) {
-    int partitionCount = 0;
-    for (Placement run : runs) {
-      partitionCount += run.partitionCount();
-    }
-    int quota = Math.ceilDiv(partitionCount, Math.min(MAX_ADOPTER_COUNT, candidates.size()));
-    int[] counts = new int[owners.size()];
-    List<Placement> pendingRuns = new ArrayList<>();
-    for (Placement run : runs) {
-      int previous = candidates.contains(run.worker()) ? run.worker() : Placement.NO_WORKER;
-      for (int first = run.firstPartition(); first < run.getEndPartition(); first += quota) {
-        Placement part =
-            new Placement(first, Math.min(quota, run.getEndPartition() - first), previous);
-        if (previous != Placement.NO_WORKER && counts[previous] + part.partitionCount() <= quota) {
-          assignRun(part, previous, counts);
-        } else {
-          pendingRuns.add(part);
-        }
+  private static Adopters encodeRuns(List<Long> ring, int[] positions) {
+    Adopters.Builder map = Adopters.newBuilder().addAllIncarnations(ring);
+    for (int start = 0, end = 1; start < positions.length; end++) {
+      if (end == positions.length || positions[end] != positions[start]) {
+        map.addRunLengths(end - start).addRunWorkers(positions[start]);
+        start = end;
       }
-    }
-    for (Placement run : pendingRuns) {
-      int best = findLeastLoaded(candidates, counts);
-      boolean keepsAdopter =
-          run.worker() != Placement.NO_WORKER && counts[run.worker()] <= counts[best] + quota / 2;
-      assignRun(run, keepsAdopter ? run.worker() : best, counts);
-    }
-  }
-
-  private int findLeastLoaded(List<Integer> candidates, int[] counts) {
-    int best = candidates.getFirst();
-    for (int candidate : candidates) {
-      if (counts[candidate] < counts[best]
-          || (counts[candidate] == counts[best] && totalCounts[candidate] < totalCounts[best])) {
-        best = candidate;
-      }
-    }
-    return best;
-  }
-
-  private void assignRun(Placement run, int adopter, int[] counts) {
-    Arrays.fill(adopters, run.firstPartition(), run.getEndPartition(), adopter);
-    counts[adopter] += run.partitionCount();
-    totalCounts[adopter] += run.partitionCount();
-  }
-
-  private Adopters encodeRuns() {
-    List<Placement> runs = new ArrayList<>();
-    appendRuns(runs, 0, adopters.length);
-    Adopters.Builder map = Adopters.newBuilder().addAllIncarnations(ownerIndexes.keySet());
-    for (Placement run : runs) {
-      map.addRunLengths(run.partitionCount()).addRunWorkers(run.worker());
     }
     return map.build();
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class AdopterMapTest {
   }
 
   @Test
-  void lossChangesOnlyTheLostWorkersRunsAndItsReplacementRestoresTheBalance() {
+  void lossKeepsTheBalanceAndItsReplacementRestoresTheMap() {
     List<ShardAssignment> shards =
         new ArrayList<>(AdopterMap.listRuns(firstMap).subList(0, OWNER_COUNT - 1));
     shards.addAll(firstShards.subList(1, OWNER_COUNT));
@@ -41,13 +42,24 @@ class AdopterMapTest {
     long[] owners = expandRuns(shards);
     for (int partition = 0; partition < after.length; partition++) {
       assertThat(after[partition]).isNotIn(0L, owners[partition]);
-      if (partition >= SHARD_LENGTH && before[partition] != 0) {
-        assertThat(after[partition]).isEqualTo(before[partition]);
-      }
     }
+    assertThat(
+            IntStream.range(0, after.length).filter(index -> after[index] == before[index]).count())
+        .isGreaterThan(after.length / 3);
+    // 90 partitions per owner go to 7 adopters.
+    assertThat(
+            IntStream.range(0, after.length)
+                .boxed()
+                .collect(
+                    Collectors.groupingBy(
+                        index -> List.of(owners[index], after[index]), Collectors.counting()))
+                .values())
+        .containsOnly(12L, 13L);
+
     List<ShardAssignment> replaced = new ArrayList<>(firstShards);
     replaced.set(0, createShard(0, OWNER_COUNT));
-    checkEvenRuns(AdopterMap.updateMap(mapAfterLoss, replaced, Map.of()), replaced);
+    assertThat(AdopterMap.updateMap(mapAfterLoss, replaced, Map.of()))
+        .isEqualTo(firstMap.toBuilder().setIncarnations(0, OWNER_COUNT).build());
   }
 
   @Test

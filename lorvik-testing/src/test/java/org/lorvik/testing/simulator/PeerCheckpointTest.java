@@ -91,26 +91,34 @@ class PeerCheckpointTest {
   @ParameterizedTest
   @EnumSource
   void parityReplacesDamagedCopiesOfTwoHolders(SimulatedLogDisk.CopyDamage damage) {
-    assertThat(runJob(0, cluster -> damageCopiesAndKillWorker(cluster, damage, 2)))
-        .containsKeys(RECOVERY, "BLOCK_MISSING")
-        .doesNotContainKey(FALLBACK);
+    // Some pairs hold no block of the killed worker.
+    assertThat(
+            IntStream.of(1, 3, 5)
+                .mapToObj(
+                    first ->
+                        runJob(
+                            0,
+                            cluster ->
+                                damageCopiesAndKillWorker(cluster, damage, first, first + 2))))
+        .allMatch(counts -> counts.containsKey(RECOVERY) && !counts.containsKey(FALLBACK))
+        .anyMatch(counts -> counts.containsKey("BLOCK_MISSING"));
   }
 
   @ParameterizedTest
   @EnumSource
   void damagedCopiesOfAllHoldersFallBackToStorage(SimulatedLogDisk.CopyDamage damage) {
-    assertThat(runJob(0, cluster -> damageCopiesAndKillWorker(cluster, damage, WORKER_COUNT - 1)))
+    assertThat(runJob(0, cluster -> damageCopiesAndKillWorker(cluster, damage, 1, WORKER_COUNT)))
         .containsKey(FALLBACK);
   }
 
   /** Waits for the third checkpoint, which reuses the files of the first. */
   private static void damageCopiesAndKillWorker(
-      Cluster cluster, SimulatedLogDisk.CopyDamage damage, int holderCount) {
+      Cluster cluster, SimulatedLogDisk.CopyDamage damage, int firstHolder, int endHolder) {
     SecondFaultTest.runWhen(
         cluster,
         _ -> cluster.getEventCount(CHECKPOINT) >= 3,
         () -> {
-          for (WorkerNode holder : cluster.workers.subList(1, 1 + holderCount)) {
+          for (WorkerNode holder : cluster.workers.subList(firstHolder, endHolder)) {
             cluster.countEvent(Fault.DAMAGE_COPIES.name());
             holder.disk.damageCopies(damage);
           }
