@@ -2,105 +2,93 @@ package org.lorvik.engine.checkpoint;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.lorvik.engine.log.LogDisk;
+import org.lorvik.engine.log.LogSpace;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.storage.CorruptFileException;
 
-/**
- * The blocks that a worker holds for others, in one scratch file per peer checkpoint. The files are
- * never synced, and are reused so that their pages stay cached. Thread-safe.
- */
+/** The blocks that a worker holds for others, in scratch files that stay cached. Thread-safe. */
 public final class PeerBlockStore implements AutoCloseable {
   /** Identifies a block in a job. */
   public record BlockKey(int superstep, int copyId, int blockIndex) {}
 
-  private record Extent(LogDisk.LogFile file, long offset, long size, int checksum) {}
+  private record Block(LogSpace.Extent extent, long size, int checksum) {}
 
-  private final LogDisk disk;
+  private final LogSpace space;
   private final long maxDiskBytes;
-  private final Map<BlockKey, Extent> extents = new HashMap<>();
-  private final Map<Integer, Extent> lastExtentsBySuperstep = new HashMap<>();
-  private final Map<LogDisk.LogFile, Long> fileSizes = new LinkedHashMap<>();
-  private volatile long diskBytes;
+  private final Map<BlockKey, Block> blocks = new LinkedHashMap<>();
+  private final AtomicLong diskBytes = new AtomicLong();
 
   public PeerBlockStore(LogDisk disk, long maxDiskBytes) {
-    this.disk = disk;
+    this.space = new LogSpace(disk, /* cacheBytes= */ Long.MAX_VALUE);
     this.maxDiskBytes = maxDiskBytes;
   }
 
-  /** Returns the total size of the files, without waiting for a write. */
+  /** Returns the total size of the blocks, without waiting for a write. */
   public long getDiskBytes() {
-    return diskBytes;
+    return diskBytes.get();
   }
 
-  /** Appends {@code content} to the file of the key's superstep. */
+  /** Stores {@code content}, which is not empty. Throws if it exceeds {@code maxDiskBytes}. */
   public synchronized void writeBlock(BlockKey key, MemorySegment content) throws IOException {
-    Extent last = lastExtentsBySuperstep.get(key.superstep);
-    Extent extent =
-        new Extent(
-            last == null ? findUnusedFile() : last.file,
-            last == null ? 0 : last.offset + last.size,
-            content.byteSize(),
-            NativeMemory.computeChecksum(content));
-    reserveSpace(extent);
-    extent.file.writeBytes(extent.offset, content);
-    extents.put(key, extent);
-    lastExtentsBySuperstep.put(key.superstep, extent);
-  }
-
-  /** Returns a block, or throws if it is missing or damaged. */
-  public synchronized NativeBuffer readBlock(BlockKey key, BufferPool pool) throws IOException {
-    Extent extent = extents.get(key);
-    if (extent == null) {
-      throw new IOException("this worker does not hold " + key);
-    }
-    try (NativeBuffer content = pool.acquireBuffer(extent.size)) {
-      extent.file.readBytes(extent.offset, content.getSegment());
-      if (NativeMemory.computeChecksum(content.getSegment()) != extent.checksum) {
-        throw new CorruptFileException(extent.file.getName(), "wrong checksum of " + key);
-      }
-      return content.createSlice(0, extent.size);
-    }
-  }
-
-  /** Forgets the blocks of the selected supersteps. */
-  public synchronized void removeCheckpoints(IntPredicate isRemoved) {
-    extents.keySet().removeIf(key -> isRemoved.test(key.superstep));
-    lastExtentsBySuperstep.keySet().removeIf(isRemoved::test);
-  }
-
-  @Override
-  public synchronized void close() {
-    fileSizes.keySet().forEach(LogDisk.LogFile::releaseFile);
-  }
-
-  private void reserveSpace(Extent extent) throws IOException {
-    long endOffset = extent.offset + extent.size;
-    long requiredBytes =
-        diskBytes + Math.max(0, endOffset - fileSizes.getOrDefault(extent.file, 0L));
+    long size = content.byteSize();
+    long requiredBytes = diskBytes.get() + size;
     if (requiredBytes > maxDiskBytes) {
       throw new IOException(
           "peer copies require %d bytes, but their share of the log budget is %d bytes"
               .formatted(requiredBytes, maxDiskBytes));
     }
-    fileSizes.merge(extent.file, endOffset, Math::max);
-    diskBytes = requiredBytes;
+    Block block =
+        new Block(
+            space.allocateExtent(key.superstep, size), size, NativeMemory.computeChecksum(content));
+    diskBytes.addAndGet(size);
+    Block replaced = blocks.put(key, block);
+    if (replaced != null) {
+      releaseBlock(replaced);
+    }
+    block.extent.writeBytes(0, content);
   }
 
-  private LogDisk.LogFile findUnusedFile() throws IOException {
-    for (LogDisk.LogFile file : fileSizes.keySet()) {
-      if (lastExtentsBySuperstep.values().stream().noneMatch(last -> last.file.equals(file))) {
-        return file;
+  /** Returns a block, or throws if it is missing or damaged. */
+  public synchronized NativeBuffer readBlock(BlockKey key, BufferPool pool) throws IOException {
+    Block block = blocks.get(key);
+    if (block == null) {
+      throw new IOException("this worker does not hold " + key);
+    }
+    try (NativeBuffer content = pool.acquireBuffer(block.size)) {
+      block.extent.readBytes(0, content.getSegment());
+      if (NativeMemory.computeChecksum(content.getSegment()) != block.checksum) {
+        throw new CorruptFileException(
+            block.extent.getFileNames(0, block.size), "wrong checksum of " + key);
+      }
+      return content.createSlice(0, block.size);
+    }
+  }
+
+  /** Drops the blocks of the selected supersteps. */
+  public synchronized void removeCheckpoints(IntPredicate isRemoved) {
+    for (BlockKey key : List.copyOf(blocks.keySet())) {
+      if (isRemoved.test(key.superstep)) {
+        releaseBlock(Objects.requireNonNull(blocks.remove(key)));
       }
     }
-    LogDisk.LogFile file = disk.acquireFile();
-    fileSizes.put(file, 0L);
-    return file;
+  }
+
+  @Override
+  public void close() {
+    removeCheckpoints(_ -> true);
+  }
+
+  private void releaseBlock(Block block) {
+    block.extent.releaseExtent();
+    diskBytes.addAndGet(-block.size);
   }
 }

@@ -1,6 +1,7 @@
 package org.lorvik.engine.checkpoint;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,15 +13,18 @@ import org.lorvik.engine.memory.NativeBuffer;
 /** The verified states of some partitions in a peer checkpoint. */
 public final class PeerStates implements StateSource, AutoCloseable {
   private final int superstep;
-  private final Map<Integer, NativeBuffer> statesByPartition = new HashMap<>();
+  private final Map<Integer, List<NativeBuffer>> statesByPartition = new HashMap<>();
 
-  /** Closes {@code readers}, which have all their answers. */
+  /** Closes {@code readers}, which have all their answers and are in the order of the chain. */
   public PeerStates(int superstep, List<PeerCopyReader> readers, BufferPool pool)
       throws IOException {
     this.superstep = superstep;
     try {
       for (PeerCopyReader reader : readers) {
-        reader.readStates(pool, statesByPartition::put);
+        reader.readStates(
+            pool,
+            (partition, state) ->
+                statesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(state));
       }
     } catch (IOException | RuntimeException exception) {
       close();
@@ -37,12 +41,14 @@ public final class PeerStates implements StateSource, AutoCloseable {
 
   @Override
   public void restorePartition(Partition partition) {
-    partition.decodeState(
-        Objects.requireNonNull(statesByPartition.get(partition.getTopology().getPartition())));
+    partition
+        .getIncrementalCodec()
+        .decodeStates(
+            Objects.requireNonNull(statesByPartition.get(partition.getTopology().getPartition())));
   }
 
   @Override
   public void close() {
-    statesByPartition.values().forEach(NativeBuffer::close);
+    statesByPartition.values().forEach(states -> states.forEach(NativeBuffer::close));
   }
 }

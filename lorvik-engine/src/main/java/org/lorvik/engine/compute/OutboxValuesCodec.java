@@ -3,6 +3,8 @@ package org.lorvik.engine.compute;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.lorvik.engine.memory.ColumnCodec;
 
 /**
@@ -18,6 +20,8 @@ final class OutboxValuesCodec {
   private final int wordCount;
   private final long bitmap;
   private final int version;
+  private final Set<Long> matchedColumns = new HashSet<>();
+  private boolean hasColumns = true;
 
   /** {@code scratchBitmap} has space for one bit per vertex. */
   OutboxValuesCodec(long[] properties, int vertexCount, long scratchBitmap, int version) {
@@ -32,17 +36,30 @@ final class OutboxValuesCodec {
     return Long.BYTES + ColumnCodec.getMaxEncodedSize(vertexCount);
   }
 
+  /** Leaves each column that equals no property to the caller. */
+  void omitColumns() {
+    hasColumns = false;
+  }
+
+  /** Returns whether {@link #encodeValues} has written {@code values} as a property's index. */
+  boolean equalsProperty(long values) {
+    return matchedColumns.contains(values);
+  }
+
   /** Returns the encoded size. */
   long encodeValues(long values, long absentBits, long target) {
     long data = target + Long.BYTES;
     for (int property = 0; property < properties.length; property++) {
       if (matchProperty(values, absentBits, properties[property])) {
         setLong(target, 0, property);
+        matchedColumns.add(values);
         return data + ColumnCodec.encodeColumn(bitmap, wordCount, 0, data) - target;
       }
     }
     setLong(target, 0, NO_PROPERTY);
-    return data + ColumnCodec.encodeColumn(values, vertexCount, absentBits, data) - target;
+    return data
+        + (hasColumns ? ColumnCodec.encodeColumn(values, vertexCount, absentBits, data) : 0)
+        - target;
   }
 
   /** Reverses {@link #encodeValues}, after the properties were restored. */
@@ -50,7 +67,9 @@ final class OutboxValuesCodec {
     long property = version == 1 ? NO_PROPERTY : getLong(source, 0);
     long data = version == 1 ? source : source + Long.BYTES;
     if (property == NO_PROPERTY) {
-      return data + ColumnCodec.decodeColumn(data, vertexCount, absentBits, values) - source;
+      return data
+          + (hasColumns ? ColumnCodec.decodeColumn(data, vertexCount, absentBits, values) : 0)
+          - source;
     }
     int bitmapSize = ColumnCodec.decodeColumn(data, wordCount, 0, bitmap);
     long column = properties[(int) property];

@@ -29,6 +29,7 @@ public final class Partition implements AutoCloseable {
   private PartitionResult result = new PartitionResult(new long[0], 0, 0);
   private int activeVertexCount;
   private int computeCount;
+  private @Nullable IncrementalCodec incrementalCodec;
   private boolean wasIdle;
 
   /** Creates the state before superstep 0. The caller keeps ownership of {@code topology}. */
@@ -119,6 +120,14 @@ public final class Partition implements AutoCloseable {
     return new PartitionCodec(this, pool);
   }
 
+  /** Returns the codec of peer checkpoints, which keeps the values of the last one. */
+  public IncrementalCodec getIncrementalCodec() {
+    if (incrementalCodec == null) {
+      incrementalCodec = new IncrementalCodec(this, pool);
+    }
+    return incrementalCodec;
+  }
+
   /** Packs the whole state. */
   public NativeBuffer encodeState(BufferPool targetPool) {
     return new PartitionCodec(this, targetPool).encodeState(PartitionCodec.NO_BASE);
@@ -139,6 +148,9 @@ public final class Partition implements AutoCloseable {
       if (history != null) {
         history.close();
       }
+    }
+    if (incrementalCodec != null) {
+      incrementalCodec.freeHistory();
     }
     columns.close();
   }

@@ -60,7 +60,8 @@ public final class PartitionCodec {
           long values = isDifferential ? selected.getAddress() : column;
           target += PropertyCodec.encodeColumn(values, valueCount, target);
         }
-        state.truncateSize(encodeRemainder(target, bitmap) - state.getAddress());
+        state.truncateSize(
+            encodeRemainder(target, createValuesCodec(bitmap, VERSION)) - state.getAddress());
         return state;
       }
     }
@@ -72,17 +73,22 @@ public final class PartitionCodec {
    */
   public void decodeState(NativeBuffer state, int version) {
     long source = state.getAddress() + decodeProperties(state, version);
-    source +=
-        ColumnCodec.decodeColumn(
-            source, partition.getWordCount(), 0, partition.getActiveBitsAddress());
+    try (NativeBuffer scratch = acquireLongs(partition.getWordCount())) {
+      decodeRemainder(source, createValuesCodec(scratch.getAddress(), version));
+    }
+  }
+
+  /** Reverses {@link #encodeRemainder}. */
+  void decodeRemainder(long start, OutboxValuesCodec valuesCodec) {
+    long source =
+        start
+            + ColumnCodec.decodeColumn(
+                start, partition.getWordCount(), 0, partition.getActiveBitsAddress());
     for (BytesColumn column : partition.getBytesColumns()) {
       source += column.decodeValues(source);
     }
-    try (NativeBuffer scratch = acquireLongs(partition.getWordCount())) {
-      OutboxValuesCodec valuesCodec = createValuesCodec(scratch.getAddress(), version);
-      for (Outbox outbox : partition.getOutboxes()) {
-        source += outbox.decodeState(source, valuesCodec);
-      }
+    for (Outbox outbox : partition.getOutboxes()) {
+      source += outbox.decodeState(source, valuesCodec);
     }
     partition.updateActiveVertexCount();
   }
@@ -118,7 +124,7 @@ public final class PartitionCodec {
   }
 
   /** Writes what follows the numeric properties, and returns the address after it. */
-  private long encodeRemainder(long start, long scratchBitmap) {
+  long encodeRemainder(long start, OutboxValuesCodec valuesCodec) {
     long target = start;
     target +=
         ColumnCodec.encodeColumn(
@@ -126,14 +132,14 @@ public final class PartitionCodec {
     for (BytesColumn column : partition.getBytesColumns()) {
       target += column.encodeValues(target);
     }
-    OutboxValuesCodec valuesCodec = createValuesCodec(scratchBitmap, VERSION);
+
     for (Outbox outbox : partition.getOutboxes()) {
       target += outbox.encodeState(target, valuesCodec);
     }
     return target;
   }
 
-  private long getMaxEncodedSize(int valueCount) {
+  long getMaxEncodedSize(int valueCount) {
     return Long.BYTES
         + ColumnCodec.getMaxEncodedSize(blockWordCount)
         + partition.getPropertyAddresses().length * PropertyCodec.getMaxEncodedSize(valueCount)
@@ -165,7 +171,7 @@ public final class PartitionCodec {
     }
   }
 
-  private OutboxValuesCodec createValuesCodec(long scratchBitmap, int version) {
+  OutboxValuesCodec createValuesCodec(long scratchBitmap, int version) {
     return new OutboxValuesCodec(
         partition.getPropertyAddresses(), vertexCount, scratchBitmap, version);
   }

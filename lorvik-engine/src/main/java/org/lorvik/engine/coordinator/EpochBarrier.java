@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.Progress;
@@ -26,8 +27,9 @@ import org.lorvik.engine.proto.WriteOutput;
  * redo the records exist already, so the supersteps stream without one.
  */
 final class EpochBarrier {
-  // Bounds the replayed frames that wait in the memory of a worker that redoes supersteps.
-  private static final int MAX_PENDING_SUPERSTEP_COUNT = 16;
+  // These bound the replayed frames that wait in the memory of a worker that redoes supersteps.
+  private static final int MIN_WINDOW_LENGTH = 16;
+  private static final int WINDOW_LENGTH_PER_ADOPTER = 4;
 
   private final ActiveJob job;
   private final RecordSequence records;
@@ -36,6 +38,7 @@ final class EpochBarrier {
   private final CheckpointScheduler checkpoints;
   private final MoveScheduler moves;
   private final long startNanos;
+  private final int windowLength;
   private final Set<Long> awaitedOwners;
   private final Map<Integer, SuperstepRecord> uncommittedRecords = new HashMap<>();
   private final Map<Long, String> storageErrors = new LinkedHashMap<>();
@@ -68,6 +71,7 @@ final class EpochBarrier {
         new ShardProgress(job.data.getShardsList(), job.replicated.getRestoreSuperstep());
     this.checkpoints = new CheckpointScheduler(job, owners, moves);
     this.startNanos = startNanos;
+    this.windowLength = computeWindowLength(job.data);
     this.awaitedOwners = new HashSet<>(owners.getIncarnations());
     this.isRecovering = job.data.getRecoveringShardsCount() > 0;
     owners.broadcastConfiguration(
@@ -192,6 +196,23 @@ final class EpochBarrier {
     return isSynced && superstep > recoveryTarget + 2;
   }
 
+  /** Returns how many supersteps may be started beyond the last completed one. */
+  private static int computeWindowLength(JobDataOrBuilder data) {
+    Map<Long, Integer> countsByAdopter = new HashMap<>();
+    data.getRecoveringShardsList()
+        .forEach(
+            shard ->
+                countsByAdopter.merge(
+                    shard.getIncarnation(), shard.getPartitionCount(), Integer::sum));
+    int ownerShare =
+        data.getGraph().getPartitionCostsCount()
+            / Math.max(1, data.getAdopters().getIncarnationsCount());
+    int adopterShare = countsByAdopter.values().stream().reduce(1, Math::max);
+    return Math.max(
+        MIN_WINDOW_LENGTH,
+        WINDOW_LENGTH_PER_ADOPTER * Math.min(countsByAdopter.size(), ownerShare / adopterShare));
+  }
+
   private void addProgress(Progress report) {
     report.getReportsList().forEach(progress::addReport);
     progress.addSuspendedSupersteps(report.getSuspendedSuperstepsMap());
@@ -267,7 +288,7 @@ final class EpochBarrier {
       }
       checkpoints.leaveBarrier(minSuperstep);
     }
-    while (nextSuperstep <= Math.min(lastSuperstep, minSuperstep + MAX_PENDING_SUPERSTEP_COUNT)) {
+    while (nextSuperstep <= Math.min(lastSuperstep, minSuperstep + windowLength)) {
       SuperstepRecord previous = nextSuperstep == 0 ? null : records.findRecord(nextSuperstep - 1);
       if (previous == null && nextSuperstep > 0) {
         return;

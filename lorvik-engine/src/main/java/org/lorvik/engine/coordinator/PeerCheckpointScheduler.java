@@ -1,6 +1,8 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerChains;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.EndPeerCheckpoint;
 import org.lorvik.engine.proto.PeerCheckpoint;
@@ -14,6 +16,9 @@ import org.lorvik.engine.proto.PeerSlice;
 final class PeerCheckpointScheduler {
   // The cost before the first measurement, relative to that of a storage checkpoint.
   private static final double INITIAL_COST_FACTOR = 0.25;
+  // These bound the manifest, and the bytes that a rebuild from parity reads.
+  private static final int MAX_CHAIN_LENGTH = 12;
+  private static final int MAX_CHAIN_SIZE_FACTOR = 4;
 
   private final ActiveJob job;
   private final EpochOwners owners;
@@ -58,14 +63,14 @@ final class PeerCheckpointScheduler {
    */
   void startIfDue(int superstep, int storageSuperstep) {
     if (pending == null && superstep > lastStartedSuperstep && isDue(superstep, storageSuperstep)) {
-      startCheckpoint(superstep);
+      startCheckpoint(superstep, canExtendChain(storageSuperstep));
     }
   }
 
   /** Starts a checkpoint at this barrier if it can, and returns whether the barrier has one. */
   boolean requestCheckpoint(int superstep) {
     if (interval != 0 && pending == null && superstep > lastStartedSuperstep) {
-      startCheckpoint(superstep);
+      startCheckpoint(superstep, canExtendChain(job.replicated.getCheckpointSuperstep()));
     }
     return superstep == lastStartedSuperstep;
   }
@@ -86,14 +91,35 @@ final class PeerCheckpointScheduler {
     }
   }
 
-  private void startCheckpoint(int superstep) {
-    pending = PeerCheckpoint.newBuilder().setSuperstep(superstep).setEpoch(owners.getEpoch());
+  /** Returns whether the last started checkpoint has committed in this epoch, and stays usable. */
+  private boolean canExtendChain(int storageSuperstep) {
+    PeerCheckpoint last = job.data.getPeerCheckpoint();
+    if (last.getEpoch() != owners.getEpoch()
+        || last.getSuperstep() != lastStartedSuperstep
+        || last.getSuperstep() < storageSuperstep) {
+      return false;
+    }
+    long[] sizes =
+        PeerChains.listChain(last).stream()
+            .mapToLong(link -> PeerCheckpoints.createEvent(link).getBytes())
+            .toArray();
+    return sizes.length < MAX_CHAIN_LENGTH
+        && LongStream.of(sizes).sum() + sizes[sizes.length - 1] <= MAX_CHAIN_SIZE_FACTOR * sizes[0];
+  }
+
+  private void startCheckpoint(int superstep, boolean isIncremental) {
+    pending =
+        PeerCheckpoint.newBuilder()
+            .setSuperstep(superstep)
+            .setEpoch(owners.getEpoch())
+            .setIsIncremental(isIncremental);
     pendingStartMillis = job.context.getNowMillis();
     lastStartedSuperstep = superstep;
     lostHolderCount = 0;
     job.redo.markCheckpoint();
     job.peerTrigger.startMeasurement();
-    owners.broadcastMessage(job.createMessage().setTakePeerCheckpoint(superstep));
+    owners.broadcastMessage(
+        job.createMessage().setTakePeerCheckpoint(superstep).setIsIncremental(isIncremental));
   }
 
   private boolean isDue(int superstep, int storageSuperstep) {
@@ -123,7 +149,7 @@ final class PeerCheckpointScheduler {
             .setEndPeerCheckpoint(
                 EndPeerCheckpoint.newBuilder()
                     .setSuperstep(lastStartedSuperstep)
-                    .setCommittedSuperstep(
-                        job.data.hasPeerCheckpoint() ? job.replicated.getRestoreSuperstep() : -1)));
+                    .addAllCommittedSupersteps(
+                        PeerChains.listSupersteps(job.data.getPeerCheckpoint()))));
   }
 }

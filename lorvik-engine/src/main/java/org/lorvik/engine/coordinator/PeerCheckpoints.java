@@ -101,9 +101,16 @@ final class PeerCheckpoints {
     PeerCheckpoint checkpoint = job.getData().getPeerCheckpoint();
     List<ShardAssignment> shards =
         listShardsRestoredAfter(job.getData(), checkpoint.getSuperstep() - 1);
+    return retainCopies(checkpoint, collectPartitions(shards));
+  }
+
+  private static PeerCheckpoint retainCopies(PeerCheckpoint checkpoint, BitSet partitions) {
     return checkpoint.toBuilder()
         .clearCopies()
-        .addAllCopies(selectCopies(checkpoint, collectPartitions(shards)))
+        .addAllCopies(selectCopies(checkpoint, partitions))
+        .clearBases()
+        .addAllBases(
+            checkpoint.getBasesList().stream().map(base -> retainCopies(base, partitions)).toList())
         .build();
   }
 

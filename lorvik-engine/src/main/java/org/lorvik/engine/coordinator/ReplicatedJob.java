@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.lorvik.engine.checkpoint.PeerChains;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointCommitted;
@@ -300,10 +301,16 @@ final class ReplicatedJob {
   }
 
   private void commitPeerCheckpoint(PeerCheckpoint checkpoint, long timeMs) {
-    // Holders drop uncommitted copies when an epoch starts.
+    // Holders drop uncommitted copies when an epoch starts, and a storage checkpoint may have
+    // dropped the base.
     if (checkpoint.getEpoch() == data.getEpoch()
-        && checkpoint.getSuperstep() >= getCheckpointSuperstep()) {
-      data.setPeerCheckpoint(checkpoint);
+        && checkpoint.getSuperstep() >= getCheckpointSuperstep()
+        && (data.hasPeerCheckpoint() || !checkpoint.getIsIncremental())) {
+      List<PeerCheckpoint> bases =
+          checkpoint.getIsIncremental()
+              ? PeerChains.listChain(data.getPeerCheckpoint())
+              : List.of();
+      data.setPeerCheckpoint(checkpoint.toBuilder().addAllBases(bases));
       addEvent(
           timeMs,
           JobEvent.newBuilder()

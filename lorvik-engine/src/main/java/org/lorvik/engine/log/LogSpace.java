@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Allocates byte ranges for one job's segments from a sequence of equally large files, so that a
- * reused file needs no new pages. Only the newest files stay in the page cache
+ * Allocates byte ranges for one job's segments or peer copies from a sequence of equally large
+ * files, so that a reused file needs no new pages. Only the newest files stay in the page cache
  * (journal/log-page-cache.md). Used by one thread at a time.
  */
 public final class LogSpace {
@@ -31,25 +31,25 @@ public final class LogSpace {
   }
 
   /** An allocated range, which may span files. Offsets count from its start. */
-  static final class Extent {
+  public static final class Extent {
     private final NavigableMap<Long, FileRange> rangesByOffset = new TreeMap<>();
 
-    void writeBytes(long offset, MemorySegment source) throws IOException {
+    public void writeBytes(long offset, MemorySegment source) throws IOException {
       transferBytes(offset, source, LogDisk.LogFile::writeBytes);
     }
 
-    void readBytes(long offset, MemorySegment destination) throws IOException {
+    public void readBytes(long offset, MemorySegment destination) throws IOException {
       transferBytes(offset, destination, LogDisk.LogFile::readBytes);
     }
 
     /** Returns the names of the files that hold {@code size} bytes from {@code offset}. */
-    String getFileNames(long offset, long size) {
+    public String getFileNames(long offset, long size) {
       return selectRanges(offset, size).values().stream()
           .map(range -> range.owner.file.getName())
           .collect(Collectors.joining(" or "));
     }
 
-    void releaseExtent() {
+    public void releaseExtent() {
       rangesByOffset.values().forEach(range -> range.owner.releaseReference());
     }
 
@@ -89,7 +89,7 @@ public final class LogSpace {
   }
 
   /** Every earlier extent must have been written. */
-  Extent allocateExtent(int superstep, long size) throws IOException {
+  public Extent allocateExtent(int superstep, long size) throws IOException {
     evictFiles(
         Math.ceilDiv(size - (openFile == null ? 0 : FILE_BYTES - openFile.size), FILE_BYTES));
     Extent extent = new Extent();

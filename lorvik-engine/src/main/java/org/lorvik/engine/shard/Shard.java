@@ -175,13 +175,15 @@ final class Shard implements AutoCloseable {
     return new ShardSnapshot(partitions, baseSuperstep, context.pool, context.executor);
   }
 
-  void addStates(PeerSnapshot snapshot) {
+  void addStates(PeerSnapshot snapshot, int baseSuperstep) {
     context.runLoop(
         partitions.length,
         (_, index) ->
             snapshot.addState(
                 assignment.getFirstPartition() + index,
-                context.pool.shrinkBuffer(partitions[index].encodeState(context.pool))));
+                partitions[index]
+                    .getIncrementalCodec()
+                    .encodeState(completedSuperstep, baseSuperstep)));
   }
 
   /** Drops what a recovery from a committed checkpoint does not need. */

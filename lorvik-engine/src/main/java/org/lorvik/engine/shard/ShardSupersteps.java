@@ -135,12 +135,12 @@ public final class ShardSupersteps {
     return snapshots;
   }
 
-  /** Copies every partition's whole state for a peer checkpoint. The caller closes the result. */
-  public PeerSnapshot takePeerSnapshot(int superstep, BufferPool pool) {
+  /** Copies every partition's state for a peer checkpoint. The caller closes the result. */
+  public PeerSnapshot takePeerSnapshot(int superstep, int baseSuperstep, BufferPool pool) {
     prepareCheckpoint(superstep);
     PeerSnapshot snapshot = new PeerSnapshot(pool);
     try {
-      shards.values().forEach(shard -> shard.addStates(snapshot));
+      shards.values().forEach(shard -> shard.addStates(snapshot, baseSuperstep));
     } catch (RuntimeException exception) {
       snapshot.close();
       throw exception;

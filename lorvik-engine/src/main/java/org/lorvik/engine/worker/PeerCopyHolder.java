@@ -2,6 +2,7 @@ package org.lorvik.engine.worker;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
@@ -36,14 +37,15 @@ final class PeerCopyHolder {
     this.frames = frames;
   }
 
-  /** Drops the checkpoints up to {@code lastSuperstep}, except the committed one. */
-  void releaseCheckpoints(int lastSuperstep, int committedSuperstep) {
-    job.logWriter.setRestoreSuperstep(committedSuperstep);
+  /** Drops the checkpoints up to {@code lastSuperstep}, except the committed chain. */
+  void releaseCheckpoints(int lastSuperstep, List<Integer> committedSupersteps) {
+    job.logWriter.setRestoreSuperstep(
+        committedSupersteps.isEmpty() ? -1 : committedSupersteps.getLast());
     job.channel.submitWork(
         Scheduler.Lane.LOG,
         () -> {
           job.peerBlocks.removeCheckpoints(
-              superstep -> superstep <= lastSuperstep && superstep != committedSuperstep);
+              superstep -> superstep <= lastSuperstep && !committedSupersteps.contains(superstep));
           return true;
         },
         _ -> {},

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
+import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.proto.Configure;
@@ -37,11 +38,15 @@ final class PeerCopySender {
   }
 
   /** Starts a step. Every shard must have completed {@code newSuperstep}. */
-  void takeCheckpoint(int newSuperstep) {
+  void takeCheckpoint(int newSuperstep, boolean isIncremental) {
+    int baseSuperstep = isIncremental ? superstep : PartitionCodec.NO_BASE;
     superstep = newSuperstep;
     answersByHolder.clear();
     steps.runStep(
-        () -> job.shards.getSupersteps().takePeerSnapshot(newSuperstep, job.resources.pool()),
+        () ->
+            job.shards
+                .getSupersteps()
+                .takePeerSnapshot(newSuperstep, baseSuperstep, job.resources.pool()),
         snapshot ->
             job.channel.submitWork(
                 Scheduler.Lane.CONCURRENT,

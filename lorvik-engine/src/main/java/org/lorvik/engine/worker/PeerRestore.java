@@ -1,7 +1,7 @@
 package org.lorvik.engine.worker;
 
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +23,14 @@ import org.lorvik.engine.protocol.Scheduler;
  * this worker itself.
  */
 final class PeerRestore {
+  private record CopyKey(int superstep, int copyId) {}
+
   private final WorkerJob job;
   private final EpochPeers peers;
   private final EpochSteps steps;
   private final PeerCheckpoint checkpoint;
-  private final Map<Integer, PeerCopyReader> readersByCopyId = new HashMap<>();
+  // In the order of the chain.
+  private final Map<CopyKey, PeerCopyReader> readersByCopy = new LinkedHashMap<>();
   private @Nullable PeerStates states;
   private boolean isStarted;
   private boolean isReady;
@@ -74,22 +77,22 @@ final class PeerRestore {
 
   void receiveAnswer(Frame frame) {
     BlockKey key = PeerFrames.getKey(frame);
-    PeerCopyReader reader = readersByCopyId.get(key.copyId());
+    PeerCopyReader reader = readersByCopy.get(new CopyKey(key.superstep(), key.copyId()));
     boolean isMissing = frame.kind() == Frame.Kind.BLOCK_MISSING;
     if (reader == null || isMissing) {
       frame.payload().close();
     }
     if (reader != null) {
       reader.addAnswer(key.blockIndex(), isMissing ? null : frame.payload());
-      sendRequests(reader);
+      sendRequests(key.superstep(), reader);
       decodeIfAnswered();
     }
   }
 
   /** Called when the epoch has ended. One of its steps may still use the states. */
   void freeBuffers() {
-    readersByCopyId.values().forEach(PeerCopyReader::close);
-    readersByCopyId.clear();
+    readersByCopy.values().forEach(PeerCopyReader::close);
+    readersByCopy.clear();
     if (states != null) {
       job.runCleanup(states::close);
       states = null;
@@ -97,19 +100,25 @@ final class PeerRestore {
   }
 
   private void requestStates(BitSet partitions) {
-    for (PeerCopy copy : checkpoint.getCopiesList()) {
-      readersByCopyId.put(copy.getId(), new PeerCopyReader(copy, partitions));
-    }
-    readersByCopyId.values().forEach(this::sendRequests);
+    checkpoint.getBasesList().forEach(base -> requestCopies(base, partitions));
+    requestCopies(checkpoint, partitions);
     decodeIfAnswered();
   }
 
-  private void sendRequests(PeerCopyReader reader) {
+  private void requestCopies(PeerCheckpoint link, BitSet partitions) {
+    for (PeerCopy copy : link.getCopiesList()) {
+      PeerCopyReader reader = new PeerCopyReader(copy, partitions);
+      readersByCopy.put(new CopyKey(link.getSuperstep(), copy.getId()), reader);
+      sendRequests(link.getSuperstep(), reader);
+    }
+  }
+
+  private void sendRequests(int superstep, PeerCopyReader reader) {
     PeerCopy copy = reader.getCopy();
     for (var block = reader.pollRequest(); block != null; block = reader.pollRequest()) {
       long holder = copy.getSlices(block.sliceIndex()).getHolder();
       if (peers.isOwner(holder)) {
-        BlockKey key = new BlockKey(checkpoint.getSuperstep(), copy.getId(), block.index());
+        BlockKey key = new BlockKey(superstep, copy.getId(), block.index());
         new PeerFrames(peers).sendHeader(holder, Frame.Kind.READ_BLOCK, key);
       } else {
         reader.addAnswer(block.index(), null);
@@ -118,9 +127,9 @@ final class PeerRestore {
   }
 
   private void decodeIfAnswered() {
-    List<PeerCopyReader> readers = List.copyOf(readersByCopyId.values());
+    List<PeerCopyReader> readers = List.copyOf(readersByCopy.values());
     if (readers.stream().allMatch(PeerCopyReader::hasAllAnswers)) {
-      readersByCopyId.clear();
+      readersByCopy.clear();
       job.channel.submitWork(
           Scheduler.Lane.CONCURRENT,
           () -> new PeerStates(checkpoint.getSuperstep(), readers, job.resources.pool()),

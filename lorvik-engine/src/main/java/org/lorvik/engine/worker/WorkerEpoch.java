@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerChains;
 import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.proto.Configure;
@@ -78,8 +79,7 @@ final class WorkerEpoch {
     this.copyHolder = new PeerCopyHolder(job, new PeerFrames(peers));
     this.restore = new PeerRestore(job, peers, steps, configuration.getPeerCheckpoint());
     copyHolder.releaseCheckpoints(
-        Integer.MAX_VALUE,
-        configuration.hasPeerCheckpoint() ? configuration.getPeerCheckpoint().getSuperstep() : -1);
+        Integer.MAX_VALUE, PeerChains.listSupersteps(configuration.getPeerCheckpoint()));
     this.subscriptionRound =
         peers.planRound(Frame.SUBSCRIPTION_ROUND, peers.getShards(), peers.getShards());
   }
@@ -129,7 +129,7 @@ final class WorkerEpoch {
   void enqueueCommand(CoordinatorMessage command) {
     if (command.hasEndPeerCheckpoint()) {
       EndPeerCheckpoint end = command.getEndPeerCheckpoint();
-      copyHolder.releaseCheckpoints(end.getSuperstep(), end.getCommittedSuperstep());
+      copyHolder.releaseCheckpoints(end.getSuperstep(), end.getCommittedSuperstepsList());
     } else {
       commands.add(command);
       advanceCommands();
@@ -233,7 +233,7 @@ final class WorkerEpoch {
       if (command.hasTakeCheckpoint()) {
         uploader.takeCheckpoint(command.getTakeCheckpoint());
       } else if (command.hasTakePeerCheckpoint()) {
-        copySender.takeCheckpoint(command.getTakePeerCheckpoint());
+        copySender.takeCheckpoint(command.getTakePeerCheckpoint(), command.getIsIncremental());
       } else {
         uploader.stopPacing();
         epochOutput.startOutput(command.getWriteOutput());

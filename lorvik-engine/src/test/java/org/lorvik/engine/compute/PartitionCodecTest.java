@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -62,6 +63,51 @@ class PartitionCodecTest {
           .isEqualTo(readLongs(saved.getColumnAddress(0), 2 * VERTEX_COUNT));
       assertThat(readLongs(restored.getActiveBitsAddress(), saved.getWordCount()))
           .isEqualTo(readLongs(saved.getActiveBitsAddress(), saved.getWordCount()));
+    }
+    pool.freeUnusedBuffers();
+  }
+
+  @Property(tries = 200, seed = "4")
+  void restoresChainOfIncrementalStates(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 8) int chainLength) throws IOException {
+    Random random = new Random(seed);
+    List<NativeBuffer> states = new ArrayList<>();
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition saved = new Partition(topology, schema, List.of(), pool);
+        Partition restored = new Partition(topology, schema, List.of(), pool)) {
+      for (int superstep = 0; superstep < chainLength; superstep++) {
+        computeVertices(
+            saved, superstep, random.ints(random.nextInt(3) * 40L, 0, VERTEX_COUNT), random);
+        if (random.nextInt(4) == 0) {
+          NativeMemory.fillLongs(saved.getColumnAddress(0), VERTEX_COUNT, 0);
+        }
+        // A failed snapshot is repeated.
+        if (random.nextInt(4) == 0) {
+          saved.getIncrementalCodec().encodeState(superstep, superstep - 1).close();
+        }
+        states.add(saved.getIncrementalCodec().encodeState(superstep, superstep - 1));
+      }
+      restored.getIncrementalCodec().decodeStates(states);
+
+      assertThat(readLongs(restored.getColumnAddress(0), 2 * VERTEX_COUNT))
+          .isEqualTo(readLongs(saved.getColumnAddress(0), 2 * VERTEX_COUNT));
+    }
+    states.forEach(NativeBuffer::close);
+    pool.freeUnusedBuffers();
+  }
+
+  @Example
+  void incrementalStateHoldsOnlyChanges() throws IOException {
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition partition = new Partition(topology, schema, List.of(), pool)) {
+      computeVertices(partition, 0, IntStream.range(0, VERTEX_COUNT), new Random(1));
+      try (NativeBuffer whole =
+          partition.getIncrementalCodec().encodeState(0, PartitionCodec.NO_BASE)) {
+        computeVertices(partition, 1, IntStream.of(7), new Random(2));
+        try (NativeBuffer changes = partition.getIncrementalCodec().encodeState(1, 0)) {
+          assertThat(changes.getSize()).isLessThan(whole.getSize() / 10);
+        }
+      }
     }
     pool.freeUnusedBuffers();
   }

@@ -44,6 +44,17 @@ class ClusterStateTest {
   }
 
   @Test
+  void rejectsIncrementalPeerCheckpointWithoutBase() {
+    state.applyCommand(Command.newBuilder().setSubmitJob(JobSpec.getDefaultInstance()).build());
+    PeerCheckpoint.Builder checkpoint =
+        PeerCheckpoint.newBuilder().setEpoch(startEpoch()).setSuperstep(5).setIsIncremental(true);
+
+    applyJobCommand(Command.newBuilder().setCommitPeerCheckpoint(checkpoint));
+
+    assertThat(getJob().getRestoreSuperstep()).isEqualTo(-1);
+  }
+
+  @Test
   void convertsSnapshotOfFirstRelease() throws Exception {
     ClusterSnapshot snapshot =
         TextFormat.parse(

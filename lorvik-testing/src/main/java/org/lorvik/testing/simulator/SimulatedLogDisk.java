@@ -12,7 +12,7 @@ import org.lorvik.engine.log.LogDisk;
 final class SimulatedLogDisk implements LogDisk {
   /** What happens to the peer and standby copies. */
   enum CopyDamage {
-    /** A reused file has its previous content again. */
+    /** Each file has the content of the previous one, as after lost writes to a reused file. */
     STALE,
     LOST,
     CORRUPT
@@ -40,14 +40,17 @@ final class SimulatedLogDisk implements LogDisk {
 
   /** Damages every file except those of the message log. */
   void damageCopies(CopyDamage damage) {
+    byte[] previousContent = new byte[0];
     for (HeapFile file : files) {
       if (!Arrays.equals(Arrays.copyOf(file.content, LOG_MAGIC.length), LOG_MAGIC)) {
+        byte[] content = file.content;
         file.content =
             switch (damage) {
-              case STALE -> file.previousContent;
+              case STALE -> previousContent;
               case LOST -> new byte[0];
               case CORRUPT -> new byte[file.content.length];
             };
+        previousContent = content;
       }
     }
   }
@@ -66,7 +69,7 @@ final class SimulatedLogDisk implements LogDisk {
   private final class HeapFile implements LogFile {
     private final String name;
     private byte[] content = new byte[0];
-    private byte[] previousContent = content;
+
     private boolean isReleased;
 
     HeapFile(String name) {
@@ -83,7 +86,7 @@ final class SimulatedLogDisk implements LogDisk {
       if (fullDiskFaultCount > 0 && offset > 0) {
         throw new IOException("cannot write log file " + name + ": no space left on device");
       }
-      previousContent = offset == 0 ? content : previousContent;
+
       content = Arrays.copyOf(content, (int) Math.max(content.length, offset + source.byteSize()));
       MemorySegment.ofArray(content).asSlice(offset).copyFrom(source);
     }

@@ -40,6 +40,8 @@ final class WorkerNode implements WorkerNetwork {
   /** The incarnation that it last registered with. */
   long incarnation;
 
+  boolean hasSpeculativeLoad;
+
   boolean isLeaving;
 
   WorkerNode(Cluster cluster, int host) {
@@ -93,6 +95,10 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasPrepareMove()) {
       cluster.countEvent(
           message.getPrepareMove().hasHandoverSuperstep() ? "handover" : "advance subscription");
+    }
+    if (message.hasSpeculativeLoad()) {
+      cluster.countEvent("speculative load");
+      hasSpeculativeLoad = true;
     }
     if (message.hasCancelAttempt()) {
       cluster.countEvent("cancelled attempt");
