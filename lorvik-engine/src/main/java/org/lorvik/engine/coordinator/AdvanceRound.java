@@ -41,7 +41,7 @@ final class AdvanceRound {
 
   /** Starts the handover of the states if it can, and returns whether the barrier waits for it. */
   boolean awaitHandover(List<ShardAssignment> movedShards, int superstep) {
-    if (!hasSubscriptions(movedShards)) {
+    if (movedShards.isEmpty() || !hasSubscriptions(movedShards)) {
       return false;
     }
     if (superstep != handoverSuperstep) {
