@@ -32,7 +32,7 @@ final class ActiveJob {
   final ReplicatedJob replicated;
   final JobDataOrBuilder data;
   final ComputeCounts computeCounts;
-  final WorkerSpeeds speeds = new WorkerSpeeds();
+  final WorkerSpeeds speeds;
   final ShardRevocations revocations = new ShardRevocations(this);
   final MoveCosts moveCosts = new MoveCosts();
   final StagedFiles stagedFiles = new StagedFiles();
@@ -48,6 +48,7 @@ final class ActiveJob {
   ActiveJob(LeaderContext context, Membership membership, ReplicatedJob replicated) {
     this.context = context;
     this.membership = membership;
+    this.speeds = new WorkerSpeeds(context.hostSpeeds);
     this.replicated = replicated;
     this.data = replicated.getData();
     this.computeCounts = new ComputeCounts(replicated);

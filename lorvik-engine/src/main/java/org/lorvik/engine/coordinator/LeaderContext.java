@@ -23,6 +23,7 @@ final class LeaderContext {
   final CoordinatorNetwork network;
   final Storage storage;
   final long term;
+  final HostSpeeds hostSpeeds = new HostSpeeds(this::getNowMillis);
   private final Runnable onChange;
   private boolean isActive = true;
 

@@ -26,7 +26,7 @@ final class MoveScheduler {
   private static final long PLANNING_INTERVAL_MILLIS = 2000;
   // How long the differences between virtual machines last (journal/load-balancing.md). An optional
   // move must repay its cost within this time or this number of supersteps.
-  private static final double PAYBACK_MILLIS = 60_000;
+  private static final double PAYBACK_MILLIS = 90_000;
   private static final int MIN_PAYBACK_SUPERSTEP_COUNT = 50;
 
   final AdvanceRound advanceRound;

@@ -14,11 +14,11 @@ import org.lorvik.engine.proto.WorkerInfo;
  */
 final class SpeedDeviations {
   private static final int MIN_SAMPLE_COUNT = 5;
-  private static final int MAX_SAMPLE_COUNT = 30;
+  private static final int MAX_SAMPLE_COUNT = 50;
   // A mean within this many standard errors is noise. Consecutive samples are correlated.
-  private static final double NOISE_ERROR_COUNT = 2.5;
+  private static final double NOISE_ERROR_COUNT = 2;
   // A larger share gains the cluster little, fills the memory and makes a crash expensive.
-  private static final double MAX_RELATIVE_SPEED = 1.3;
+  private static final double MAX_RELATIVE_SPEED = 1.6;
 
   /** The logarithms of one worker's relative speeds in recent supersteps. */
   private static final class Samples {
@@ -45,8 +45,11 @@ final class SpeedDeviations {
 
   private final Map<WorkerInfo, Double> logSpeedsInSuperstep = new LinkedHashMap<>();
   private final Map<Long, Samples> samplesByIncarnation = new HashMap<>();
-  // The last measured worker of each host, which predicts a replacement that has the whole host.
-  private final Map<String, Samples> samplesByHost = new HashMap<>();
+  private final HostSpeeds hostSpeeds;
+
+  SpeedDeviations(HostSpeeds hostSpeeds) {
+    this.hostSpeeds = hostSpeeds;
+  }
 
   /** Records a worker's cost per millisecond in the running superstep. */
   void addSpeed(WorkerInfo worker, double speed) {
@@ -57,20 +60,25 @@ final class SpeedDeviations {
   void endSuperstep(boolean isRepresentative) {
     if (isRepresentative && logSpeedsInSuperstep.size() > 1) {
       double mean = computeMean(logSpeedsInSuperstep.values());
-      logSpeedsInSuperstep.forEach((worker, logSpeed) -> addSample(worker, logSpeed - mean));
+      Map<String, Integer> workerCountsByHost = new HashMap<>();
+      logSpeedsInSuperstep
+          .keySet()
+          .forEach(worker -> workerCountsByHost.merge(worker.getHost(), 1, Integer::sum));
+      logSpeedsInSuperstep.forEach(
+          (worker, logSpeed) ->
+              addSample(
+                  worker,
+                  logSpeed - mean,
+                  workerCountsByHost.getOrDefault(worker.getHost(), 0) == 1));
     }
     logSpeedsInSuperstep.clear();
   }
 
   double estimateRelativeSpeed(WorkerInfo worker) {
     Samples samples = samplesByIncarnation.get(worker.getIncarnation());
-    if (samples == null || samples.values.size() < MIN_SAMPLE_COUNT) {
-      samples =
-          worker.getThreadCount() < worker.getCoreCount()
-              ? null
-              : samplesByHost.get(worker.getHost());
-    }
-    return samples == null ? 1 : samples.estimateSpeed();
+    return samples == null || samples.values.size() < MIN_SAMPLE_COUNT
+        ? hostSpeeds.predictRelativeSpeed(worker)
+        : samples.estimateSpeed();
   }
 
   /** Returns the standard deviation of the logarithm of a worker's speed between supersteps. */
@@ -83,15 +91,15 @@ final class SpeedDeviations {
             .orElse(0));
   }
 
-  private void addSample(WorkerInfo worker, double value) {
+  private void addSample(WorkerInfo worker, double value, boolean hasWholeHost) {
     Samples samples =
         samplesByIncarnation.computeIfAbsent(worker.getIncarnation(), _ -> new Samples());
     samples.values.add(value);
     if (samples.values.size() > MAX_SAMPLE_COUNT) {
       samples.values.remove();
     }
-    if (samples.values.size() >= MIN_SAMPLE_COUNT) {
-      samplesByHost.put(worker.getHost(), samples);
+    if (hasWholeHost && samples.values.size() >= MIN_SAMPLE_COUNT) {
+      hostSpeeds.setRelativeSpeed(worker, samples.estimateSpeed());
     }
   }
 

@@ -29,11 +29,15 @@ final class WorkerSpeeds {
   }
 
   private final Map<Long, Average> busyTimes = new HashMap<>();
-  private final SpeedDeviations deviations = new SpeedDeviations();
+  private final SpeedDeviations deviations;
   private final Average superstepTimes = new Average();
   private double loadMillis;
   private double maxBusyMillis;
   private boolean isDelayed;
+
+  WorkerSpeeds(HostSpeeds hostSpeeds) {
+    this.deviations = new SpeedDeviations(hostSpeeds);
+  }
 
   /** Records the time that a worker spent on a superstep of all its partitions, without waits. */
   void addBusyTime(long incarnation, double cost, double millis) {

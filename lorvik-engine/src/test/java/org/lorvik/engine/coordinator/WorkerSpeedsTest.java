@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.lorvik.engine.proto.WorkerInfo;
 
 class WorkerSpeedsTest {
-  private final WorkerSpeeds speeds = new WorkerSpeeds();
+  private long nowMillis;
+  private final HostSpeeds hostSpeeds = new HostSpeeds(() -> nowMillis);
+  private final WorkerSpeeds speeds = new WorkerSpeeds(hostSpeeds);
 
   @Test
   void countsPersistentSlowness() {
@@ -19,13 +21,13 @@ class WorkerSpeedsTest {
 
   @Test
   void limitsShareOfFastWorker() {
-    assertThat(measureRelativeSpeed(_ -> 100)).isCloseTo(1.3, within(0.05));
+    assertThat(measureRelativeSpeed(_ -> 100)).isCloseTo(1.6, within(0.06));
   }
 
   @Test
   void discountsIntermittentSlowness() {
     assertThat(measureRelativeSpeed(superstep -> superstep % 4 == 0 ? 200 : 400))
-        .isBetween(0.6, 0.7);
+        .isBetween(0.55, 0.7);
   }
 
   @Test
@@ -33,12 +35,27 @@ class WorkerSpeedsTest {
     assertThat(measureRelativeSpeed(superstep -> superstep % 7 == 0 ? 2000 : 200)).isEqualTo(1);
   }
 
+  @Test
+  void predictsNewWorkerByRecentSpeedOfItsHost() {
+    measureRelativeSpeed(_ -> 400);
+    WorkerInfo replacement = WorkerInfo.newBuilder().setHost("host-0").build();
+
+    assertThat(hostSpeeds.predictRelativeSpeed(replacement)).isBetween(0.5, 0.65);
+    nowMillis = 600_000;
+    assertThat(hostSpeeds.predictRelativeSpeed(replacement)).isEqualTo(1);
+  }
+
   /** Returns the speed of one worker with the given busy times, relative to 19 that take 200 ms. */
   private double measureRelativeSpeed(IntToDoubleFunction busyMillis) {
     List<WorkerInfo> workers =
         IntStream.range(0, 20)
             .mapToObj(
-                index -> WorkerInfo.newBuilder().setIncarnation(index).setThreadCount(1).build())
+                index ->
+                    WorkerInfo.newBuilder()
+                        .setIncarnation(index)
+                        .setHost("host-" + index)
+                        .setThreadCount(1)
+                        .build())
             .toList();
     for (int superstep = 0; superstep < 20; superstep++) {
 
