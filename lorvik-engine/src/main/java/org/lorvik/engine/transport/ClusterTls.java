@@ -6,10 +6,10 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import javax.net.ssl.SSLException;
 import org.lorvik.client.tls.DerivedIdentity;
 
 /**
@@ -37,7 +37,7 @@ final class ClusterTls {
               .trustManager(certificate)
               .protocols("TLSv1.3")
               .build();
-    } catch (GeneralSecurityException | SSLException exception) {
+    } catch (GeneralSecurityException | IOException exception) {
       throw new IllegalStateException("cannot configure TLS", exception);
     }
   }
