@@ -37,6 +37,12 @@ public final class JavaCommands {
    */
   private static final int MIN_NICE_OVERSUBSCRIPTION = 4;
 
+  /**
+   * From 8 workers per core, the workers share one session's CPU time. With fewer, the heartbeat
+   * timeout has not grown to allow for that (journal/overloaded-workers.md).
+   */
+  private static final int MIN_SHARED_SESSION_OVERSUBSCRIPTION = 2;
+
   /** C2 skips the libraries and the protocol, and C1 does not inline the off-heap accessors. */
   private static final String COMPILER_DIRECTIVES =
       """
@@ -94,8 +100,7 @@ public final class JavaCommands {
     // Sizes the compiler's and the libraries' thread pools for this worker's share.
     command.add("-XX:ActiveProcessorCount=" + Math.max(2, resources.threadCount()));
     command.addAll(readOptions("/worker-jvm.options"));
-    boolean isOversubscribed = settings.getOversubscription() > 0;
-    if (isOversubscribed) {
+    if (settings.getOversubscription() > 0) {
       addOversubscriptionOptions(command, Path.of(optionsFile + ".directives"));
     }
     if (settings.getOversubscription() >= MIN_NICE_OVERSUBSCRIPTION) {
@@ -106,7 +111,9 @@ public final class JavaCommands {
     // Linux shares the CPU among sessions first, so a session per worker would starve the
     // coordinators whatever the workers' nice value.
     ProcessBuilder builder =
-        isOversubscribed ? new ProcessBuilder(command) : createDetachedProcess(command);
+        settings.getOversubscription() >= MIN_SHARED_SESSION_OVERSUBSCRIPTION
+            ? new ProcessBuilder(command)
+            : createDetachedProcess(command);
     // malloc_trim shrinks only the main arena.
     builder
         .environment()
