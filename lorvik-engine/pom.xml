@@ -96,6 +96,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <forkCount>0.5C</forkCount>
           <systemPropertyVariables>
             <lorvik.forkNumber>$${surefire.forkNumber}</lorvik.forkNumber>
           </systemPropertyVariables>

@@ -30,6 +30,8 @@
         <configuration>
           <!-- One JVM assigns the port ranges of all clusters. -->
           <forkCount>1</forkCount>
+          <!-- The long classes of the packages cluster and faults start before those of the simulator. -->
+          <runOrder>alphabetical</runOrder>
           <environmentVariables>
             <!-- A short-lived coordinator spends about 40% of its CPU time on C2 and profiling. -->
             <LORVIK_COORDINATOR_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LORVIK_COORDINATOR_JAVA_OPTIONS>

@@ -28,13 +28,13 @@ public final class RuntimeFixtures {
 
   /**
    * Below the ephemeral range, so that no client socket takes a port between two binds. Each
-   * Surefire fork has its own range of 2000 ports.
+   * Surefire fork has its own range of 500 ports.
    */
   private static final AtomicInteger NEXT_PORT =
       new AtomicInteger(
           12_000
-              + 2000 * (Integer.getInteger("lorvik.forkNumber", 0) % 10)
-              + ThreadLocalRandom.current().nextInt(1500));
+              + 500 * (Integer.getInteger("lorvik.forkNumber", 0) % 40)
+              + ThreadLocalRandom.current().nextInt(250));
 
   private RuntimeFixtures() {}
 

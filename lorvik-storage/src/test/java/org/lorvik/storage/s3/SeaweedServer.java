@@ -41,8 +41,6 @@ final class SeaweedServer implements AutoCloseable {
                 "-ip=127.0.0.1",
                 "-ip.bind=127.0.0.1",
                 "-master.telemetry=false",
-                // Skips a wait of 15 s for other masters.
-                "-master.peers=none",
                 "-master.volumeSizeLimitMB=256",
                 "-volume.max=32",
                 "-volume.minFreeSpace=100MiB",

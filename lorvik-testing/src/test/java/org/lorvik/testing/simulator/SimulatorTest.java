@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Order(0)
 class SimulatorTest {
   private static final int SEED_COUNT = 1000;
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void seedsKeepEveryInvariantUnderEveryFault() throws Exception {
     int coreCount = Runtime.getRuntime().availableProcessors();
     Simulator.Report report =
