@@ -33,8 +33,15 @@ final class ActiveVertexLoop implements VertexLoop, Runnable {
         localProgram.computeVertex(localCursor);
       }
     }
-    while (localCursor.moveToEagerReceiver()) {
-      localProgram.computeVertex(localCursor);
+    if (localCursor.moveToEagerReceiver()) {
+      // A second copy of computeVertex in this method would exceed the compiler's inlining limit.
+      runEagerReceivers(localProgram, localCursor);
     }
+  }
+
+  private static void runEagerReceivers(VertexProgram program, VertexCursor cursor) {
+    do {
+      program.computeVertex(cursor);
+    } while (cursor.moveToEagerReceiver());
   }
 }

@@ -52,6 +52,8 @@ final class MonotoneExchange implements AutoCloseable {
   private final int channelIndex;
   private final MonotoneChannel channel;
   private final boolean canBroadcast;
+  // The least number of senders and edges for a target bitmap, or Long.MAX_VALUE without one.
+  private final long minMarkedFrontierSize;
   private final int groupLength;
   private final CandidateTable table;
   // The vertices of other shards in the table.
@@ -78,18 +80,22 @@ final class MonotoneExchange implements AutoCloseable {
             .sumElementCounts(SectionKind.TARGETS, range);
     long vertexCount = context.graph.getVertexCount();
     int threadCount = context.executor.getThreadCount();
-    long tableBytes = vertexCount * (Long.SIZE + threadCount) / Byte.SIZE;
+    long maxBitCount = NativeAllocator.getLimitBytes() / MIN_MEMORY_PER_TABLE * Byte.SIZE;
     // The only vertex of a graph has targets of 0 bits, which the bitmaps' loops would skip.
-    boolean allowsBitmaps = vertexCount > 1;
+    boolean allowsBitmaps =
+        vertexCount > 1 && vertexCount <= MAX_BITMAP_VERTICES_PER_EDGE * edgeCount;
     boolean coversGraph =
         allowsBitmaps
             && vertexCount
                 <= Math.min(Integer.MAX_VALUE - Long.SIZE, MAX_TABLE_VERTICES_PER_EDGE * edgeCount)
-            && tableBytes <= NativeAllocator.getLimitBytes() / MIN_MEMORY_PER_TABLE;
-    this.canBroadcast =
-        allowsBitmaps
-            && channel.hasReverseEdges()
-            && vertexCount <= MAX_BITMAP_VERTICES_PER_EDGE * edgeCount;
+            && vertexCount * (Long.SIZE + threadCount) <= maxBitCount;
+    this.canBroadcast = allowsBitmaps && channel.hasReverseEdges();
+    boolean canMarkTargets =
+        allowsBitmaps && !channel.hasEdgeFunction() && vertexCount * threadCount <= maxBitCount;
+    // Without the table, a bitmap is mostly for other hosts, so it may take one byte per edge.
+    int verticesPerEdge = coversGraph ? MAX_MARKED_VERTICES_PER_EDGE : Byte.SIZE;
+    this.minMarkedFrontierSize =
+        canMarkTargets ? Math.ceilDiv(vertexCount, verticesPerEdge) : Long.MAX_VALUE;
     this.groupLength =
         Math.clamp(
             shard.getPartitionCount() / (MIN_GROUPS_PER_THREAD * threadCount), 1, MAX_GROUP_LENGTH);
@@ -114,7 +120,7 @@ final class MonotoneExchange implements AutoCloseable {
       if (canBroadcast) {
         frontier.allocateBitmaps();
       }
-      if (!channel.hasEdgeFunction() && coversGraph) {
+      if (canMarkTargets) {
         targets.allocateBitmaps();
       }
       if (canBroadcast && coversGraph) {
@@ -198,8 +204,7 @@ final class MonotoneExchange implements AutoCloseable {
       }
       frontierSize += outbox.getFrontierSize();
     }
-    return table.coversGraph()
-        && context.graph.getVertexCount() <= MAX_MARKED_VERTICES_PER_EDGE * frontierSize;
+    return frontierSize >= minMarkedFrontierSize;
   }
 
   private void markTargets(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {

@@ -13,13 +13,15 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.Scheduler.Lane;
+import org.lorvik.engine.transport.EventExecutor;
 import org.slf4j.LoggerFactory;
 
 /** The real clock and threads of one state machine. Tasks submitted after closing are dropped. */
-public final class EventThread implements Scheduler, Executor, AutoCloseable {
+public final class EventThread implements Scheduler, EventExecutor, AutoCloseable {
   private static final int FAILURE_EXIT_CODE = 70;
   private static final long IDLE_THREAD_SECONDS = 5;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
@@ -27,6 +29,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   private final SecureRandom random = new SecureRandom();
   private final Consumer<Throwable> failureHandler;
   private final SequentialExecutor events = new SequentialExecutor();
+  private final AtomicInteger waitingTaskCount = new AtomicInteger();
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("event"), new ThreadPoolExecutor.DiscardPolicy());
@@ -54,7 +57,22 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   /** Runs the tasks in submission order, one event at a time, on another thread. Thread-safe. */
   @Override
   public void execute(Runnable task) {
-    scheduleCallback(0, task);
+    waitingTaskCount.incrementAndGet();
+    scheduleCallback(
+        0,
+        () -> {
+          waitingTaskCount.decrementAndGet();
+          task.run();
+        });
+  }
+
+  @Override
+  public void executeInlineIfIdle(Runnable event) {
+    if (waitingTaskCount.get() > 0
+        || executor.isShutdown()
+        || !events.tryRunAlone(() -> runGuarded(event), executor)) {
+      execute(event);
+    }
   }
 
   /**
@@ -131,14 +149,15 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   private void runEvent(Runnable event) {
-    events.execute(
-        () -> {
-          try {
-            event.run();
-          } catch (Throwable failure) {
-            failureHandler.accept(failure);
-          }
-        });
+    events.execute(() -> runGuarded(event));
+  }
+
+  private void runGuarded(Runnable event) {
+    try {
+      event.run();
+    } catch (Throwable failure) {
+      failureHandler.accept(failure);
+    }
   }
 
   private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
