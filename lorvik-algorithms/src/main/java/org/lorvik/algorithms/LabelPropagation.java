@@ -1,6 +1,5 @@
 package org.lorvik.algorithms;
 
-import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
 import org.lorvik.api.Direction;
 import org.lorvik.api.LongAggregator;
@@ -25,28 +24,20 @@ public final class LabelPropagation implements VertexProgram {
   public LabelPropagation(Schema schema, Parameters parameters) {
     iterationCount = ParameterChecks.readIterationCount(parameters, DEFAULT_ITERATION_COUNT);
     label = schema.addVertexIdProperty("label");
-    votes =
-        schema.addLongChannel(
-            "votes",
-            ChannelOptions.toNeighbors(Direction.BOTH).withMostFrequentValue().withAlwaysDense());
+    votes = schema.addLabelChannel("votes", Direction.BOTH, label);
     changedVertexCount = schema.addLongAggregator("changed_vertex_count", Combiner.SUM);
   }
 
   @Override
   public void computeVertex(Vertex vertex) {
-    int superstep = vertex.getSuperstep();
-    long newLabel;
-    if (superstep == 0) {
-      newLabel = vertex.getId();
-    } else {
-      long oldLabel = vertex.getValue(label);
-      newLabel = vertex.hasMessage(votes) ? vertex.getCombinedMessage(votes) : oldLabel;
-      vertex.addToAggregate(changedVertexCount, newLabel == oldLabel ? 0 : 1);
+    if (vertex.getSuperstep() == 0) {
+      vertex.setValue(label, vertex.getId());
+    } else if (vertex.hasMessage(votes)) {
+      long newLabel = vertex.getCombinedMessage(votes);
+      vertex.addToAggregate(changedVertexCount, newLabel == vertex.getValue(label) ? 0 : 1);
+      vertex.setValue(label, newLabel);
     }
-    vertex.setValue(label, newLabel);
-    if (superstep < iterationCount) {
-      vertex.sendToNeighbors(votes, newLabel);
-    }
+    vertex.voteToHalt();
   }
 
   @Override

@@ -41,6 +41,17 @@ public interface Schema {
   /** Like {@link #addMonotoneChannel(String, ChannelOptions, DoubleProperty)}, for longs. */
   LongChannel addMonotoneChannel(String name, ChannelOptions options, LongProperty property);
 
+  /**
+   * Adds a channel on which every vertex, halted or not, sends its value of {@code label} to its
+   * neighbours after each superstep. A vertex receives the most frequent of those values, and the
+   * smallest on a tie. That message activates a halted vertex only if it differs from the vertex's
+   * own label, so a superstep costs little where labels are stable.
+   *
+   * <p>The send methods reject this channel. Its messages never end, so the master must halt the
+   * job.
+   */
+  LongChannel addLabelChannel(String name, Direction direction, LongProperty label);
+
   /** Adds a channel of variable-length messages. It cannot have a combiner or an edge function. */
   BytesChannel addBytesChannel(String name, ChannelOptions options);
 

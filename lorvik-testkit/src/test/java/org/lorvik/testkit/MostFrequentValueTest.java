@@ -28,7 +28,7 @@ import org.lorvik.engine.program.ChannelSpec;
 /** A channel of most frequent values, against a plain channel that carries the same messages. */
 class MostFrequentValueTest {
   private static final int VERTEX_COUNT = 60;
-  private static final long[] VALUES = {
+  static final long[] VALUES = {
     0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE, ChannelSpec.UNCOMBINED_ABSENT_BITS
   };
 
@@ -116,7 +116,7 @@ class MostFrequentValueTest {
   }
 
   /** Has a hub, parallel edges, self-loops, isolated vertices and two-vertex components. */
-  private static LocalJob createHubGraph(Random random) {
+  static LocalJob createHubGraph(Random random) {
     LocalJob job = ScriptedProgram.createJob().setPartitionCount(1 + random.nextInt(8));
     int hubId = random.nextInt(VERTEX_COUNT / 2);
     int linkedCount = VERTEX_COUNT - 8;
@@ -169,7 +169,7 @@ class MostFrequentValueTest {
     };
   }
 
-  private static long findMode(LongMessages messages) {
+  static long findMode(LongMessages messages) {
     return IntStream.range(0, messages.getCount())
         .mapToObj(messages::getLong)
         .collect(groupingBy(value -> value, counting()))

@@ -32,14 +32,18 @@ abstract sealed class ChannelReader implements AutoCloseable
         partition,
         input,
         imports != null && needsValues(partition, input) ? collectValues(partition, imports) : 0);
-    if (!partition.hasHaltedVertex()) {
-      return;
+    if (partition.hasHaltedVertex()) {
+      activateReceivers(partition, imports != null);
     }
+  }
+
+  void activateReceivers(Partition partition, boolean isDense) {
+    int wordCount = partition.getWordCount();
     long activeBits = partition.getActiveBitsAddress();
     int vertexCount = partition.getTopology().getVertexCount();
     for (int word = 0; word < wordCount; word++) {
       long bits = getLong(activeBits, word) | getLong(receivedBits, word);
-      if (imports != null) {
+      if (isDense) {
         int end = Math.min(vertexCount, (word + 1) * Long.SIZE);
         for (int vertex = word * Long.SIZE; vertex < end; vertex++) {
           bits |= (hasGatheredMessage(vertex) ? 1L : 0L) << vertex;

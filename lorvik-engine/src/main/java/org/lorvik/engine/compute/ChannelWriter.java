@@ -30,7 +30,8 @@ final class ChannelWriter {
     this.outbox = outbox;
     this.sourceFunction = channel.sourceFunction();
     this.senders = channel.monotone() == null ? null : outbox.getSenders();
-    this.values = outbox.getValuesAddress();
+    // Without a column, every send reaches the check in getCopyCount.
+    this.values = channel.spec().isLabel() ? 0 : outbox.getValuesAddress();
     this.absentBits = channel.spec().getAbsentBits();
     this.usesOnlyOutEdges =
         channel.monotone() != null
@@ -94,11 +95,17 @@ final class ChannelWriter {
 
   /** On a mode channel, the absent bits start a partial unless they are repeated. */
   private int getCopyCount(long bits) {
+    if (channel.spec().isLabel()) {
+      throw channel.spec().describeMisuse("sends its label property, so use setValue instead");
+    }
     return bits == absentBits && channel.spec().isMode() ? 2 : 1;
   }
 
   /** Completes the outbox and returns its digest. */
   long finishOutbox() {
+    if (channel.spec().isLabel()) {
+      return outbox.finishLabels();
+    }
     MonotoneChannel monotone = channel.monotone();
     boolean mustPush =
         monotone != null

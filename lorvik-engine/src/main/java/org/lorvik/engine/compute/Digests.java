@@ -1,5 +1,6 @@
 package org.lorvik.engine.compute;
 
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.formats.generator.SplitMix;
 
 /** Hashes what a superstep produced, so that a redo with another result is detected. */
@@ -9,5 +10,14 @@ final class Digests {
   /** A fast, order-dependent step of a hash that {@link SplitMix#mixBits} finishes. */
   static long addToHash(long hash, long value) {
     return (Long.rotateLeft(hash, 23) + value + 1) * SplitMix.INCREMENT;
+  }
+
+  /** Returns the hash of one sendToNeighbors call for each of the int64 {@code values}. */
+  static long hashColumn(long values, int vertexCount) {
+    long hash = 0;
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      hash = addToHash(hash, NativeMemory.getLong(values, vertex) + vertex);
+    }
+    return hash;
   }
 }

@@ -40,6 +40,9 @@ final class ModeReader extends ChannelReader {
   private final RowList scratchRows = new RowList();
   private long results;
 
+  // The rows of a label channel in a dense superstep, which tell who has a message.
+  private @Nullable ModeGather labelRows;
+
   ModeReader(BoundChannel channel, StoredGraph graph) {
     super(channel);
     isSymmetric =
@@ -49,7 +52,7 @@ final class ModeReader extends ChannelReader {
   /** Returns the mode, or 0 if the vertex has no message. */
   long getMode(int vertex) {
     long mode = getLong(results, vertex);
-    return mode != ABSENT_BITS || hasPointToPointMessage(vertex) ? mode : 0;
+    return mode != ABSENT_BITS || hasMessage(vertex) ? mode : 0;
   }
 
   /** This reader collects the values itself, and often only a few. */
@@ -69,6 +72,7 @@ final class ModeReader extends ChannelReader {
     LongConsumer imports = input.imports();
     ModeGather gather =
         imports == null ? null : updateRowModes(partition, imports, input.trackedImports());
+    labelRows = channel.spec().isLabel() ? gather : null;
     if (gather != null && input.runs().isEmpty()) {
       return;
     }
@@ -85,7 +89,26 @@ final class ModeReader extends ChannelReader {
 
   @Override
   boolean hasGatheredMessage(int vertex) {
-    return getLong(results, vertex) != ABSENT_BITS;
+    return getLong(results, vertex) != ABSENT_BITS
+        || (labelRows != null && !labelRows.isEmptyRow(vertex));
+  }
+
+  @Override
+  void activateReceivers(Partition partition, boolean isDense) {
+    if (labelRows == null) {
+      super.activateReceivers(partition, isDense);
+      return;
+    }
+    long labels = partition.getOutbox(channel.index()).getValuesAddress();
+    long activeBits = partition.getActiveBitsAddress();
+    int vertexCount = partition.getTopology().getVertexCount();
+    for (int vertex = ModeHistory.findMismatch(results, labels, 0, vertexCount);
+        vertex < vertexCount;
+        vertex = ModeHistory.findMismatch(results, labels, vertex + 1, vertexCount)) {
+      if (hasMessage(vertex)) {
+        setLong(activeBits, vertex >>> 6, getLong(activeBits, vertex >>> 6) | 1L << vertex);
+      }
+    }
   }
 
   @Override
@@ -106,23 +129,27 @@ final class ModeReader extends ChannelReader {
     long ownValues = partition.getOutbox(channel.index()).getValuesAddress();
     ModeHistory history =
         partition.getModeHistory(channel.index(), () -> new ModeHistory(layout, isSymmetric));
-    history.beginSuperstep(
-        partition.getComputeCount(), ownValues, tracked, unknownRows, scratchRows);
+    boolean isIncremental =
+        history.beginSuperstep(
+            partition.getComputeCount(), ownValues, tracked, unknownRows, scratchRows);
     ModeColumn modes = history.getModes();
     results = modes.modes();
 
-    ModeGather rows = new ModeGather(layout.getPlainRows(), 0);
+    ModeGather rows = new ModeGather(layout.getPlainRows(), 0, !channel.spec().isLabel());
+    if (isIncremental) {
+      CompilationBarrier.runSeparately(
+          () -> RowModes.findLocalMajorities(rows, ownValues, vertexCount, unknownRows, modes));
+    }
     long valueCount = 1L + vertexCount + layout.getImportCount();
     long entryCount = unknownRows.countEntries(rows) + messageRows.countEntries(rows);
     if (tracked != null && entryCount * VALUES_PER_FETCH <= valueCount) {
-      ModeGather gather =
-          new ModeGather(layout.getPlainRows(), gatherScratch.reserveLongs(valueCount));
+      ModeGather gather = rows.withValues(gatherScratch.reserveLongs(valueCount));
       unknownRows.fetchValues(gather, ownValues, vertexCount, tracked);
       messageRows.fetchValues(gather, ownValues, vertexCount, tracked);
       rowModes.findModes(gather, unknownRows, modes);
       return gather;
     }
-    ModeGather gather = new ModeGather(layout.getPlainRows(), collectValues(partition, imports));
+    ModeGather gather = rows.withValues(collectValues(partition, imports));
     if (DistinctValues.areDistinct(
         gather.values(), vertexCount, layout.getImportCount(), scratch)) {
       CompilationBarrier.runSeparately(() -> DistinctValues.findModes(gather, unknownRows, modes));

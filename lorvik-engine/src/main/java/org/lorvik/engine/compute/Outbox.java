@@ -6,6 +6,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.mode.CountedPartials;
@@ -32,10 +33,14 @@ public final class Outbox {
   private final MessageList idMessages;
   private long frontierSize;
 
+  // Of a label channel, unless a vertex has been computed since.
+  private @Nullable Long labelDigest;
+
   /**
    * Creates an empty outbox.
    *
-   * @param values a column, or 0 for a channel without a layout
+   * @param values a column, which for a label channel is its property, or 0 for a channel without a
+   *     layout
    * @param senderBits a bitmap of the vertices, or 0 for a channel that is not monotone
    */
   Outbox(
@@ -56,7 +61,7 @@ public final class Outbox {
     this.localMessages = new MessageList(pool);
     this.indexMessages = new MessageList(pool);
     this.idMessages = new MessageList(pool);
-    if (values != 0) {
+    if (values != 0 && !channel.spec().isLabel()) {
       NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
     }
   }
@@ -127,7 +132,11 @@ public final class Outbox {
   /** Adds the partials of a mode channel, which accompany its export vector. */
   public void addCountedPartials(ScratchBuffer scratch, MessageList remoteList) {
     CountedPartials.addPartials(
-        topology.getLayout(channel.getLayoutKey()), values, scratch, remoteList);
+        topology.getLayout(channel.getLayoutKey()),
+        values,
+        !channel.spec().isLabel(),
+        scratch,
+        remoteList);
   }
 
   /** Turns each vertex's value into one message per edge, for this partition or for others. */
@@ -205,6 +214,11 @@ public final class Outbox {
     for (MessageList list : getLists()) {
       size += list.decodeMessages(source + size);
     }
+    if (channel.spec().isLabel()) {
+      // The cdlp of Lorvik 0.1.0 sent a label with the absent bits as messages.
+      freeLists();
+      invalidateLabelDigest();
+    }
     return size;
   }
 
@@ -220,8 +234,22 @@ public final class Outbox {
     frontierSize = newFrontierSize;
   }
 
+  /** Makes every label a sent value, and returns the digest of sending each. */
+  long finishLabels() {
+    int vertexCount = topology.getVertexCount();
+    frontierSize = vertexCount;
+    if (labelDigest == null) {
+      labelDigest = Digests.hashColumn(values, vertexCount);
+    }
+    return labelDigest;
+  }
+
+  void invalidateLabelDigest() {
+    labelDigest = null;
+  }
+
   void clearMessages() {
-    if (hasValues()) {
+    if (hasValues() && !channel.spec().isLabel()) {
       NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
     }
     frontierSize = 0;

@@ -45,14 +45,16 @@ public final class Partition implements AutoCloseable {
     long columnCount =
         propertyCount
             + 2L * bytesPropertyCount
-            + channels.stream().filter(channel -> channel.layoutKey() != null).count();
+            + channels.stream()
+                .filter(channel -> channel.layoutKey() != null && !channel.spec().isLabel())
+                .count();
     long bitmapCount =
         ChangedBlocks.LONGS_PER_WORD
             + 1
             + channels.stream().filter(channel -> channel.monotone() != null).count();
     this.columns =
         NativeBuffer.allocate(
-            (columnCount * vertexCount + bitmapCount * getWordCount()) * Long.BYTES);
+            (1 + columnCount * vertexCount + bitmapCount * getWordCount()) * Long.BYTES);
     this.activeBits = getColumnAddress((int) columnCount);
     this.pool = pool;
     this.modeHistories = new ModeHistory[channels.size()];
@@ -67,7 +69,11 @@ public final class Partition implements AutoCloseable {
     }
     long lastBitmap = activeBits;
     for (BoundChannel channel : channels) {
-      long values = channel.layoutKey() == null ? 0 : getColumnAddress(column++);
+      long values =
+          channel.layoutKey() == null
+              ? 0
+              : getColumnAddress(
+                  channel.spec().isLabel() ? channel.spec().labelProperty() : column++);
       long senderBits = 0;
       if (channel.monotone() != null) {
         lastBitmap += (long) getWordCount() * Long.BYTES;
@@ -90,7 +96,8 @@ public final class Partition implements AutoCloseable {
 
   /** Returns the address of a property's values. */
   public long getColumnAddress(int property) {
-    return columns.getAddress() + (long) property * vertexCount * Long.BYTES;
+    // One word precedes the first column, because row entries index a column from 1.
+    return columns.getAddress() + (1 + (long) property * vertexCount) * Long.BYTES;
   }
 
   public PartitionResult getResult() {
@@ -101,7 +108,7 @@ public final class Partition implements AutoCloseable {
     return activeVertexCount > 0;
   }
 
-  /** Returns whether this object's last superstep computed no vertex, and so sent nothing. */
+  /** Returns whether this object's last superstep computed no vertex and sent no labels. */
   public boolean wasIdle() {
     return wasIdle;
   }
@@ -227,6 +234,9 @@ public final class Partition implements AutoCloseable {
     result = newResult;
     wasIdle = newResult.computedVertexCount() == 0;
     activeVertexCount = wasIdle ? 0 : countActiveVertices();
+    for (Outbox outbox : outboxes) {
+      wasIdle = wasIdle && outbox.getFrontierSize() == 0;
+    }
     computeCount++;
   }
 }

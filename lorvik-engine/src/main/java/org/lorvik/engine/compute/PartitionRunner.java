@@ -72,6 +72,9 @@ public final class PartitionRunner implements AutoCloseable {
         .getChangedBlocks()
         .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);
     if (computedVertexCount > 0) {
+      for (int channel = 0; channel < readers.length; channel++) {
+        partition.getOutbox(channel).invalidateLabelDigest();
+      }
       computeVertices(partition, cursor);
     }
     for (ChannelReader reader : readers) {

@@ -9,4 +9,9 @@ import org.lorvik.storage.Storage;
 public interface SectionSource {
   /** Like {@link Storage#readImmutableRange}. */
   void readRange(String location, long offset, MemorySegment destination) throws IOException;
+
+  /** Returns whether reading exactly {@code section} needs no request to storage. */
+  default boolean hasLocalCopy(SectionRange section) {
+    return false;
+  }
 }

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.SectionColumn;
@@ -16,6 +18,11 @@ import org.lorvik.storage.Storage;
 
 /** Reads the sections that one manifest names. Thread-safe. */
 public final class SectionTable {
+  // Many threads wait for remote storage. If all decoded at once, they would starve the JIT
+  // compiler.
+  private static final Semaphore DECODING_PERMITS =
+      new Semaphore(Runtime.getRuntime().availableProcessors());
+
   private final Storage storage;
   private final SectionSource sections;
   private final String dataDirectory;
@@ -83,7 +90,7 @@ public final class SectionTable {
 
   NativeBuffer loadIds(SectionKind kind, int index) throws IOException {
     try (NativeBuffer section = loadSection(kind, index)) {
-      return DeltaCoding.decodeValues(section, getElementCount(kind, index));
+      return runDecoder(() -> DeltaCoding.decodeValues(section, getElementCount(kind, index)));
     }
   }
 
@@ -107,11 +114,20 @@ public final class SectionTable {
   NativeBuffer loadSection(SectionKind kind, int partition) throws IOException {
     loadedKinds.add(kind);
     if (!isPacked(kind)) {
-      return readSection(getRange(kind, partition), kind, partition);
+      return readSection(kind, kind, partition);
     }
-    try (NativeBuffer packed =
-        readSection(getRange(kind, partition), SectionKind.PACKED, partition)) {
-      return SectionPacker.unpackSection(packed, getSectionBytes(kind, partition));
+    try (NativeBuffer packed = readSection(kind, SectionKind.PACKED, partition)) {
+      return runDecoder(
+          () -> SectionPacker.unpackSection(packed, getSectionBytes(kind, partition)));
+    }
+  }
+
+  private static NativeBuffer runDecoder(Supplier<NativeBuffer> decoder) {
+    DECODING_PERMITS.acquireUninterruptibly();
+    try {
+      return decoder.get();
+    } finally {
+      DECODING_PERMITS.release();
     }
   }
 
@@ -119,14 +135,15 @@ public final class SectionTable {
     return getColumn(kind).getUnpackedLengthsCount() > 0;
   }
 
-  private NativeBuffer readSection(SectionRange range, SectionKind kind, int partition)
+  private NativeBuffer readSection(SectionKind kind, SectionKind headerKind, int partition)
       throws IOException {
+    SectionRange range = getRange(kind, partition);
     return Sections.readSection(
-        sections,
+        ReadAhead.openSection(sections, getColumn(kind), each -> getRange(kind, each), partition),
         range.location(),
         range.offset(),
         range.size(),
-        kind,
+        headerKind,
         partition,
         range.checksum());
   }

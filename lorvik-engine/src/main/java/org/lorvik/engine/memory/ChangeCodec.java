@@ -124,7 +124,7 @@ public final class ChangeCodec {
   }
 
   private void appendChange(int position, long difference) {
-    long gap = position - nextPosition;
+    long gap = (long) position - nextPosition;
     int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(difference ^ difference << 1)) >>> 3;
     long code = gap;
     int headerBytes = 1;

@@ -44,7 +44,10 @@ final class ExportBuilder implements AutoCloseable {
             ? selector.extractPartials(directEdges, edges.getVertexCount(), partialEntries)
             : new long[0];
     long directVertices = scratch.reserveBytes((long) edges.getVertexCount() * Integer.BYTES);
-    int directCount = convertSourcesToSlots(directVertices);
+    int directCount =
+        PartitionEdges.isMirrored(key)
+            ? listAllVertices(directVertices, edges.getVertexCount())
+            : convertSourcesToSlots(directVertices);
     NativeMemory.copyBytes(
         directVertices,
         appendDirectVertices(section, directCount),
@@ -67,16 +70,24 @@ final class ExportBuilder implements AutoCloseable {
     scratch.close();
   }
 
+  private static int listAllVertices(long directVertices, int vertexCount) {
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      NativeMemory.setInt(directVertices, vertex, vertex);
+    }
+    return vertexCount;
+  }
+
   /** Writes each slot's vertex to {@code directVertices}, and returns their count. */
   private int convertSourcesToSlots(long directVertices) {
     int slot = -1;
     int previousSource = -1;
+    EntryList.Columns columns = directEdges.getColumns();
     for (int edge = 0, end = directEdges.getCount(); edge < end; edge++) {
-      int source = directEdges.getRow(edge);
+      int source = columns.getRow(edge);
       slot += (previousSource - source) >>> 31;
       previousSource = source;
       NativeMemory.setInt(directVertices, slot, source);
-      directEdges.setRow(edge, slot);
+      columns.setRow(edge, slot);
     }
     return slot + 1;
   }
@@ -84,8 +95,9 @@ final class ExportBuilder implements AutoCloseable {
   private void addPartialReferences(long[] targets, int firstSlot) {
     int start = directEdges.getCount();
     directEdges.setCount((long) start + targets.length);
+    EntryList.Columns columns = directEdges.getColumns();
     for (int partial = 0; partial < targets.length; partial++) {
-      directEdges.setEntry(
+      columns.setEntry(
           start + partial, firstSlot + partial, targets[partial], SlicedRows.NO_WEIGHT_BITS);
     }
   }

@@ -24,7 +24,8 @@ final class ExportStage implements PreparationStage {
     long[] firstIndexes = graph.getFirstVertexIndexes();
     long[] firstSlots = new long[firstIndexes.length];
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
-      long edgeCount = PartitionEdges.countEdges(graph, partition, key.getDirection());
+      long edgeCount =
+          PartitionEdges.countEdges(graph, partition, PartitionEdges.getDirection(key));
       long maxPartialCount =
           key.getCombined() ? edgeCount / ExportBuilder.MIN_PARTIAL_EDGE_COUNT : 0;
       long vertexCount = firstIndexes[partition + 1] - firstIndexes[partition];
@@ -38,9 +39,12 @@ final class ExportStage implements PreparationStage {
     StoredGraph graph = task.openGraph();
     LayoutKey key = task.getState().getLayoutKey();
     long[] firstSlots = getProvisionalFirstSlots(graph, key);
-    HubTargets hubs = key.getCounted() ? new HubTargets(graph, key.getDirection()) : null;
+    HubTargets hubs =
+        key.getCounted()
+            ? new HubTargets(graph.getFirstVertexIndexes(), task.getState().getHubPartitionsList())
+            : null;
     try (EdgePrefetcher prefetcher =
-            new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
+            new EdgePrefetcher(task, graph, PartitionEdges.getDirection(key), key.getWeighted());
         PartitionShuffle references =
             new PartitionShuffle(
                 task, graph.getFirstVertexIndexes(), key.getWeighted(), prefetcher.countEdges());

@@ -161,6 +161,7 @@ public final class GraphPreparation implements StageRunner {
               BUILD_STRING_CHUNKS,
               WRITE_ADJACENCY,
               TRANSPOSE_EDGES,
+              FIND_HUBS,
               BUILD_EXPORTS,
               BUILD_ROWS ->
               tasks;
@@ -200,6 +201,7 @@ public final class GraphPreparation implements StageRunner {
       case NUMBER_EDGES -> new NumberingStage();
       case WRITE_ADJACENCY -> new AdjacencyStage();
       case TRANSPOSE_EDGES -> new TransposeStage();
+      case FIND_HUBS -> new HubStage();
       case BUILD_EXPORTS -> new ExportStage();
       case BUILD_ROWS -> new RowStage();
       case UNRECOGNIZED ->

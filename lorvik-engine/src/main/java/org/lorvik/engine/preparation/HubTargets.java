@@ -1,39 +1,22 @@
 package org.lorvik.engine.preparation;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.proto.EdgeDirection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * Chooses the counted partials of a layout. A partial costs a sort in every superstep, so only
- * partitions that would receive far more messages than the others get any.
+ * The vertices that may receive counted partials: those of the partitions that {@link HubStage}
+ * chose.
  */
 final class HubTargets {
-  private static final int MAX_DIRECT_LOAD_FACTOR = 2;
   // A hub's row keeps fewer direct senders than this from each other partition.
   private static final int MIN_SOURCE_COUNT = 32;
 
-  private final long[] firstIndexes;
-  private final long[] messageCounts;
-  private final long maxDirectMessageCount;
-  private final boolean isEmpty;
+  private final NavigableMap<Long, Long> endIndexesByFirst = new TreeMap<>();
 
-  HubTargets(StoredGraph graph, EdgeDirection direction) {
-    EdgeDirection reverse =
-        switch (direction) {
-          case OUT -> EdgeDirection.IN;
-          case IN -> EdgeDirection.OUT;
-          default -> direction;
-        };
-    firstIndexes = graph.getFirstVertexIndexes();
-    messageCounts =
-        IntStream.range(0, graph.getPartitionCount())
-            .mapToLong(partition -> PartitionEdges.countEdges(graph, partition, reverse))
-            .toArray();
-    maxDirectMessageCount =
-        MAX_DIRECT_LOAD_FACTOR * Arrays.stream(messageCounts).sum() / messageCounts.length;
-    isEmpty = Arrays.stream(messageCounts).max().orElseThrow() <= maxDirectMessageCount;
+  HubTargets(long[] firstIndexes, List<Integer> partitions) {
+    partitions.forEach(each -> endIndexesByFirst.put(firstIndexes[each], firstIndexes[each + 1]));
   }
 
   /** Returns how many of a partition's {@code vertexCount} vertices must share a partial. */
@@ -42,17 +25,11 @@ final class HubTargets {
   }
 
   boolean isEmpty() {
-    return isEmpty;
+    return endIndexesByFirst.isEmpty();
   }
 
-  /** Returns whether the partition of {@code target} receives partials. */
   boolean containsIndex(long target) {
-    int position = Arrays.binarySearch(firstIndexes, target);
-    int partition = position < 0 ? -position - 2 : position;
-    // Empty partitions repeat a bound.
-    while (firstIndexes[partition + 1] <= target) {
-      partition++;
-    }
-    return messageCounts[partition] > maxDirectMessageCount;
+    Map.Entry<Long, Long> range = endIndexesByFirst.floorEntry(target);
+    return range != null && target < range.getValue();
   }
 }

@@ -56,14 +56,15 @@ final class LayoutPlanner {
       checkWeights(context, graph.getProperties());
       resolveVertices();
     }
-    // A counted layout finds its hubs by the partitions' in-edge counts.
     boolean needsInEdges =
         Stream.concat(
-                requirements.getLayoutsList().stream(), requirements.getEdgeListsList().stream())
-            .anyMatch(
-                key ->
-                    graph.normalizeKey(key).getDirection() != EdgeDirection.OUT
-                        || (key.getCounted() && !graph.isUndirected()));
+                requirements.getLayoutsList().stream()
+                    .filter(
+                        key ->
+                            !(PartitionEdges.isMirrored(key)
+                                && requirements.getHasOnlyLabelModes())),
+                requirements.getEdgeListsList().stream())
+            .anyMatch(key -> graph.normalizeKey(key).getDirection() != EdgeDirection.OUT);
     if (needsInEdges && !findManifest(StoredGraph.IN_EDGES_NAME)) {
       return planStage(
           PreparationPhase.TRANSPOSE_EDGES,
@@ -73,7 +74,10 @@ final class LayoutPlanner {
     for (LayoutKey requiredKey : requirements.getLayoutsList()) {
       LayoutKey key = graph.normalizeKey(requiredKey);
       if (!findManifest(StoredGraph.getLayoutName(key))) {
-        return planStage(PreparationPhase.BUILD_EXPORTS, StoredGraph.getLayoutName(key), key);
+        return planStage(
+            key.getCounted() ? PreparationPhase.FIND_HUBS : PreparationPhase.BUILD_EXPORTS,
+            StoredGraph.getLayoutName(key),
+            key);
       }
     }
     PreparedGraph preparedGraph =
@@ -149,7 +153,7 @@ final class LayoutPlanner {
         state,
         graph.getPartitionCount(),
         partition ->
-            PartitionEdges.countEdges(currentGraph, partition, key.getDirection())
+            PartitionEdges.countEdges(currentGraph, partition, PartitionEdges.getDirection(key))
                 + firstIndexes[partition + 1]
                 - firstIndexes[partition]);
   }

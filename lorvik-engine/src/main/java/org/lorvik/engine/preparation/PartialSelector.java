@@ -87,8 +87,9 @@ final class PartialSelector implements AutoCloseable {
   /** Counts up to {@code maxCount}, and returns the number of counters that reach it. */
   private static int countHashes(EntryList edges, long counters, int counterBits, int maxCount) {
     int fullCounterCount = 0;
+    EntryList.Columns columns = edges.getColumns();
     for (int edge = 0, end = edges.getCount(); edge < end; edge++) {
-      int counter = getCounter(edges.getValue(edge), counterBits);
+      int counter = getCounter(columns.getValue(edge), counterBits);
       int count = getByte(counters, counter);
       int increment = (count - maxCount) >>> 31;
       NativeMemory.setByte(counters, counter, (byte) (count + increment));
@@ -101,9 +102,10 @@ final class PartialSelector implements AutoCloseable {
     int edgeCount = edges.getCount();
     long selected = candidateScratch.reserveLongs(edgeCount);
     int count = 0;
+    EntryList.Columns columns = edges.getColumns();
     for (int edge = 0; edge < edgeCount; edge++) {
       setInt(selected, count, edge);
-      int counter = getCounter(edges.getValue(edge), counterBits);
+      int counter = getCounter(columns.getValue(edge), counterBits);
       count += (minCount - 1 - getByte(counters, counter)) >>> 31;
     }
     candidateEdges = selected;
@@ -118,16 +120,17 @@ final class PartialSelector implements AutoCloseable {
     tableSources = tableCounts + ((long) Integer.BYTES << tableBits);
     int parallelIncrement = hubs == null ? 1 : 0;
     long freeCount = 1L << (tableBits - 1);
+    EntryList.Columns columns = edges.getColumns();
     for (int candidate = 0; candidate < candidateCount; candidate++) {
       int edge = getInt(candidateEdges, candidate);
-      long target = edges.getValue(edge);
+      long target = columns.getValue(edge);
       int bucket = findBucket(target);
       int count = getInt(tableCounts, bucket);
       freeCount -= (count - 1) >>> 31;
       if (freeCount < 0) {
         return false;
       }
-      int source = edges.getRow(edge) + 1;
+      int source = columns.getRow(edge) + 1;
       int increment = parallelIncrement | (getInt(tableSources, bucket) - source) >>> 31;
       NativeMemory.setLong(tableTargets, bucket, target + 1);
       setInt(tableCounts, bucket, count + increment);
@@ -165,12 +168,14 @@ final class PartialSelector implements AutoCloseable {
   private void copyPartialEdges(EntryList edges, EntryList partialEntries) {
     partialEntries.setCount(candidateCount);
     int count = 0;
+    EntryList.Columns columns = edges.getColumns();
+    EntryList.Columns partialColumns = partialEntries.getColumns();
     for (int candidate = 0; candidate < candidateCount; candidate++) {
       int edge = getInt(candidateEdges, candidate);
-      int source = edges.getRow(edge);
+      int source = columns.getRow(edge);
       int partial = getInt(tableCounts, getInt(candidateBuckets, candidate)) - 1;
-      partialEntries.setEntry(count, partial, source + 1L, edges.getWeight(edge));
-      edges.setRow(edge, source | ~partial >> 31);
+      partialColumns.setEntry(count, partial, source + 1L, columns.getWeight(edge));
+      columns.setRow(edge, source | ~partial >> 31);
       count += ~partial >>> 31;
     }
     partialEntries.setCount(count);
@@ -178,9 +183,10 @@ final class PartialSelector implements AutoCloseable {
 
   private static void removeMarkedEdges(EntryList edges) {
     int count = 0;
+    EntryList.Columns columns = edges.getColumns();
     for (int edge = 0, end = edges.getCount(); edge < end; edge++) {
-      int source = edges.getRow(edge);
-      edges.setEntry(count, source, edges.getValue(edge), edges.getWeight(edge));
+      int source = columns.getRow(edge);
+      columns.setEntry(count, source, columns.getValue(edge), columns.getWeight(edge));
       count += ~source >>> 31;
     }
     edges.setCount(count);

@@ -3,10 +3,11 @@ package org.lorvik.engine.preparation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.SectionKind;
 
 /** The edges along which one partition's vertices send. */
@@ -22,10 +23,6 @@ final class PartitionEdges implements AutoCloseable {
   private final long firstIndex;
   private final int vertexCount;
 
-  // 1 if the current scope includes local or remote edges, and else 0.
-  private int localStep;
-  private int remoteStep;
-
   PartitionEdges(StoredGraph graph, int partition, EdgeDirection direction, boolean withWeights)
       throws IOException {
     firstIndex = graph.getFirstVertexIndexes()[partition];
@@ -38,6 +35,19 @@ final class PartitionEdges implements AutoCloseable {
       close();
       throw exception;
     }
+  }
+
+  /**
+   * Returns whether a layout is built from the out-edges alone, although it has both directions.
+   * Every vertex then has a slot, so a partition knows the slots of its out-neighbors.
+   */
+  static boolean isMirrored(LayoutKey key) {
+    return key.getCounted() && key.getDirection() == EdgeDirection.BOTH;
+  }
+
+  /** Returns the edges that the stages of a layout read. */
+  static EdgeDirection getDirection(LayoutKey key) {
+    return isMirrored(key) ? EdgeDirection.OUT : key.getDirection();
   }
 
   /** Returns the number of records, without loading them. */
@@ -57,19 +67,22 @@ final class PartitionEdges implements AutoCloseable {
   }
 
   /**
-   * Replaces the contents of {@code edges} by (source, target) for the edges in {@code scope}. They
-   * are ordered by source, and parallel edges by weight bits.
+   * Replaces the contents of {@code edges} by (source, target) for the edges in {@code scope},
+   * ordered by source, then target, then weight bits.
    */
   void listEdges(Scope scope, EntryList edges) {
+    edges.setCount(0);
     edges.setCount(adjacencies.stream().mapToLong(each -> each.getFirstEdge(vertexCount)).sum());
-    localStep = scope == Scope.REMOTE ? 0 : 1;
-    remoteStep = scope == Scope.LOCAL ? 0 : 1;
-    Adjacency first = adjacencies.getFirst();
-    Adjacency second = adjacencies.size() > 1 ? adjacencies.getLast() : null;
-    edges.setCount(
-        second != null && edges.isWeighted()
-            ? mergeEdges(first, second, edges)
-            : copyEdges(first, second, edges));
+    if (adjacencies.size() > 1) {
+      mergeEdges(adjacencies.getFirst(), adjacencies.getLast(), edges);
+    } else {
+      EntryList.Columns columns = edges.getColumns();
+      adjacencies.getFirst().copyEdges(columns.values(), columns.weights());
+    }
+    NativeMemory.getSegment(edges.getColumns().rows(), (long) edges.getCount() * Integer.BYTES)
+        .fill((byte) 0);
+    markSources(edges);
+    selectEdges(edges, scope == Scope.REMOTE ? 0 : 1, scope == Scope.LOCAL ? 0 : 1);
   }
 
   @Override
@@ -77,50 +90,53 @@ final class PartitionEdges implements AutoCloseable {
     adjacencies.forEach(Adjacency::close);
   }
 
-  private int copyEdges(Adjacency first, @Nullable Adjacency second, EntryList edges) {
-    int count = 0;
-    for (int vertex = 0; vertex < vertexCount; vertex++) {
-      count = copyRow(first, vertex, edges, count);
-      if (second != null) {
-        count = copyRow(second, vertex, edges, count);
+  /** Sets the row of each source's first edge to its distance from the previous edge's source. */
+  private void markSources(EntryList edges) {
+    EntryList.Columns columns = edges.getColumns();
+    Adjacency first = adjacencies.getFirst();
+    Adjacency second = adjacencies.size() > 1 ? adjacencies.getLast() : null;
+    for (int vertex = 1; vertex < vertexCount; vertex++) {
+      int edge = first.getFirstEdge(vertex) + (second == null ? 0 : second.getFirstEdge(vertex));
+      if (edge < edges.getCount()) {
+        columns.setRow(edge, columns.getRow(edge) + 1);
       }
     }
-    return count;
   }
 
-  private int copyRow(Adjacency adjacency, int vertex, EntryList edges, int oldCount) {
-    int count = oldCount;
-    long end = adjacency.getFirstEdge(vertex + 1);
-    // Most rows are short, and a loop that the compiler cannot count has no set-up cost.
-    for (int edge = adjacency.getFirstEdge(vertex); edge != end; edge++) {
-      count = copyEdge(adjacency, vertex, edge, edges, count);
-    }
-    return count;
-  }
-
-  /** Returns the new number of edges, which is {@code count} if the edge is out of scope. */
-  private int copyEdge(Adjacency adjacency, int vertex, int edge, EntryList edges, int count) {
-    long target = adjacency.getTarget(edge);
-    edges.setEntry(count, vertex, target, getWeightBits(adjacency, edge));
-    long offset = target - firstIndex;
-    int remoteMask = (int) ((offset | (vertexCount - 1 - offset)) >> 63);
-    return count + (localStep + (remoteMask & (remoteStep - localStep)));
-  }
-
-  private int mergeEdges(Adjacency first, Adjacency second, EntryList edges) {
+  /**
+   * Adds up the marked sources, and keeps the local edges if {@code localStep} is 1, and likewise
+   * the remote edges. No branch depends on a degree or a target.
+   */
+  private void selectEdges(EntryList edges, int localStep, int remoteStep) {
+    EntryList.Columns columns = edges.getColumns();
+    long minIndex = firstIndex;
+    long maxIndex = firstIndex + vertexCount - 1;
     int count = 0;
-    for (int vertex = 0, firstEdge = 0, secondEdge = 0; vertex < vertexCount; vertex++) {
+    for (int edge = 0, source = 0, end = edges.getCount(); edge < end; edge++) {
+      source += columns.getRow(edge);
+      long target = columns.getValue(edge);
+      columns.setEntry(count, source, target, columns.getWeight(edge));
+      int remoteMask = (int) (((target - minIndex) | (maxIndex - target)) >> 63);
+      count += localStep + (remoteMask & (remoteStep - localStep));
+    }
+    edges.setCount(count);
+  }
+
+  private void mergeEdges(Adjacency first, Adjacency second, EntryList edges) {
+    EntryList.Columns columns = edges.getColumns();
+    for (int vertex = 0, firstEdge = 0, secondEdge = 0, count = 0; vertex < vertexCount; vertex++) {
       int firstEnd = first.getFirstEdge(vertex + 1);
       int secondEnd = second.getFirstEdge(vertex + 1);
       while (firstEdge < firstEnd || secondEdge < secondEnd) {
         boolean isFirst =
             secondEdge == secondEnd
                 || (firstEdge < firstEnd && precedesEdge(first, firstEdge, second, secondEdge));
+        Adjacency adjacency = isFirst ? first : second;
         int edge = isFirst ? firstEdge++ : secondEdge++;
-        count = copyEdge(isFirst ? first : second, vertex, edge, edges, count);
+        columns.setEntry(
+            count++, vertex, adjacency.getTarget(edge), getWeightBits(adjacency, edge));
       }
     }
-    return count;
   }
 
   private static boolean precedesEdge(

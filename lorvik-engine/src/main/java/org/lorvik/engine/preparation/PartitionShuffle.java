@@ -105,8 +105,9 @@ final class PartitionShuffle implements AutoCloseable {
     long address = records.getAddress();
     int chunkMask = (1 << chunkBits) - 1;
     int count = entries.getCount();
+    EntryList.Columns columns = entries.getColumns();
     for (int index = start; index < count; index++) {
-      long target = entries.getValue(index);
+      long target = columns.getValue(index);
       int partition = partitionsByRange[(int) (target >>> rangeBits)];
       // Most ranges contain at most one bound, which this passes without a branch.
       partition += (int) ((firstIndexes[partition + 1] - 1 - target) >>> 63);
@@ -119,10 +120,10 @@ final class PartitionShuffle implements AutoCloseable {
         position = addChunk(partition, position);
       }
       endPositions[partition] = position + 1;
-      long value = rowOffset + entries.getRow(index);
+      long value = rowOffset + columns.getRow(index);
       NativeMemory.setLong(address, position, value << 32 | (target - firstIndexes[partition]));
       if (weights != 0) {
-        NativeMemory.setLong(weights, position, entries.getWeight(index));
+        NativeMemory.setLong(weights, position, columns.getWeight(index));
       }
     }
     return count;

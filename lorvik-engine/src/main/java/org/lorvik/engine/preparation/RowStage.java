@@ -6,7 +6,6 @@ import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.PreparationResult;
@@ -20,9 +19,11 @@ final class RowStage implements PreparationStage {
     try (ShuffleReader reader =
             task.openRuns(task.getState().getEdgeRunsList(), graph.getFirstVertexIndexes());
         SectionWriter writer = new SectionWriter(task, "rows");
-        RowBuilder builder = new RowBuilder(task, graph, writer)) {
+        // A load reads all imports before any rows.
+        SectionWriter importWriter = new SectionWriter(task, "imports");
+        RowBuilder builder = new RowBuilder(task, graph, writer, importWriter)) {
       task.forEachItem(partition -> builder.writePartition(partition, reader));
-      return writer.commitFile().build();
+      return writer.commitFile().mergeFrom(importWriter.commitFile().build()).build();
     }
   }
 
@@ -35,24 +36,27 @@ final class RowStage implements PreparationStage {
   private static final class RowBuilder implements AutoCloseable {
     private final LayoutKey key;
     private final SectionWriter writer;
+    private final SectionWriter importWriter;
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
     private final EdgePrefetcher prefetcher;
     private final EntryList entries;
-    private final RecordSorter sorter;
+    private final EntryList outEdges = new EntryList(false);
+    private final EntrySorter sorter;
     private final SectionBuilder imports = new SectionBuilder();
     private final SectionPacker rows = new SectionPacker();
 
-    RowBuilder(PreparationTask task, StoredGraph graph, SectionWriter writer) {
+    RowBuilder(
+        PreparationTask task, StoredGraph graph, SectionWriter writer, SectionWriter importWriter) {
+      this.importWriter = importWriter;
       this.writer = writer;
       key = task.getState().getLayoutKey();
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
       firstSlots = task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
-      prefetcher = new EdgePrefetcher(task, graph, key.getDirection(), key.getWeighted());
+      prefetcher =
+          new EdgePrefetcher(task, graph, PartitionEdges.getDirection(key), key.getWeighted());
       entries = new EntryList(key.getWeighted());
-      // Only weights distinguish the entries of parallel edges, and so need an order.
-      sorter =
-          key.getWeighted() ? new RecordSorter(task, 6) : RecordSorter.createForShuffle(task, 6);
+      sorter = new EntrySorter(key.getWeighted());
     }
 
     void writePartition(int partition, ShuffleReader reader) throws IOException {
@@ -62,16 +66,23 @@ final class RowStage implements PreparationStage {
         firstIndex = edges.getFirstIndex();
         vertexCount = edges.getVertexCount();
         edges.listEdges(PartitionEdges.Scope.LOCAL, entries);
+        transposeEntries(firstIndex, 0);
+        if (PartitionEdges.isMirrored(key)) {
+          transposeEntries(1, entries.getCount());
+          sorter.sortEntries(entries, 0);
+          edges.listEdges(PartitionEdges.Scope.REMOTE, outEdges);
+          sorter.sortEntries(outEdges, 0);
+        }
       }
-      transposeLocalEdges(firstIndex);
       int localCount = entries.getCount();
-      reader.readBatches(partition, batch -> addBatch(batch.keys, firstIndex, batch.values, batch));
+      reader.readBatches(partition, batch -> addBatch(batch, firstIndex));
       // The runs are in slot order, unless a stage has merged them.
       if (!isAscending(localCount)) {
-        sortReferences(localCount);
+        sorter.sortEntries(entries, localCount);
       }
+      EntrySorter.mergeEntries(entries, localCount, outEdges);
       int importCount = convertSlotsToEntries(localCount, vertexCount);
-      writer.writeSection(imports, SectionKind.IMPORTS, partition, importCount);
+      importWriter.writeSection(imports, SectionKind.IMPORTS, partition, importCount);
       RowWriter.appendRows(rows, key, entries, vertexCount);
       writer.writePackedSection(rows, SectionKind.ROWS, partition, entries.getCount());
     }
@@ -80,51 +91,53 @@ final class RowStage implements PreparationStage {
     public void close() {
       prefetcher.close();
       entries.close();
+      outEdges.close();
       sorter.close();
       imports.close();
       rows.close();
     }
 
-    private void transposeLocalEdges(long firstIndex) {
-      for (int index = 0, end = entries.getCount(); index < end; index++) {
-        int source = entries.getRow(index);
-        entries.setRow(index, (int) (entries.getValue(index) - firstIndex));
-        entries.setValue(index, source + 1L);
+    /** Writes (value - {@code firstValue}, row + 1) for each entry, from {@code start} on. */
+    private void transposeEntries(long firstValue, int start) {
+      int count = entries.getCount();
+      entries.setCount((long) start + count);
+      EntryList.Columns columns = entries.getColumns();
+      for (int index = 0; index < count; index++) {
+        int row = columns.getRow(index);
+        columns.setRow(start + index, (int) (columns.getValue(index) - firstValue));
+        columns.setValue(start + index, row + 1L);
       }
     }
 
-    private void addBatch(long[] targets, long firstIndex, long[] slots, RecordBatch batch) {
+    private void addBatch(RecordBatch references, long firstIndex) {
       int start = entries.getCount();
-      entries.setCount((long) start + batch.count);
-      for (int index = 0; index < batch.count; index++) {
-        entries.setEntry(
-            start + index, (int) (targets[index] - firstIndex), slots[index], batch.weights[index]);
+      entries.setCount((long) start + references.count);
+      EntryList.Columns columns = entries.getColumns();
+      long[] targets = references.keys;
+      long[] slots = references.values;
+      long[] weights = references.weights;
+      for (int index = 0, end = references.count; index < end; index++) {
+        columns.setEntry(
+            start + index, (int) (targets[index] - firstIndex), slots[index], weights[index]);
       }
     }
 
     private boolean isAscending(int start) {
+      EntryList.Columns columns = entries.getColumns();
+      boolean isWeighted = entries.isWeighted();
       for (int index = start + 1, end = entries.getCount(); index < end; index++) {
-        long order = entries.getValue(index) - entries.getValue(index - 1);
-        if (entries.isWeighted() && order == 0) {
+        long order = columns.getValue(index) - columns.getValue(index - 1);
+        if (isWeighted && order == 0) {
           order =
-              2L * (entries.getRow(index) - entries.getRow(index - 1))
+              2L * (columns.getRow(index) - columns.getRow(index - 1))
                   + Integer.signum(
-                      Long.compare(entries.getWeight(index), entries.getWeight(index - 1)));
+                      Long.compare(columns.getWeight(index), columns.getWeight(index - 1)));
         }
         if (order < 0) {
           return false;
         }
       }
       return true;
-    }
-
-    private void sortReferences(int start) throws IOException {
-      for (int index = start; index < entries.getCount(); index++) {
-        sorter.addRecord(entries.getValue(index), entries.getRow(index), entries.getWeight(index));
-      }
-      entries.setCount(start);
-      sorter.scanBatches(batch -> addBatch(batch.values, 0, batch.keys, batch));
-      sorter.clearRecords();
     }
 
     /** Appends the distinct slots from {@code start} on to the imports, and returns their count. */
@@ -134,21 +147,25 @@ final class RowStage implements PreparationStage {
       // A difference of more than one byte passes at least 128 slots.
       long longCount = Math.min(end - start, firstSlots[firstSlots.length - 1] >>> 7);
       long address = imports.reserveBytes(end - start + longCount * DeltaCoding.MAX_NUMBER_BYTES);
+      EntryList.Columns columns = entries.getColumns();
       int partition = 0;
+      long endSlot = 0;
+      long slotOffset = 0;
       int importCount = 0;
       long previousSlot = -1;
       for (int index = start; index < end; index++) {
-        long provisionalSlot = entries.getValue(index);
-        while (provisionalSlot >= provisionalFirstSlots[partition + 1]) {
-          partition++;
+        long provisionalSlot = columns.getValue(index);
+        while (provisionalSlot >= endSlot) {
+          slotOffset = firstSlots[partition] - provisionalFirstSlots[partition];
+          endSlot = provisionalFirstSlots[++partition];
         }
-        long slot = provisionalSlot - provisionalFirstSlots[partition] + firstSlots[partition];
+        long slot = provisionalSlot + slotOffset;
         if (slot != previousSlot) {
           address = DeltaCoding.writeNumber(address, slot - Math.max(0, previousSlot));
           previousSlot = slot;
           importCount++;
         }
-        entries.setValue(index, (long) vertexCount + importCount);
+        columns.setValue(index, (long) vertexCount + importCount);
       }
       imports.appendReservedBytes(address);
       return importCount;

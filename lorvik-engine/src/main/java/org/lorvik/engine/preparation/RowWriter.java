@@ -27,7 +27,8 @@ final class RowWriter implements AutoCloseable {
 
   /** Appends the rows of {@code entries}, whose values ascend. */
   static void appendRows(SectionPacker section, LayoutKey key, EntryList entries, int rowCount) {
-    long maxEntry = entries.getCount() == 0 ? 0 : entries.getValue(entries.getCount() - 1);
+    long maxEntry =
+        entries.getCount() == 0 ? 0 : entries.getColumns().getValue(entries.getCount() - 1);
     try (IntArray lengths = new IntArray(rowCount);
         RowWriter writer = new RowWriter(lengths, maxEntry)) {
       writer.countEntries(entries);
@@ -42,9 +43,11 @@ final class RowWriter implements AutoCloseable {
   }
 
   private void countEntries(EntryList entries) {
+    long counts = lengths.getAddress();
+    EntryList.Columns columns = entries.getColumns();
     for (int index = 0, end = entries.getCount(); index < end; index++) {
-      int row = entries.getRow(index);
-      lengths.setValue(row, lengths.getValue(row) + 1);
+      int row = columns.getRow(index);
+      NativeMemory.setInt(counts, row, NativeMemory.getInt(counts, row) + 1);
     }
   }
 
@@ -67,19 +70,24 @@ final class RowWriter implements AutoCloseable {
   }
 
   private void scatterEntries(EntryList entries) {
+    long cursors = positions.getAddress();
+    long target = entriesAddress;
+    long weights = weightsAddress;
+    boolean isWide = entryBytes == Integer.BYTES;
+    EntryList.Columns columns = entries.getColumns();
     for (int index = 0, end = entries.getCount(); index < end; index++) {
-      int row = entries.getRow(index);
-      int marked = positions.getValue(row);
-      positions.setValue(row, marked + 1 + (marked >> 31 & (LANE_COUNT - 1)));
+      int row = columns.getRow(index);
+      int marked = NativeMemory.getInt(cursors, row);
+      NativeMemory.setInt(cursors, row, marked + 1 + (marked >> 31 & (LANE_COUNT - 1)));
       int position = marked & Integer.MAX_VALUE;
-      int entry = (int) entries.getValue(index);
-      if (entryBytes == Integer.BYTES) {
-        NativeMemory.setInt(entriesAddress, position, entry);
+      int entry = (int) columns.getValue(index);
+      if (isWide) {
+        NativeMemory.setInt(target, position, entry);
       } else {
-        NativeMemory.setUnsignedShort(entriesAddress, position, entry);
+        NativeMemory.setUnsignedShort(target, position, entry);
       }
-      if (weightsAddress != 0) {
-        NativeMemory.setLong(weightsAddress, position, entries.getWeight(index));
+      if (weights != 0) {
+        NativeMemory.setLong(weights, position, columns.getWeight(index));
       }
     }
   }

@@ -4,6 +4,7 @@ import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.proto.EdgeDirection;
@@ -13,6 +14,7 @@ import org.lorvik.engine.proto.LayoutKey;
  * A declared channel.
  *
  * @param layoutKey the in-edge layout that it needs, or null if it is monotone or has no direction
+ * @param labelProperty the index of the property that a label channel sends, and else -1
  */
 public record ChannelSpec(
     String name,
@@ -20,7 +22,8 @@ public record ChannelSpec(
     @Nullable LayoutKey layoutKey,
     @Nullable DoubleBinaryOperator edgeFunction,
     boolean alwaysDense,
-    @Nullable Monotone monotone) {
+    @Nullable Monotone monotone,
+    int labelProperty) {
 
   /**
    * What a monotone channel has instead of a layout.
@@ -33,6 +36,14 @@ public record ChannelSpec(
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
   public static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
 
+  private static final int NO_PROPERTY = -1;
+
+  static ChannelSpec forLabels(String name, Direction direction, int property) {
+    ChannelOptions options = ChannelOptions.toNeighbors(direction).withMostFrequentValue();
+    return new ChannelSpec(
+        name, null, forNumbers(name, options, false).layoutKey, null, true, null, property);
+  }
+
   static ChannelSpec forNumbers(String name, ChannelOptions options, boolean isDouble) {
     Combiner combiner = options.combiner();
     Reducer reducer = combiner == null ? null : Reducer.forCombiner(combiner, isDouble);
@@ -43,7 +54,8 @@ public record ChannelSpec(
             createLayoutKey(options),
             options.edgeFunction(),
             options.alwaysDense(),
-            null);
+            null,
+            NO_PROPERTY);
     if (options.edgeFunction() != null && (!isDouble || combiner == null)) {
       throw channel.describeMisuse("has an edge function, so it needs doubles and a combiner");
     }
@@ -87,7 +99,7 @@ public record ChannelSpec(
               + " dense");
     }
     return new ChannelSpec(
-        name, reducer, null, edgeFunction, false, new Monotone(property, layoutKey));
+        name, reducer, null, edgeFunction, false, new Monotone(property, layoutKey), NO_PROPERTY);
   }
 
   /** Returns an exception whose message is the channel's name followed by {@code problem}. */
@@ -110,6 +122,11 @@ public record ChannelSpec(
   /** Returns whether a vertex receives the most frequent of its messages. */
   public boolean isMode() {
     return layoutKey != null && layoutKey.getCounted();
+  }
+
+  /** Returns whether this is a mode channel whose values are those of a property. */
+  public boolean isLabel() {
+    return labelProperty != NO_PROPERTY;
   }
 
   /** Returns whether only the values that changed since the previous superstep travel. */

@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
+import org.lorvik.api.Direction;
 import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleGlobal;
@@ -83,6 +85,14 @@ public final class ProgramSchema implements Schema {
       String name, ChannelOptions options, LongProperty property) {
     return new LongChannel(
         addChannel(ChannelSpec.forNumbers(name, options, false).toMonotone(property.index())));
+  }
+
+  @Override
+  public LongChannel addLabelChannel(String name, Direction direction, LongProperty label) {
+    return new LongChannel(
+        addChannel(
+            ChannelSpec.forLabels(
+                name, direction, Objects.checkIndex(label.index(), propertyCount))));
   }
 
   @Override
@@ -230,7 +240,7 @@ public final class ProgramSchema implements Schema {
       }
       LayoutKey key = channel.layoutKey();
       if (key != null) {
-        columnCount++;
+        columnCount += channel.isLabel() ? 0 : 1;
         // The own values and modes of two supersteps.
         columnCount += channel.isMode() ? 2 : 0;
         layouts.add(key);
@@ -243,6 +253,7 @@ public final class ProgramSchema implements Schema {
     return requirements
         .clone()
         .addAllLayouts(layouts)
+        .setHasOnlyLabelModes(channels.stream().allMatch(each -> each.isLabel() == each.isMode()))
         .addAllEdgeLists(edgeLists)
         .setStateBytesPerVertex(2 * columnCount * Long.BYTES)
         .build();

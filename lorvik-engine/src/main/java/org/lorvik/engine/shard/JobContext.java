@@ -11,6 +11,7 @@ import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.PartitionRunner;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.ReadAhead;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.ParallelExecutor;
@@ -26,6 +27,8 @@ import org.lorvik.storage.Storage;
 
 /** What the shards of one job on one worker share: the graph, the program and the threads. */
 final class JobContext implements AutoCloseable {
+  private static final int MAX_READ_BATCH_LENGTH = 12;
+
   final Storage storage;
   final BufferPool pool;
   final ParallelExecutor executor;
@@ -88,6 +91,24 @@ final class JobContext implements AutoCloseable {
   /** Runs a loop that mostly waits for {@code location}. It must ignore its thread index. */
   void runStorageLoop(String location, int count, ParallelExecutor.LoopBody body) {
     runOnNewThreads(storage.getRequestConcurrency(location), count, hasJobEnded, body);
+  }
+
+  /** Like {@link #runReadLoop} over partitions, whose adjacent sections then share requests. */
+  void runPartitionLoads(
+      int firstPartition,
+      int count,
+      BooleanSupplier isLoadCancelled,
+      ParallelExecutor.LoopBody body) {
+    int batchLength =
+        readConcurrency == 1 ? 1 : Math.clamp(count / readConcurrency, 1, MAX_READ_BATCH_LENGTH);
+    runReadLoop(
+        Math.ceilDiv(count, batchLength),
+        isLoadCancelled,
+        (threadIndex, batch) ->
+            ReadAhead.loadPartitions(
+                firstPartition + batch * batchLength,
+                firstPartition + Math.min(count, (batch + 1) * batchLength),
+                partition -> body.runIteration(threadIndex, partition - firstPartition)));
   }
 
   /** Like {@link #runStorageLoop} for the graph and checkpoints, and beside any other loop. */

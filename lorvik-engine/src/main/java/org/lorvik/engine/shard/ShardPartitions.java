@@ -64,7 +64,8 @@ final class ShardPartitions implements AutoCloseable {
   }
 
   void readImports(BooleanSupplier isCancelled) {
-    context.runReadLoop(
+    context.runPartitionLoads(
+        firstPartition,
         partitions.length,
         isCancelled,
         (_, index) -> {
@@ -77,7 +78,8 @@ final class ShardPartitions implements AutoCloseable {
 
   /** Reads the rest of the topologies outside {@code skippedRanges}. */
   void readTopologies(List<PartitionRange> skippedRanges, BooleanSupplier isCancelled) {
-    context.runReadLoop(
+    context.runPartitionLoads(
+        firstPartition,
         partitions.length,
         isCancelled,
         (_, index) -> {
@@ -92,7 +94,8 @@ final class ShardPartitions implements AutoCloseable {
    * Reads the rest of the topologies, and the states of {@code reader} or else the initial ones.
    */
   void readPartitions(@Nullable StateSource reader, BooleanSupplier isCancelled) {
-    context.runReadLoop(
+    context.runPartitionLoads(
+        firstPartition,
         partitions.length,
         isCancelled,
         (_, index) -> {

@@ -120,6 +120,11 @@ public final class StandbyCopies implements SectionSource, AutoCloseable {
   }
 
   @Override
+  public boolean hasLocalCopy(SectionRange section) {
+    return copies.containsKey(new Position(section));
+  }
+
+  @Override
   public void close() {
     retainFiles(Set.of());
   }

@@ -38,7 +38,7 @@ class ExportVectorTest {
     LayoutKey key = LayoutKey.getDefaultInstance();
     BoundChannel channel =
         new BoundChannel(
-            0, new ChannelSpec("values", null, key, null, true, null), key, null, null, null);
+            0, new ChannelSpec("values", null, key, null, true, null, -1), key, null, null, null);
     List<Integer> slotCounts =
         IntStream.range(0, SOURCE_COUNT * SOURCE_PARTITION_COUNT)
             .mapToObj(_ -> random.nextInt(3) == 0 ? random.nextInt(2) : random.nextInt(30_000))

@@ -44,7 +44,7 @@ class LargeSlotTest {
     LayoutKey key = LayoutKey.getDefaultInstance();
     BoundChannel channel =
         new BoundChannel(
-            0, new ChannelSpec("values", null, key, null, true, null), key, null, null, null);
+            0, new ChannelSpec("values", null, key, null, true, null, -1), key, null, null, null);
     StoredGraph graph = SlotSpaces.createGraph(key, SLOT_COUNTS);
     long[] firstSlots = graph.getFirstSlots(key);
     int[] sources = {1, 3, 5};

@@ -70,6 +70,7 @@ final class NaiveModel implements Schema, Vertex, Master {
   private Map<Mailbox, List<Number>> received = new HashMap<>();
   private Map<Mailbox, List<Number>> sent = new HashMap<>();
   private final Map<Integer, Integer> monotoneProperties = new HashMap<>();
+  private final Map<Integer, LongProperty> labelProperties = new TreeMap<>();
   private int propertyCount;
   private int superstep;
   private long id;
@@ -99,20 +100,30 @@ final class NaiveModel implements Schema, Vertex, Master {
     for (long vertexId : properties.keySet()) {
       id = vertexId;
       if (!haltedIds.contains(id)
-          || IntStream.range(0, channels.size())
-              .anyMatch(channel -> hasMessage(new LongChannel(channel)))) {
+          || IntStream.range(0, channels.size()).anyMatch(this::isActivatedBy)) {
         haltedIds.remove(id);
         program.computeVertex(this);
       }
     }
     // A message is in flight until the next superstep, also if a monotone channel drops it then.
     boolean isSilent = sent.keySet().stream().allMatch(mailbox -> mailbox.channel() < 0);
+    for (long vertexId : properties.keySet()) {
+      id = vertexId;
+      labelProperties.forEach((channel, label) -> addNeighborMessages(channel, getValue(label)));
+    }
+    isSilent &= labelProperties.isEmpty();
     sent.entrySet().removeIf(entry -> isDropped(entry.getKey(), entry.getValue()));
     received = sent;
     sent = new HashMap<>();
     program.computeMaster(this);
     isHalted |= isSilent && haltedIds.size() == properties.size();
     superstep++;
+  }
+
+  private boolean isActivatedBy(int index) {
+    LongChannel channel = new LongChannel(index);
+    LongProperty label = labelProperties.get(index);
+    return hasMessage(channel) && (label == null || getCombinedMessage(channel) != getValue(label));
   }
 
   /** Returns whether a mailbox is on a monotone channel and no message improves its vertex. */
@@ -199,6 +210,12 @@ final class NaiveModel implements Schema, Vertex, Master {
       String name, ChannelOptions options, LongProperty property) {
     monotoneProperties.put(channels.size(), property.index());
     return addLongChannel(name, options);
+  }
+
+  @Override
+  public LongChannel addLabelChannel(String name, Direction direction, LongProperty label) {
+    labelProperties.put(channels.size(), label);
+    return addLongChannel(name, ChannelOptions.toNeighbors(direction).withMostFrequentValue());
   }
 
   @Override

@@ -19,10 +19,14 @@ public final class CountedPartials {
 
   /** Adds the partials of the column at {@code values} to {@code messages}. */
   public static void addPartials(
-      PartitionLayout layout, long values, ScratchBuffer scratch, MessageList messages) {
+      PartitionLayout layout,
+      long values,
+      boolean skipsAbsent,
+      ScratchBuffer scratch,
+      MessageList messages) {
     PlainRows rows = layout.getCountedRows();
     // Entry 1 is the first vertex.
-    ModeGather gather = new ModeGather(rows, values - Long.BYTES);
+    ModeGather gather = new ModeGather(rows, values - Long.BYTES, skipsAbsent);
     long[] buffer = new long[0];
     for (int row = 0; row < rows.getRowCount(); row++) {
       long target = getLong(layout.getCountedTargetsAddress(), row);

@@ -38,7 +38,8 @@ final class CountedRun {
    *
    * @param buffer space for the values
    */
-  static int encodeEntries(ModeGather gather, int start, int end, long[] buffer, long target) {
+  static int encodeEntries(ModeGather rows, int start, int end, long[] buffer, long target) {
+    ModeGather gather = rows.createCopy();
     // Most senders to a hub soon agree on a value, which then needs no sort.
     long frequentValue = gather.readValue((start + end) >>> 1);
     int frequentCount = end - start;
@@ -48,10 +49,10 @@ final class CountedRun {
       if (value != frequentValue) {
         frequentCount--;
         buffer[length] = value;
-        length += value != ModeGather.ABSENT_BITS ? 1 : 0;
+        length += gather.isPresent(value) ? 1 : 0;
       }
     }
-    if (frequentValue != ModeGather.ABSENT_BITS) {
+    if (gather.isPresent(frequentValue)) {
       buffer[length++] = frequentValue;
     }
     return length == 0 ? 0 : encodeValues(buffer, length, frequentValue, frequentCount, target);

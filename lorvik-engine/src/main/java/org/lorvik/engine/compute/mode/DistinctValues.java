@@ -39,7 +39,8 @@ public final class DistinctValues {
     }
   }
 
-  private static long findMode(ModeGather gather, int start, int end) {
+  private static long findMode(ModeGather rows, int start, int end) {
+    ModeGather gather = rows.createCopy();
     int maxLength = 0;
     int length = 0;
     int previousEntry = 0;
@@ -49,8 +50,8 @@ public final class DistinctValues {
       int entry = gather.readEntry(position);
       length = (length & (entry - previousEntry - 1) >> 31) + 1;
       previousEntry = entry;
-      long longerMask = (maxLength - length) >> 31;
-      long shorterMask = (length - maxLength) >> 31;
+      long longerMask = (long) (maxLength - length) >> 63;
+      long shorterMask = (long) (length - maxLength) >> 63;
       maxLength -= (int) longerMask;
       mode =
           Math.min(

@@ -11,8 +11,11 @@ import org.lorvik.engine.program.ChannelSpec;
  * Plain rows over an array of values, and their modes. See journal/label-propagation-mode.md.
  *
  * @param values the address of the array that the entries index
+ * @param skipsAbsent whether the absent bits mean that there is no value, which is so unless every
+ *     sender has one
  */
-public record ModeGather(long offsets, long entries, boolean isWide, long values) {
+public record ModeGather(
+    long offsets, long entries, boolean isWide, long values, boolean skipsAbsent) {
   public static final long ABSENT_BITS = ChannelSpec.UNCOMBINED_ABSENT_BITS;
 
   private static final int BLOCK_LENGTH = PlainRows.PADDING_ENTRY_COUNT;
@@ -21,8 +24,28 @@ public record ModeGather(long offsets, long entries, boolean isWide, long values
   private static final int MIN_USEFUL_MARGIN = 2;
   private static final int ENTRIES_PER_MARGIN = 16;
 
-  public ModeGather(PlainRows rows, long values) {
-    this(rows.getOffsetsAddress(), rows.getEntriesAddress(), rows.isWide(), values);
+  public ModeGather(PlainRows rows, long values, boolean skipsAbsent) {
+    this(rows.getOffsetsAddress(), rows.getEntriesAddress(), rows.isWide(), values, skipsAbsent);
+  }
+
+  public ModeGather withValues(long newValues) {
+    return new ModeGather(offsets, entries, isWide, newValues, skipsAbsent);
+  }
+
+  /**
+   * Returns a copy for a hot loop. The JIT compiler reads a field again after each off-heap access,
+   * but keeps the fields of a new record in registers.
+   */
+  ModeGather createCopy() {
+    return withValues(values);
+  }
+
+  public boolean isEmptyRow(int row) {
+    return getRowStart(row) == getRowStart(row + 1);
+  }
+
+  boolean isPresent(long value) {
+    return value != ABSENT_BITS || !skipsAbsent;
   }
 
   /** Returns the position of a row's first entry, which is the end of the row before it. */
@@ -39,6 +62,7 @@ public record ModeGather(long offsets, long entries, boolean isWide, long values
     int usefulCount = majorityCount + MIN_USEFUL_MARGIN + length / ENTRIES_PER_MARGIN;
     int totalCount = 0;
     int remainingCount = length;
+    long array = values;
     int tolerance = MAX_MISMATCH_LEAD;
     int entryBytes = isWide ? Integer.BYTES : Character.BYTES;
     long block = entries + (long) start * entryBytes;
@@ -46,12 +70,11 @@ public record ModeGather(long offsets, long entries, boolean isWide, long values
       int matches = 0;
       if (isWide) {
         for (int lane = 0; lane < BLOCK_LENGTH; lane++) {
-          matches += matches + countMatch(getLong(values, getInt(block, lane)), candidate);
+          matches += matches + countMatch(getLong(array, getInt(block, lane)), candidate);
         }
       } else {
         for (int lane = 0; lane < BLOCK_LENGTH; lane++) {
-          matches +=
-              matches + countMatch(getLong(values, getUnsignedShort(block, lane)), candidate);
+          matches += matches + countMatch(getLong(array, getUnsignedShort(block, lane)), candidate);
         }
       }
       remainingCount -= BLOCK_LENGTH;
@@ -73,7 +96,7 @@ public record ModeGather(long offsets, long entries, boolean isWide, long values
     for (int position = start; position < end; position++) {
       long value = readValue(position);
       target[count] = value;
-      count += value != ABSENT_BITS ? 1 : 0;
+      count += isPresent(value) ? 1 : 0;
     }
     return count;
   }

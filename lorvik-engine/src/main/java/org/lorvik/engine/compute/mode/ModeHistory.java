@@ -35,12 +35,25 @@ public final class ModeHistory implements AutoCloseable {
 
   /** If {@code isSymmetric}, each vertex sends to exactly the vertices that it receives from. */
   public ModeHistory(PartitionLayout layout, boolean isSymmetric) {
-    this.rows = new ModeGather(layout.getPlainRows(), 0);
+    this.rows = new ModeGather(layout.getPlainRows(), 0, /* skipsAbsent= */ true);
     this.vertexCount = layout.getPlainRows().getRowCount();
     this.importCount = layout.getImportCount();
     this.isSymmetric = isSymmetric;
     this.columnBytes = (long) vertexCount * Long.BYTES;
     this.columns = NativeBuffer.allocate(4 * columnBytes + 2L * vertexCount * Character.BYTES);
+  }
+
+  /**
+   * Returns the first index in {@code [start, end)} at which two int64 arrays differ, or {@code
+   * end}.
+   */
+  public static int findMismatch(long left, long right, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (getLong(left, index) != getLong(right, index)) {
+        return index;
+      }
+    }
+    return end;
   }
 
   /** Returns this superstep's modes. */
@@ -55,8 +68,9 @@ public final class ModeHistory implements AutoCloseable {
    * be outdated in {@code unknownRows}. The caller must set those modes.
    *
    * @param imports null if their changes are unknown
+   * @return false if it has listed every row
    */
-  public void beginSuperstep(
+  public boolean beginSuperstep(
       int computeCount,
       long ownValues,
       @Nullable TrackedImports imports,
@@ -75,12 +89,13 @@ public final class ModeHistory implements AutoCloseable {
       TrackedImports.ChangeSink sink =
           (index, value) -> changeReaders(1 + vertexCount + index, value, modes, unknownRows);
       CompilationBarrier.runSeparately(() -> imports.scanChanges(sink));
-    } else {
-      NativeMemory.copyBytes(ownValues, getStoredValues(), columnBytes);
-      NativeMemory.fillLongs(modes.modes(), vertexCount, ABSENT_BITS);
-      NativeMemory.getSegment(modes.margins(), (long) vertexCount * Character.BYTES).fill((byte) 0);
-      unknownRows.addNonEmptyRows(rows, vertexCount);
+      return true;
     }
+    NativeMemory.copyBytes(ownValues, getStoredValues(), columnBytes);
+    NativeMemory.fillLongs(modes.modes(), vertexCount, ABSENT_BITS);
+    NativeMemory.getSegment(modes.margins(), (long) vertexCount * Character.BYTES).fill((byte) 0);
+    unknownRows.addNonEmptyRows(rows, vertexCount);
+    return false;
   }
 
   @Override
@@ -99,24 +114,15 @@ public final class ModeHistory implements AutoCloseable {
   private boolean tryListChangedVertices(long ownValues, RowList vertices) {
     vertices.clearRows(vertexCount);
     long stored = getStoredValues();
-    for (int vertex = findChange(ownValues, stored, 0);
+    for (int vertex = findMismatch(ownValues, stored, 0, vertexCount);
         vertex < vertexCount;
-        vertex = findChange(ownValues, stored, vertex + 1)) {
+        vertex = findMismatch(ownValues, stored, vertex + 1, vertexCount)) {
       if (vertices.count == FREE_CHANGE_COUNT + vertexCount / OWN_VALUES_PER_CHANGE) {
         return false;
       }
       vertices.addRow(vertex);
     }
     return true;
-  }
-
-  private int findChange(long values, long stored, int firstVertex) {
-    for (int vertex = firstVertex; vertex < vertexCount; vertex++) {
-      if (getLong(values, vertex) != getLong(stored, vertex)) {
-        return vertex;
-      }
-    }
-    return vertexCount;
   }
 
   private void changeVertices(RowList vertices, long ownValues, RowList unknownRows) {

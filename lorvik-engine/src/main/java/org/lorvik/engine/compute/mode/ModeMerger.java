@@ -55,7 +55,7 @@ public final class ModeMerger implements AutoCloseable {
     }
     for (int position = start; position < end; position++) {
       long value = gather.readValue(position);
-      if (value != ModeGather.ABSENT_BITS) {
+      if (gather.isPresent(value)) {
         addValue(value);
       }
     }

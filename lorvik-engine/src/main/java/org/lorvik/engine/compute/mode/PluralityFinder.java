@@ -66,7 +66,8 @@ final class PluralityFinder {
     return candidate == ABSENT_BITS ? 0 : candidateCount - maxSize;
   }
 
-  private static long countOtherValues(ModeGather gather, int start, int end, long candidate) {
+  private static long countOtherValues(ModeGather rows, int start, int end, long candidate) {
+    ModeGather gather = rows.createCopy();
     long sizes = 0;
     for (int position = start; position < end; position++) {
       long value = gather.readValue(position);

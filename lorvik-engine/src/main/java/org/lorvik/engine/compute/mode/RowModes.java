@@ -3,6 +3,7 @@ package org.lorvik.engine.compute.mode;
 import static org.lorvik.engine.compute.mode.ModeGather.ABSENT_BITS;
 
 import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.NativeMemory;
 
 /**
  * Finds the modes of a partition's rows, by the cheapest method that applies. Each method is a loop
@@ -24,6 +25,38 @@ public final class RowModes {
     CompilationBarrier.runSeparately(() -> findMajorities(gather, pending, modes));
     CompilationBarrier.runSeparately(() -> findPluralities(gather, pending, modes));
     CompilationBarrier.runSeparately(() -> countRows(gather, pending, modes));
+  }
+
+  /**
+   * Sets the modes of the rows in which the partition's own values make a majority, and leaves the
+   * others pending. It reads no import.
+   */
+  public static void findLocalMajorities(
+      ModeGather rows, long ownValues, int vertexCount, RowList pending, ModeColumn modes) {
+    ModeGather gather = rows.withValues(ownValues - Long.BYTES);
+    int keptCount = 0;
+    for (int index = 0; index < pending.count; index++) {
+      int row = pending.rows[index];
+      int start = gather.getRowStart(row);
+      int end = gather.getRowStart(row + 1);
+      long candidate = ABSENT_BITS;
+      long lead = start - end;
+      if (gather.readEntry(start + (end - start) / 2) <= vertexCount) {
+        candidate = gather.readValue(start + (end - start) / 4);
+        for (int position = start, entry;
+            position < end && (entry = gather.readEntry(position)) <= vertexCount;
+            position++) {
+          lead +=
+              2L * ModeGather.countMatch(NativeMemory.getLong(gather.values(), entry), candidate);
+        }
+      }
+      if (lead > 0 && gather.isPresent(candidate)) {
+        modes.setMode(row, candidate, lead);
+      } else {
+        pending.rows[keptCount++] = row;
+      }
+    }
+    pending.count = keptCount;
   }
 
   /** Leaves the rows without a known majority pending. */
@@ -73,7 +106,7 @@ public final class RowModes {
         CompilationBarrier.runSeparately(() -> mergeRow(gather, row, modes));
         continue;
       }
-      int length = gather.copyValues(start, end, counter.reserveValues(end - start));
+      int length = gather.createCopy().copyValues(start, end, counter.reserveValues(end - start));
       long mode = length == 0 ? ABSENT_BITS : counter.findMode(length, false);
       // A short row is rarely computed again, so its lead would not repay another pass.
       modes.setMode(

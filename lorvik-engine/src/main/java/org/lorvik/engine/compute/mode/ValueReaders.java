@@ -58,7 +58,8 @@ final class ValueReaders implements AutoCloseable {
     storage.close();
   }
 
-  private void countReaders(ModeGather rows, int rowCount, long counts) {
+  private void countReaders(ModeGather gather, int rowCount, long counts) {
+    ModeGather rows = gather.createCopy();
     for (int row = 0; row < rowCount; row++) {
       // A row's entries ascend.
       int start = rows.getRowStart(row);
@@ -83,7 +84,8 @@ final class ValueReaders implements AutoCloseable {
     return total;
   }
 
-  private void writeReaders(ModeGather rows, int rowCount, long cursors) {
+  private void writeReaders(ModeGather gather, int rowCount, long cursors) {
+    ModeGather rows = gather.createCopy();
     for (int row = 0; row < rowCount; row++) {
       int start = rows.getRowStart(row);
       for (int position = rows.getRowStart(row + 1) - 1, index;

@@ -73,7 +73,11 @@ class RowModesTest {
         ModeMerger merger = new ModeMerger(counter)) {
       ModeGather gather =
           new ModeGather(
-              offsetBuffer.getAddress(), entryBuffer.getAddress(), true, valueBuffer.getAddress());
+              offsetBuffer.getAddress(),
+              entryBuffer.getAddress(),
+              true,
+              valueBuffer.getAddress(),
+              true);
       int importCount = values.length - 1 - ROW_COUNT;
       assertThat(DistinctValues.areDistinct(gather.values(), ROW_COUNT, importCount, scratch))
           .isEqualTo(areDistinct);
