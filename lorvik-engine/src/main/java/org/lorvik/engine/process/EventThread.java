@@ -13,15 +13,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.Scheduler.Lane;
-import org.lorvik.engine.transport.EventExecutor;
 import org.slf4j.LoggerFactory;
 
 /** The real clock and threads of one state machine. Tasks submitted after closing are dropped. */
-public final class EventThread implements Scheduler, EventExecutor, AutoCloseable {
+public final class EventThread implements Scheduler, Executor, AutoCloseable {
   private static final int FAILURE_EXIT_CODE = 70;
   private static final long IDLE_THREAD_SECONDS = 5;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
@@ -29,7 +27,6 @@ public final class EventThread implements Scheduler, EventExecutor, AutoCloseabl
   private final SecureRandom random = new SecureRandom();
   private final Consumer<Throwable> failureHandler;
   private final SequentialExecutor events = new SequentialExecutor();
-  private final AtomicInteger waitingTaskCount = new AtomicInteger();
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("event"), new ThreadPoolExecutor.DiscardPolicy());
@@ -57,22 +54,7 @@ public final class EventThread implements Scheduler, EventExecutor, AutoCloseabl
   /** Runs the tasks in submission order, one event at a time, on another thread. Thread-safe. */
   @Override
   public void execute(Runnable task) {
-    waitingTaskCount.incrementAndGet();
-    scheduleCallback(
-        0,
-        () -> {
-          waitingTaskCount.decrementAndGet();
-          task.run();
-        });
-  }
-
-  @Override
-  public void executeInlineIfIdle(Runnable event) {
-    if (waitingTaskCount.get() > 0
-        || executor.isShutdown()
-        || !events.tryRunAlone(() -> runGuarded(event), executor)) {
-      execute(event);
-    }
+    scheduleCallback(0, task);
   }
 
   /**
@@ -149,15 +131,14 @@ public final class EventThread implements Scheduler, EventExecutor, AutoCloseabl
   }
 
   private void runEvent(Runnable event) {
-    events.execute(() -> runGuarded(event));
-  }
-
-  private void runGuarded(Runnable event) {
-    try {
-      event.run();
-    } catch (Throwable failure) {
-      failureHandler.accept(failure);
-    }
+    events.execute(
+        () -> {
+          try {
+            event.run();
+          } catch (Throwable failure) {
+            failureHandler.accept(failure);
+          }
+        });
   }
 
   private static ThreadPoolExecutor createExecutor(String name, int threadCount) {

@@ -18,28 +18,9 @@ final class SequentialExecutor implements Executor {
   public void execute(Runnable task) {
     tasks.add(task);
     if (unfinishedCount.getAndIncrement() == 0) {
-      runQueuedTasks();
+      do {
+        tasks.remove().run();
+      } while (unfinishedCount.decrementAndGet() > 0);
     }
-  }
-
-  /**
-   * Runs only {@code task}, and leaves those that arrive meanwhile to {@code successor}. Returns
-   * false instead if another task is unfinished.
-   */
-  boolean tryRunAlone(Runnable task, Executor successor) {
-    if (!unfinishedCount.compareAndSet(0, 1)) {
-      return false;
-    }
-    task.run();
-    if (unfinishedCount.decrementAndGet() > 0) {
-      successor.execute(this::runQueuedTasks);
-    }
-    return true;
-  }
-
-  private void runQueuedTasks() {
-    do {
-      tasks.remove().run();
-    } while (unfinishedCount.decrementAndGet() > 0);
   }
 }

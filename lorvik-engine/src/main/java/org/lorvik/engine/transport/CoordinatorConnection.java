@@ -3,15 +3,12 @@ package org.lorvik.engine.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.WireFormat;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -23,16 +20,13 @@ final class CoordinatorConnection {
   private static final int MIN_HANDSHAKE_TIMEOUT_MILLIS = 1000;
   private static final long MIN_RETRY_DELAY_MILLIS = 10;
   private static final long MAX_RETRY_DELAY_MILLIS = 500;
-  // After this many superstep commands, the next loads no classes, so the I/O thread may run it.
-  private static final int MIN_WARM_SUPERSTEP_COUNT = 4;
 
   private final Transport transport;
   private final EventLoop eventLoop;
   private final List<InetSocketAddress> members;
-  private final EventExecutor eventThread;
+  private final Executor eventThread;
   private final WorkerEvents events;
   private final HeartbeatRepeater heartbeats;
-  private final AtomicLong superstepCount = new AtomicLong();
 
   /** The connection that the state machine knows of. Confined to the event thread. */
   private @Nullable Channel currentChannel;
@@ -46,7 +40,7 @@ final class CoordinatorConnection {
   CoordinatorConnection(
       Transport transport,
       List<InetSocketAddress> members,
-      EventExecutor eventThread,
+      Executor eventThread,
       WorkerEvents events) {
     this.transport = transport;
     this.eventLoop = transport.getControlEventLoop();
@@ -96,6 +90,7 @@ final class CoordinatorConnection {
         this::scheduleNextAttempt);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void onAuthenticated(Channel channel) {
     attemptsSinceHandshake = 0;
     heartbeats.startRepeating(channel);
@@ -108,39 +103,22 @@ final class CoordinatorConnection {
         channel,
         bytes -> {
           attemptsSinceMessage = 0;
-          if (superstepCount.get() >= MIN_WARM_SUPERSTEP_COUNT && isSuperstepCommand(bytes)) {
-            eventThread.executeInlineIfIdle(() -> deliverMessage(channel, bytes));
-          } else {
-            eventThread.execute(() -> deliverMessage(channel, bytes));
-          }
+          eventThread.execute(
+              () -> {
+                if (currentChannel == channel) {
+                  deliverMessage(bytes);
+                }
+              });
         });
-  }
-
-  private static boolean isSuperstepCommand(byte[] bytes) throws IOException {
-    CodedInputStream input = CodedInputStream.newInstance(bytes);
-    for (int tag = input.readTag(); tag != 0 && input.skipField(tag); tag = input.readTag()) {
-      if (WireFormat.getTagFieldNumber(tag) == CoordinatorMessage.RUN_SUPERSTEP_FIELD_NUMBER) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
    * Parses on the event thread, because a process's first job loads hundreds of protobuf classes,
    * during which the I/O thread could send no heartbeat (journal/overloaded-workers.md).
    */
-  @SuppressWarnings("ReferenceEquality")
-  private void deliverMessage(Channel channel, byte[] bytes) {
-    if (currentChannel != channel) {
-      return;
-    }
+  private void deliverMessage(byte[] bytes) {
     try {
-      CoordinatorMessage message = CoordinatorMessage.parseFrom(bytes);
-      if (message.hasRunSuperstep()) {
-        superstepCount.incrementAndGet();
-      }
-      events.onCoordinatorMessage(message);
+      events.onCoordinatorMessage(CoordinatorMessage.parseFrom(bytes));
     } catch (InvalidProtocolBufferException exception) {
       LoggerFactory.getLogger(CoordinatorConnection.class)
           .warn("closing the connection to the coordinator: {}", exception.toString());

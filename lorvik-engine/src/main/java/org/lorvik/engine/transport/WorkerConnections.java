@@ -22,7 +22,7 @@ import org.lorvik.engine.protocol.HostProber;
 /** A coordinator's connections from workers. Every method is called on the event thread. */
 public final class WorkerConnections implements HostProber {
   private final Transport transport;
-  private final EventExecutor eventThread;
+  private final Executor eventThread;
   private final AtomicLong lastConnectionId = new AtomicLong();
   private final Map<Long, Channel> channelsById = new HashMap<>();
 
@@ -33,8 +33,7 @@ public final class WorkerConnections implements HostProber {
   private @Nullable CoordinatorEvents leader;
 
   /** Binds the worker port. Connections are closed until {@link #acceptConnections}. */
-  public WorkerConnections(
-      Transport transport, InetSocketAddress bindAddress, EventExecutor eventThread)
+  public WorkerConnections(Transport transport, InetSocketAddress bindAddress, Executor eventThread)
       throws IOException {
     this.transport = transport;
     this.eventThread = eventThread;
@@ -114,9 +113,7 @@ public final class WorkerConnections implements HostProber {
         channel,
         bytes -> {
           WorkerMessage message = WorkerMessage.parseFrom(bytes);
-          Executor executor =
-              message.hasSuperstepDone() ? eventThread::executeInlineIfIdle : eventThread;
-          executor.execute(
+          eventThread.execute(
               () -> {
                 if (leader != null && channelsById.containsKey(connectionId)) {
                   leader.onWorkerMessage(connectionId, message);

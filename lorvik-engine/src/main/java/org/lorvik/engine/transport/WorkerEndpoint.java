@@ -18,7 +18,7 @@ import org.lorvik.engine.worker.WorkerNetwork;
 /** The network of a worker process: its frame port, its peers and its coordinator connection. */
 public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   private final Transport transport;
-  private final EventExecutor eventThread;
+  private final Executor eventThread;
   private final Executor frameExecutor;
   private final String advertisedHost;
   private final PeerConnections peers;
@@ -36,7 +36,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
       InetSocketAddress bindAddress,
       String advertisedHost,
       BufferPool bufferPool,
-      EventExecutor eventThread,
+      Executor eventThread,
       Executor frameExecutor)
       throws IOException {
     this.transport = transport;

@@ -60,29 +60,6 @@ class EventThreadTest {
   }
 
   @Test
-  void inlineEventLeavesLaterEventsToAnotherThread() throws Exception {
-    eventThread.executeInlineIfIdle(
-        () -> {
-          eventThread.executeOnCaller(() -> events.add(Thread.currentThread()));
-          events.add(Thread.currentThread());
-        });
-
-    assertThat(takeNext(events)).isEqualTo(Thread.currentThread());
-    assertThat(takeNext(events)).isInstanceOf(Thread.class).isNotEqualTo(Thread.currentThread());
-  }
-
-  @Test
-  void inlineEventDoesNotOvertakeAWaitingOne() throws Exception {
-    for (int index = 0; index < 100; index++) {
-      eventThread.execute(() -> events.add("first"));
-      eventThread.executeInlineIfIdle(() -> events.add("second"));
-
-      assertThat(takeNext(events)).isEqualTo("first");
-      assertThat(takeNext(events)).isEqualTo("second");
-    }
-  }
-
-  @Test
   void concurrentLaneOverlapsOperations() throws Exception {
     CyclicBarrier barrier = new CyclicBarrier(3);
     for (int index = 0; index < 3; index++) {
