@@ -33,10 +33,11 @@ On a grid, Bellman-Ford's own ratio is 1, so a target of 1.0 never binds. Calls 
 | 1.0 | 2^15 edges | 2,100 | 137M |
 | 0.9 | 2^15 edges | 2,147 | 22M |
 
-## Not built
+## Not built at first
 
 Running a partition to its local fixed point would cut the grid's supersteps. But a value would then cross several edges in one superstep, so the superstep count
 would depend on the partition count, and `--iterations` and fault drills would lose their meaning. It gains nothing on R-MAT, where 97% of edges leave their partition.
+It was [built later](eager-delivery.md) for deep searches, together with the bound of the next section.
 
 ## Bounding only the repeated edges
 
