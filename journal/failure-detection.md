@@ -78,8 +78,4 @@ Ten PageRank iterations on 50,000 edges, one run each. The remedies were not mea
 Some load exceeds any fixed timeout, and then every incarnation loses its work. So the leader doubles the timeout of a process that rejoins after an eviction for silence, up to 16 times,
 for ten minutes. A restarted process has another pid and keeps the short timeout. The factors are not replicated, so a new leader learns them again.
 
-## A remaining false eviction
-
-**Not fixed.** The process tests were started six times on idle two-core virtual machines. In one run, at `dab395e`, a fault-free job of `ManyWorkersTest` lost a worker with `no heartbeat for 4000 ms`.
-Its logs were not kept. The guess was that the oversubscribed workers share one scheduler session while every other process has its own. But with `ClusterLifecycleTest` on two pinned cores,
-7 of 7 runs passed with a shared session and 7 of 7 with separate ones, where 0.1.0 had failed 9 of 12. So the guess is untested, and nothing was changed.
+One false eviction remained after these remedies. `overloaded-workers.md` has its cause.

@@ -22,3 +22,10 @@ Two details made it work:
   the signed bytes. Equal nonces thus occur only for equal messages. Nothing was tried on a JDK other than 25.
 
 Checked with the Java client, `curl --cacert` and Prometheus 2.42 with `ca_file`, all verifying the certificate, and with Chromium accepting it as an exception.
+
+## Bouncy Castle
+
+The curve arithmetic and the DER encoding were our own code, and are now Bouncy Castle's. Its jar is signed, so the JVM verifies it and leaves it out of the AOT cache.
+On a loaded machine, a JVM that derives one identity took 0.48 to 0.55 CPU seconds, and 0.97 to 1.09 when it also called the library. A process without TLS loads none of its classes.
+
+The nonce stays as described above. RFC 6979 would change the signature, and so the certificates that users have exported. A test compares their bytes with 0.1.0's.
