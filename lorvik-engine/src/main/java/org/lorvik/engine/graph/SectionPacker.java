@@ -15,7 +15,10 @@ import org.lorvik.engine.memory.NativeMemory;
 public final class SectionPacker implements AutoCloseable {
   private static final int ARRAY_HEADER_BYTES = Long.BYTES + 2;
 
-  private static final int TRIAL_FIELD_COUNT = 16 << 10;
+  private static final int TRIAL_FIELD_COUNT = 4 << 10;
+
+  /** A graph with smaller partitions is written faster than the codec is compiled. */
+  private static final int MIN_ENCODED_FIELD_COUNT = 24 << 10;
 
   private record ArrayType(long count, int elementBits, int stride) {
     long getSize() {
@@ -74,9 +77,10 @@ public final class SectionPacker implements AutoCloseable {
    */
   public void declareFields(int count, int bitCount) {
     ArrayType array = new ArrayType(count, bitCount, 1);
-    ArrayType trial = new ArrayType(Math.min(count, TRIAL_FIELD_COUNT), bitCount, 1);
+    ArrayType trial = new ArrayType(TRIAL_FIELD_COUNT, bitCount, 1);
     boolean isEncoded =
         bitCount <= Integer.SIZE
+            && count >= MIN_ENCODED_FIELD_COUNT
             && packArray(trial, unpacked.reserveBytes(0) - array.getSize()) - packed.reserveBytes(0)
                 < trial.getSize() / 4 * 3;
     arrays.add(isEncoded ? array : new ArrayType(array.getSize(), Byte.SIZE, 0));

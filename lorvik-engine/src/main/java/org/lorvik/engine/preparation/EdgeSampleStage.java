@@ -41,8 +41,7 @@ final class EdgeSampleStage implements PreparationStage {
                 });
           });
       unsampled.flushRecords(sample);
-      sampler.addDenseVertices(generator.getDenseVertexCount());
-      sampler.finishSamples(result);
+      sampler.finishDenseSamples(generator.getDenseVertexCount(), result);
       return result.addAllEdgeRuns(edges.finishRuns()).build();
     }
   }

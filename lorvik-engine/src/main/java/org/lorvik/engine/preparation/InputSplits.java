@@ -31,6 +31,9 @@ final class InputSplits {
   private static final int SPLITS_PER_TASK = 8;
   private static final int ESTIMATED_BYTES_PER_EDGE = 12;
 
+  /** For a smaller input, a sample and a further stage take more time than they save. */
+  private static final long MIN_SAMPLED_INPUT_BYTES = 96 << 20;
+
   /** Passes one split to a sink of the input's id type. */
   interface SplitReader {
     SplitSummary readSplit(Storage storage, InputSplit split) throws IOException;
@@ -66,7 +69,8 @@ final class InputSplits {
               .setFormat(split.format())
               .addAllFileVersions(snapshot.getVersions(split)));
     }
-    if (taskCount > 1) {
+    if (taskCount > 1
+        && totalBytes > Math.min(context.taskMemoryBytes(), MIN_SAMPLED_INPUT_BYTES)) {
       InputSample.selectMethod(context, state);
     }
     return TaskBounds.assignTasks(

@@ -53,8 +53,7 @@ final class NumberingStage implements PreparationStage {
           };
       ChunkReader.scanChunks(task, task.getFirstItem(), task.getEndItem(), sink);
       if (samplesIds) {
-        sampler.addDenseVertices(task.getStringIdCount());
-        sampler.finishSamples(result);
+        sampler.finishDenseSamples(task.getStringIdCount(), result);
       }
       return result.addAllEdgeRuns(edges.finishRuns()).build();
     }

@@ -83,11 +83,15 @@ final class PartitionSampler implements AutoCloseable {
     }
   }
 
-  /** Adds the task's share of the ids from 0 up to {@code vertexCount}. */
-  void addDenseVertices(long vertexCount) {
+  /**
+   * Like {@link #finishSamples}, after it adds the task's share of the ids from 0 up to {@code
+   * vertexCount}.
+   */
+  void finishDenseSamples(long vertexCount, PreparationResult.Builder result) throws IOException {
     long share = Math.ceilDiv(vertexCount, task.getTaskCount());
     long firstId = share * task.getTaskIndex();
     LongStream.range(firstId, Math.min(vertexCount, firstId + share)).forEach(this::addVertex);
+    finishSamples(result);
   }
 
   void addVertex(long id) {

@@ -17,6 +17,8 @@ import org.lorvik.engine.graph.BlockCompression;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.StringRowRun;
 import org.lorvik.storage.CorruptFileException;
@@ -29,6 +31,7 @@ import org.lorvik.storage.CorruptFileException;
 final class StringRowReader implements AutoCloseable {
   private static final long MAX_WINDOW_BYTES = 480 << 10;
   private static final int MAX_PREFETCH_COUNT = 16;
+  private static final int MIN_TARGET_BUFFER_BYTES = 8 << 10;
 
   private static final class Window {
     final String location;
@@ -51,7 +54,12 @@ final class StringRowReader implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private byte[] blockBytes = new byte[0];
   private byte[] rowBytes = new byte[0];
-  private byte[] target = new byte[0];
+
+  // A row's decoded targets, and their records (offset, length, weight). Reading a target straight
+  // after its copy would stall.
+  private byte[] targetBytes = new byte[0];
+  private final RecordBatch targets = new RecordBatch();
+  private final BatchSink targetSink = this::addTargetBatch;
 
   StringRowReader(PreparationTask task, StringRowSink sink) {
     this.task = task;
@@ -168,13 +176,14 @@ final class StringRowReader implements AutoCloseable {
   }
 
   /** Returns the index after the row at {@code start}. */
-  private int decodeRow(int start) {
+  private int decodeRow(int start) throws IOException {
     byte[] bytes = rowBytes;
     int sourceLength = (int) StringRowWriter.INTS.get(bytes, start);
     int sourceStart = start + Long.BYTES;
     sink.setSource(bytes, sourceStart, sourceLength);
     int position = start + StringEntries.countWords(sourceLength) * Long.BYTES;
     int end = position + (int) StringRowWriter.INTS.get(bytes, start + Integer.BYTES);
+    int offset = 0;
     long weightBits = RecordSink.UNIT_WEIGHT;
     while (position < end) {
       int header = (char) StringRowWriter.SHORTS.get(bytes, position);
@@ -192,20 +201,34 @@ final class StringRowReader implements AutoCloseable {
       int prefixLength = header & StringRowWriter.MAX_PREFIX_LENGTH;
       int suffixLength = (header >>> StringRowWriter.SUFFIX_SHIFT) & 7;
       int length = prefixLength + storedLength + suffixLength;
-      if (length + Long.BYTES > target.length) {
-        target = new byte[2 * length + Long.BYTES];
+      if (offset + length > targetBytes.length) {
+        targets.flushRecords(targetSink);
+        offset = 0;
+        targetBytes =
+            length > targetBytes.length
+                ? new byte[Math.max(MIN_TARGET_BUFFER_BYTES, 2 * length)]
+                : targetBytes;
       }
       if (suffixLength > 0) {
         long lastWord =
             (long) StringEntries.WORDS.get(bytes, sourceStart + sourceLength - Long.BYTES);
-        StringEntries.WORDS.set(target, length - Long.BYTES, lastWord);
+        StringEntries.WORDS.set(targetBytes, offset + length - Long.BYTES, lastWord);
       }
-      System.arraycopy(bytes, sourceStart, target, 0, prefixLength);
-      System.arraycopy(bytes, position, target, prefixLength, storedLength);
+      System.arraycopy(bytes, sourceStart, targetBytes, offset, prefixLength);
+      System.arraycopy(bytes, position, targetBytes, offset + prefixLength, storedLength);
       position += storedLength;
-      sink.addTarget(target, 0, length, weightBits);
+      targets.addRecord(offset, length, weightBits, targetSink);
+      offset += length;
       weightBits = RecordSink.UNIT_WEIGHT;
     }
+    targets.flushRecords(targetSink);
     return end;
+  }
+
+  private void addTargetBatch(RecordBatch batch) {
+    for (int index = 0; index < batch.count; index++) {
+      sink.addTarget(
+          targetBytes, (int) batch.keys[index], (int) batch.values[index], batch.weights[index]);
+    }
   }
 }

@@ -81,11 +81,7 @@ final class StringTable implements AutoCloseable {
       growSlots();
     }
     long slotsAddress = slots.getAddress();
-    for (int index = 0; index < stagedCount; index++) {
-      long content = NativeMemory.getLong(slotsAddress, stagedHashes[index] & slotMask);
-      long equalMask = ((content >>> 32 ^ Integer.toUnsignedLong(stagedHashes[index])) - 1) >>> 32;
-      prefetchedOffsets[index] = content & equalMask;
-    }
+    findLikelyEntries(slotsAddress, slotMask, stagedHashes, stagedCount, prefetchedOffsets);
     prefetchEntries(stagedCount);
     long candidate = getEntryAddress(usedWordCount);
     for (int index = 0; index < stagedCount; index++) {
@@ -165,14 +161,35 @@ final class StringTable implements AutoCloseable {
     }
   }
 
-  /** Loads the first two cache lines of the entries at the prefetched offsets. */
+  /** Sets each offset to that of an entry with the hash in its first two slots, or to 0. */
+  private static void findLikelyEntries(
+      long slotsAddress, int slotMask, int[] hashes, int count, long[] offsets) {
+    for (int index = 0; index < count; index++) {
+      int hash = hashes[index];
+      offsets[index] =
+          Math.max(
+              selectOffset(NativeMemory.getLong(slotsAddress, hash & slotMask), hash),
+              selectOffset(NativeMemory.getLong(slotsAddress, (hash + 1) & slotMask), hash));
+    }
+  }
+
+  private static int selectOffset(long slotContent, int hash) {
+    long equalMask = ((slotContent >>> 32 ^ Integer.toUnsignedLong(hash)) - 1) >>> 32;
+    return (int) (slotContent & equalMask);
+  }
+
+  /** Loads the first 96 bytes of the entries at the prefetched offsets. */
   private void prefetchEntries(int count) {
+    long address = entries.getAddress();
+    long[] offsets = prefetchedOffsets;
+    int lastOffset = (int) usedWordCount - 1;
     long bits = 0;
     for (int index = 0; index < count; index++) {
-      long offset = prefetchedOffsets[index];
+      int offset = (int) offsets[index];
       bits |=
-          NativeMemory.getLong(getEntryAddress(offset), 0)
-              | NativeMemory.getLong(getEntryAddress(Math.min(offset + 8, usedWordCount - 1)), 0);
+          NativeMemory.getLong(address, offset)
+              | NativeMemory.getLong(address, Math.min(offset + 5, lastOffset))
+              | NativeMemory.getLong(address, Math.min(offset + 11, lastOffset));
     }
     prefetchedBits = bits;
   }

@@ -106,22 +106,20 @@ public final class ShuffleService implements ShuffleDisk {
   }
 
   @Override
-  public void readRange(
-      String address,
-      String path,
-      long offset,
-      MemorySegment destination,
-      BooleanSupplier isCancelled)
+  public void readRange(Position position, MemorySegment destination, BooleanSupplier isCancelled)
       throws IOException {
-    if (address.equals(ownAddress)) {
-      files.readFully(getLocation(path), offset, destination);
+    if (position.address().equals(ownAddress)) {
+      files.readFully(getLocation(position.path()), position.offset(), destination);
       return;
     }
     for (long start = 0; start < destination.byteSize(); start += MAX_BATCH_BYTES) {
       MemorySegment part =
           destination.asSlice(start, Math.min(MAX_BATCH_BYTES, destination.byteSize() - start));
       ByteBuffer target = part.asByteBuffer();
-      callPeer(address, createRequests(path, offset + start, target.remaining()), isCancelled)
+      callPeer(
+              position.address(),
+              createRequests(position.path(), position.offset() + start, target.remaining()),
+              isCancelled)
           .forEach(target::put);
     }
   }

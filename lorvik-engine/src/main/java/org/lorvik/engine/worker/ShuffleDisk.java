@@ -20,14 +20,10 @@ public interface ShuffleDisk {
 
   void deleteRecursively(String path) throws IOException;
 
-  /**
-   * Fills {@code destination} from a file of the worker at {@code address}, which may be this one.
-   */
-  void readRange(
-      String address,
-      String path,
-      long offset,
-      MemorySegment destination,
-      BooleanSupplier isCancelled)
+  /** A position in a file of the worker at {@code address}, which may be this one. */
+  record Position(String address, String path, long offset) {}
+
+  /** Fills {@code destination} with the bytes from {@code start} on. */
+  void readRange(Position start, MemorySegment destination, BooleanSupplier isCancelled)
       throws IOException;
 }

@@ -93,7 +93,12 @@ final class TaskStorage implements Storage, RunDirectories {
     if (location.startsWith(PREFIX)) {
       String actual = relocateFile(location);
       String address = actual.substring(PREFIX.length(), actual.indexOf('/', PREFIX.length()));
-      accessDisk(() -> disk.readRange(address, getPath(actual), offset, destination, isCancelled));
+      accessDisk(
+          () ->
+              disk.readRange(
+                  new ShuffleDisk.Position(address, getPath(actual), offset),
+                  destination,
+                  isCancelled));
     } else {
       storage.readImmutableRange(location, offset, destination);
     }

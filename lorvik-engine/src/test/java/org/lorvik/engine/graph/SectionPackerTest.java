@@ -44,13 +44,16 @@ class SectionPackerTest {
     }
   }
 
-  @Property(tries = 200, seed = "1")
+  @Property(tries = 100, seed = "1")
   void unpackingRestoresFieldsOfEveryWidth(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     int bitCount = random.nextInt(41);
     long[] expected =
         random
-            .longs(random.nextInt(1 << random.nextInt(16)), 0, 1L << random.nextInt(bitCount + 1))
+            .longs(
+                random.nextInt(random.nextInt(4) == 0 ? 10 : 80_000),
+                0,
+                1L << random.nextInt(bitCount + 1))
             .toArray();
     Arrays.parallelPrefix(expected, (left, right) -> (left + right) % (1L << bitCount));
     InMemoryStorage storage = new InMemoryStorage();

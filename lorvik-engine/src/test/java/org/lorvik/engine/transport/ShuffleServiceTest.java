@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.worker.ShuffleDisk;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.StorageOutput;
 
@@ -39,13 +40,17 @@ class ShuffleServiceTest {
           output.commit();
         }
 
-        reader.readRange(address, "job/run", 7, destination, () -> false);
+        reader.readRange(new ShuffleDisk.Position(address, "job/run", 7), destination, () -> false);
 
         assertThat(range).isEqualTo(Arrays.copyOfRange(content, 7, content.length));
       }
       int[] pollCount = {0};
       assertThatThrownBy(
-              () -> reader.readRange(address, "job/run", 7, destination, () -> ++pollCount[0] > 2))
+              () ->
+                  reader.readRange(
+                      new ShuffleDisk.Position(address, "job/run", 7),
+                      destination,
+                      () -> ++pollCount[0] > 2))
           .isInstanceOf(CancellationException.class);
     }
   }

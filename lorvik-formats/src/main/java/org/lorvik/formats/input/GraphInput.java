@@ -84,6 +84,7 @@ public final class GraphInput {
   private static List<InputSplit> splitFile(
       Storage storage, FileStatus file, InputOptions options, long targetBytes) throws IOException {
     if (file.size() <= targetBytes
+        || file.location().matches(".*\\.(gz|zst|bz2)")
         || !new InputFile(storage, file.location(), options).isSplittable()) {
       String format = options.withValue("is_whole_file", "true").encodeText();
       if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|deflate|parquet|graph)")) {

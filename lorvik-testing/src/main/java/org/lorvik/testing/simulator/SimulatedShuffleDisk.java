@@ -51,15 +51,11 @@ final class SimulatedShuffleDisk implements ShuffleDisk {
   }
 
   @Override
-  public void readRange(
-      String address,
-      String path,
-      long offset,
-      MemorySegment destination,
-      BooleanSupplier isCancelled)
+  public void readRange(Position start, MemorySegment destination, BooleanSupplier isCancelled)
       throws IOException {
     WorkerNode holder =
-        cluster.getWorker(WorkerInfo.newBuilder().setPort(Integer.parseInt(address)).build());
+        cluster.getWorker(
+            WorkerInfo.newBuilder().setPort(Integer.parseInt(start.address())).build());
     boolean isReachable =
         holder.host == host
             || (holder.process.isRunning() && cluster.links.canConnect(host, holder.host));
@@ -69,6 +65,6 @@ final class SimulatedShuffleDisk implements ShuffleDisk {
       cluster.getComputingWorker().process.delayResult(isReachable ? 0 : 6 * EventQueue.SECOND);
       throw new IOException("no reply from " + holder.getId());
     }
-    holder.shuffleDisk.files.readFully("mem:/" + path, offset, destination);
+    holder.shuffleDisk.files.readFully("mem:/" + start.path(), start.offset(), destination);
   }
 }

@@ -15,12 +15,12 @@ final class ColumnEncoder {
   private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
   private final int[] countsByWidth = new int[Long.SIZE + 1];
-  private final boolean predictsFromKeys;
+  private final boolean predictsValues;
   private int remainingSkipCount;
 
-  /** {@code predictsFromKeys} saves about a byte per edge, which pays only on a network. */
-  ColumnEncoder(boolean predictsFromKeys) {
-    this.predictsFromKeys = predictsFromKeys;
+  /** {@code predictsValues} saves one or two bytes per edge, which pays only on a network. */
+  ColumnEncoder(boolean predictsValues) {
+    this.predictsValues = predictsValues;
   }
 
   /**
@@ -36,8 +36,7 @@ final class ColumnEncoder {
     long usedBits = ascends && column[end - 1] == min ? 0 : subtractMin(column, start, count, min);
     int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
     int bitCount = roundWidth(BitPacking.countBits(usedBits >>> shift));
-    if (bitCount > 1
-        && (ascends || ((predictsFromKeys || column == keys) && --remainingSkipCount < 0))) {
+    if (predictsValues && bitCount > 1 && (ascends || --remainingSkipCount < 0)) {
       int format =
           ascends
               ? PackedColumn.ASCENDING

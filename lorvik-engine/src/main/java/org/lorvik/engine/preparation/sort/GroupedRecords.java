@@ -7,12 +7,11 @@ import org.lorvik.engine.memory.NativeMemory;
  * Holds records that arrive in groups with equal keys, such as a page's links. It sorts only by
  * key, and moves one entry per group instead of the records.
  */
-final class GroupedRecords implements SortBuffer {
+final class GroupedRecords extends SortBuffer {
   private static final int MIN_MEAN_GROUP_SIZE = 6;
   private static final int PREFETCH_COUNT = 32;
 
   private final int fieldCount;
-  private final int maxCount;
 
   /** Records (key, first record << 32 | record count). */
   private final RecordBuffer groups;
@@ -20,7 +19,6 @@ final class GroupedRecords implements SortBuffer {
   /** Each record's value, and its weight if the buffer has weights. */
   private NativeBuffer fields = NativeBuffer.allocate(0);
 
-  private int count;
   private int scannedGroup;
   private int scannedCountInGroup;
 
@@ -28,24 +26,14 @@ final class GroupedRecords implements SortBuffer {
   long prefetchedBits;
 
   GroupedRecords(boolean weighted, long memoryBytes) {
+    super(memoryBytes / 3 / (weighted ? 2 : 1) / Long.BYTES, 1 << 29);
     fieldCount = weighted ? 2 : 1;
-    maxCount = Math.clamp(memoryBytes / 3 / fieldCount / Long.BYTES, MIN_CAPACITY, 1 << 29);
     groups = new RecordBuffer(false, memoryBytes / 3);
   }
 
   /** Returns whether records that start with {@code batch} are likely to have large groups. */
   static boolean isSuitable(RecordBatch batch) {
     return batch.countKeyGroups() * MIN_MEAN_GROUP_SIZE <= batch.count;
-  }
-
-  @Override
-  public int getCount() {
-    return count;
-  }
-
-  @Override
-  public int getMaxCount() {
-    return maxCount;
   }
 
   @Override

@@ -4,7 +4,7 @@ import org.lorvik.engine.graph.BitPacking;
 import org.lorvik.engine.memory.NativeBuffer;
 
 /** Holds records without weights, whose keys and values span at most 63 bits, as one word each. */
-final class PackedRecords implements SortBuffer {
+final class PackedRecords extends SortBuffer {
   private static final int WORD_BITS = Long.SIZE - 1;
 
   /** A word is the key's and then the value's distance from its base. The arithmetic wraps. */
@@ -60,28 +60,16 @@ final class PackedRecords implements SortBuffer {
     }
   }
 
-  private final int maxCount;
   private final long[] chunk = new long[RecordBatch.CAPACITY];
   private final WordSort sort = new WordSort();
   private NativeBuffer words = NativeBuffer.allocate(0);
   private Packing packing = new Packing(0, 0, Integer.SIZE);
   private Range keys = Range.EMPTY;
   private Range values = Range.EMPTY;
-  private int count;
 
   /** Creates a buffer that is full when it and its sort need {@code memoryBytes}. */
   PackedRecords(long memoryBytes) {
-    maxCount = Math.clamp(memoryBytes / (2 * Long.BYTES), MIN_CAPACITY, 1 << 30);
-  }
-
-  @Override
-  public int getCount() {
-    return count;
-  }
-
-  @Override
-  public int getMaxCount() {
-    return maxCount;
+    super(memoryBytes / (2 * Long.BYTES), 1 << 30);
   }
 
   @Override

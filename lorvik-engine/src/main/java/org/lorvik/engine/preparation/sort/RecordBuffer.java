@@ -6,36 +6,25 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
 /** Holds any records, as two or three words each. */
-public final class RecordBuffer implements RecordSink, SortBuffer {
+public final class RecordBuffer extends SortBuffer implements RecordSink {
 
   private final int fieldCount;
-  private final int maxCount;
+
   private NativeBuffer records;
   private @Nullable NativeBuffer scratch;
   private long address;
   private int capacity;
-  private int count;
 
   /** Creates a buffer that is full when it and its sort need {@code memoryBytes}. */
   public RecordBuffer(boolean weighted, long memoryBytes) {
+    super(memoryBytes / 2 / (weighted ? 3 : 2) / Long.BYTES, Integer.MAX_VALUE);
     fieldCount = weighted ? 3 : 2;
-    maxCount = Math.clamp(memoryBytes / getBytes(2), MIN_CAPACITY, Integer.MAX_VALUE);
     records = NativeBuffer.allocate(0);
     address = records.getAddress();
   }
 
   boolean isWeighted() {
     return fieldCount == 3;
-  }
-
-  @Override
-  public int getMaxCount() {
-    return maxCount;
-  }
-
-  @Override
-  public int getCount() {
-    return count;
   }
 
   public long getKey(int index) {

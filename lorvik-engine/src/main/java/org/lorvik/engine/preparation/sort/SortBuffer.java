@@ -4,8 +4,16 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
 /** A growing off-heap list of records. Sorting doubles its memory. */
-interface SortBuffer extends AutoCloseable {
-  int MIN_CAPACITY = 16;
+abstract class SortBuffer implements AutoCloseable {
+  static final int MIN_CAPACITY = 16;
+
+  final int maxCount;
+  int count;
+
+  /** Creates a buffer for {@code fittingCount} records, but at most {@code countLimit}. */
+  SortBuffer(long fittingCount, int countLimit) {
+    maxCount = Math.clamp(fittingCount, MIN_CAPACITY, countLimit);
+  }
 
   /**
    * Returns a buffer of {@code size} bytes with the first {@code usedBytes} of {@code buffer}, and
@@ -18,24 +26,28 @@ interface SortBuffer extends AutoCloseable {
     return larger;
   }
 
-  int getCount();
+  public final int getCount() {
+    return count;
+  }
 
-  int getMaxCount();
+  public final int getMaxCount() {
+    return maxCount;
+  }
 
   /** Returns false, and adds nothing, if this kind of buffer cannot represent the records. */
-  boolean tryAddRecords(RecordBatch batch, int start, int end);
+  abstract boolean tryAddRecords(RecordBatch batch, int start, int end);
 
   /**
    * Fills {@code batch}, whose count is set, with the records from index {@code first} on, which is
    * 0 or the end of the previous call.
    */
-  void getRecords(int first, RecordBatch batch);
+  abstract void getRecords(int first, RecordBatch batch);
 
   /** Sorts stably by key, and if {@code sortsValues} is set also by value and weight. */
-  void sortRecords(boolean sortsValues);
+  abstract void sortRecords(boolean sortsValues);
 
-  void clearRecords();
+  abstract void clearRecords();
 
   @Override
-  void close();
+  public abstract void close();
 }
