@@ -14,7 +14,7 @@ Separately, a proxy that acknowledged bytes without forwarding them left a job `
 | Receivers grant transfers and acknowledge byte offsets; senders retransmit | Chosen. The state machines see the same contract as before, so it is tested on sockets and not in the simulator. |
 
 A link may have 64 KiB unacknowledged without a grant, so small frames need no extra round trip. Larger transfers need one, concurrently on all links: a computed 2 ms
-of the 330 ms that 70 MB take at 210 MB/s. That cost was not measured on separate machines.
+of the 330 ms that 70 MB take at 210 MB/s. That estimate was wrong; see [the cost of grants](#the-cost-of-grants).
 
 ## Congestion
 
@@ -47,4 +47,25 @@ All completed jobs had the output of a run without faults.
 ## Links within one host
 
 They retain no payloads and do not retransmit. With 1,000 local workers, an immediate acknowledgement of each small frame would double the number of messages,
-and a delayed one would pin payloads in workers that have about 60 MiB. They acknowledge every 32 KiB, or at the next tick. The cost at that size was not measured.
+and a delayed one would pin payloads in workers that have about 60 MiB. The cost at that size was not measured.
+
+## The cost of grants
+
+Supersteps on 30 two-core machines became 17% slower than in 0.1.0 (`goodput.md`). The estimate above counted latency, but the cost was CPU time. A sender produces its frames one at a time, so
+nearly each frame had its own request, grant and acknowledgement, and a small packet costs these machines about as much as a large one.
+
+The variants alternated every 3 s within one unlogged PageRank job on 4B edges, with a damping of 0.995 so that the traffic stayed constant. CPU time is that of all machines, per byte sent.
+
+| Variant | CPU time | Median superstep, ms: first series | Second series |
+|---|---|---|---|
+| A grant and an acknowledgement for each frame | 100% | 857 | 909 |
+| Fewer acknowledgements | | 860 | |
+| Fewer acknowledgements, and batches of 1 MiB | | 905 | |
+| **Fewer acknowledgements, and no grants** | 90% | 796 | 983 |
+| The same with batches of 1 MiB | 86% | 780 | 898 |
+| The same with CUBIC instead of BBR | 89% | 787 | 1,000 |
+
+The second series had the CPU figures, and its times are noise: the slowest machine sets them, and the machines' speeds differed by a factor of four. Batches were not kept, since they delay the start of the exchange.
+
+A link's window is now 64 KiB plus a sum of its acknowledged bytes that decays with a time constant of 3 s. A first exchange still needs grants, and a receiver never faces more than it has recently shown that it can take.
+Receivers acknowledge every 512 KiB, or at the next tick.

@@ -124,6 +124,21 @@ So **the network's roofline is about 20% of such a job**, and 5% needs fewer rep
 With 133M edges per machine, one job of 40 iterations took 49 s against 36. The superstep after a checkpoint took 2.7 s instead of 0.5. The replicas' bytes explain 1 s of that. The guess that sending whole values
 was a large part was wrong. The rest is probably the DataNodes' fresh pages and syncs.
 
+## Predicting the differences
+
+Traffic is half of a superstep's CPU time on two-core machines, and PageRank's differences shrink geometrically, so earlier differences predict the next one. These are counted bits per exported value,
+with the byte count, as a mean over 200 iterations. The coefficients were fitted to each iteration, which favours them.
+
+| Sent | Generated crawl | web-Google | cnr-2000 |
+|---|---|---|---|
+| **The difference** | 25.8 | 28.9 | 27.4 |
+| The same in units of 4 bits | 24.1 | 26.9 | 25.5 |
+| The residual after one earlier difference | 20.3 | 22.9 | 22.9 |
+| After three | 16.4 | 20.9 | 20.9 |
+| After each value's own ratio of two earlier differences | 19.6 | 22.8 | 23.3 |
+
+Not built. The generated graph flatters it. On the real ones it saves 0.7 bytes, or a projected 5 ns of about 55 per value, and the history costs a pass over new memory on both sides.
+
 ## A small shard's inbox
 
 Building an inbox cleared and scanned a bitmap of the whole slot space twice. `SlotWindow` marks the used words in a second bitmap, so the cost
