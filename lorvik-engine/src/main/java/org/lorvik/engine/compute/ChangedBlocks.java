@@ -48,10 +48,6 @@ final class ChangedBlocks {
     setInt(supersteps, vertex / BLOCK_LENGTH, superstep);
   }
 
-  int getLastSuperstep(int vertex) {
-    return getInt(supersteps, vertex / BLOCK_LENGTH);
-  }
-
   /** Returns the number of longs in a bitmap of the blocks. */
   int getWordCount() {
     return Math.ceilDiv(vertexCount, BLOCK_LENGTH * Long.SIZE);

@@ -22,7 +22,6 @@ final class EagerDelivery {
   private long firstIndex;
   private int vertexCount;
   private int remainingCount;
-  private boolean hasDelivered;
 
   EagerDelivery(MonotoneChannel channel, MonotoneReader reader) {
     this.channel = channel;
@@ -38,26 +37,8 @@ final class EagerDelivery {
     receivers.clearVertices();
   }
 
-  /** Loads the first edge of each vertex, if the program sends eagerly. Returns a checksum. */
-  long prefetchRows(int[] vertices, int count) {
-    long sum = 0;
-    for (Adjacency edges : Objects.requireNonNull(edgeLists)) {
-      for (int index = 0; hasDelivered && index < count; index++) {
-        sum += edges.getFirstEdge(vertices[index]);
-      }
-      for (int index = 0; hasDelivered && index < count; index++) {
-        int edge = edges.getFirstEdge(vertices[index]);
-        if (edge < edges.getFirstEdge(vertices[index] + 1)) {
-          sum += edges.getTarget(edge) + Double.doubleToRawLongBits(edges.getWeight(edge));
-        }
-      }
-    }
-    return sum;
-  }
-
   /** Sends {@code bits} to the neighbours in this partition. Returns whether no other is left. */
   boolean deliverMessages(int sender, long bits) {
-    hasDelivered = true;
     boolean isComplete = true;
     for (Adjacency edges : Objects.requireNonNull(edgeLists)) {
       int end = edges.getFirstEdge(sender + 1);

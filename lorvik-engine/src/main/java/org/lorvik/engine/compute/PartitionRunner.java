@@ -18,7 +18,6 @@ public final class PartitionRunner implements AutoCloseable {
   private final ChannelReader[] readers;
   private final BytesAccess bytesAccess;
   private final FailureLatch latch;
-  private final VertexPrefetcher prefetcher;
 
   /** Creates a runner that owns {@code instance}. */
   public PartitionRunner(
@@ -34,7 +33,6 @@ public final class PartitionRunner implements AutoCloseable {
         channels.stream()
             .map(channel -> createReader(channel, graph))
             .toArray(ChannelReader[]::new);
-    this.prefetcher = new VertexPrefetcher(readers);
     this.latch = new FailureLatch(instance.program());
     this.bytesAccess = new BytesAccess(graph, instance.schema(), readers, latch);
   }
@@ -65,9 +63,6 @@ public final class PartitionRunner implements AutoCloseable {
     VertexCursor cursor =
         new VertexCursor(
             graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess, latch);
-    if (computedVertexCount > 0) {
-      prefetcher.prefetchVertices(partition, computedVertexCount);
-    }
     partition
         .getChangedBlocks()
         .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);
