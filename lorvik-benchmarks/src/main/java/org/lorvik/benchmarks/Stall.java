@@ -96,6 +96,16 @@ record Stall(
         - normalMillis * (lastSuperstep - completedSuperstep);
   }
 
+  /** Returns this stall, extended to the commit of a storage checkpoint that starts within it. */
+  Stall includeUpload() {
+    int end =
+        trace.listEvents("checkpoint_committed").stream()
+            .filter(event -> event.getLong("superstep") <= lastSuperstep)
+            .mapToInt(trace::findSuperstepBefore)
+            .reduce(lastSuperstep, Math::max);
+    return new Stall(trace, causes, superstep, normalMillis, end);
+  }
+
   JobEvent getCompletion() {
     return causes.events.getLast();
   }

@@ -39,10 +39,14 @@ final class StallTable {
     double[] millis = stalls.stream().mapToDouble(Stall::getMillis).toArray();
     double[] supersteps =
         stalls.stream().mapToDouble(stall -> stall.getMillis() / stall.normalMillis()).toArray();
+    double[] uploadMillis =
+        stalls.stream().map(Stall::includeUpload).mapToDouble(Stall::getMillis).toArray();
     return new Metrics()
         .putValue("stalls", stalls.size())
         .putNumber("median_stall_ms", Metrics.computeQuantile(millis, 0.5))
         .putNumber("worst_stall_ms", Metrics.computeQuantile(millis, 1))
+        .putNumber("median_stall_with_upload_ms", Metrics.computeQuantile(uploadMillis, 0.5))
+        .putNumber("worst_stall_with_upload_ms", Metrics.computeQuantile(uploadMillis, 1))
         .putNumber("median_stall_supersteps", Metrics.computeQuantile(supersteps, 0.5))
         .putNumber("worst_stall_supersteps", Metrics.computeQuantile(supersteps, 1));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +21,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.engine.log.FileLogDisk;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.PeerCopy;
@@ -76,6 +79,21 @@ class PeerCopyTest {
     blocks.put(0, staleBlock);
 
     assertThatThrownBy(() -> readStates(copy, List.of())).hasMessageContaining("wrong checksum");
+  }
+
+  @Test
+  void holderRefusesBlocksBeyondItsBudget(@TempDir Path directory) throws IOException {
+    MemorySegment content = MemorySegment.ofArray(new byte[60]);
+    try (PeerBlockStore store =
+        new PeerBlockStore(new FileLogDisk(directory), /* maxDiskBytes= */ 100)) {
+      store.writeBlock(new PeerBlockStore.BlockKey(1, 0, 0), content);
+      assertThatThrownBy(() -> store.writeBlock(new PeerBlockStore.BlockKey(2, 0, 0), content))
+          .hasMessageContaining("require 120 bytes");
+
+      store.removeCheckpoints(superstep -> superstep == 1);
+      store.writeBlock(new PeerBlockStore.BlockKey(2, 0, 0), content);
+      assertThat(store.getDiskBytes()).isEqualTo(60);
+    }
   }
 
   private PeerCopy sendStates(int[] sizes, int holderCount, IntUnaryOperator selectAdopter) {

@@ -2,6 +2,7 @@ package org.lorvik.testing.simulator;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,9 @@ final class SimulatedLogDisk implements LogDisk {
   /** While this is positive, only a file's header can be written. */
   int fullDiskFaultCount;
 
+  /** While this is set, only the message log can be written. */
+  boolean refusesCopies;
+
   /** Returns the number of files that are not deleted. */
   int getFileCount() {
     return files.size();
@@ -42,7 +46,7 @@ final class SimulatedLogDisk implements LogDisk {
   void damageCopies(CopyDamage damage) {
     byte[] previousContent = new byte[0];
     for (HeapFile file : files) {
-      if (!Arrays.equals(Arrays.copyOf(file.content, LOG_MAGIC.length), LOG_MAGIC)) {
+      if (!isLog(file.content)) {
         byte[] content = file.content;
         file.content =
             switch (damage) {
@@ -66,6 +70,10 @@ final class SimulatedLogDisk implements LogDisk {
     files.removeIf(file -> file.isReleased);
   }
 
+  private static boolean isLog(byte[] content) {
+    return Arrays.equals(Arrays.copyOf(content, LOG_MAGIC.length), LOG_MAGIC);
+  }
+
   private final class HeapFile implements LogFile {
     private final String name;
     private byte[] content = new byte[0];
@@ -83,7 +91,9 @@ final class SimulatedLogDisk implements LogDisk {
 
     @Override
     public void writeBytes(long offset, MemorySegment source) throws IOException {
-      if (fullDiskFaultCount > 0 && offset > 0) {
+      if ((fullDiskFaultCount > 0 && offset > 0)
+          || (refusesCopies
+              && !isLog(offset == 0 ? source.toArray(ValueLayout.JAVA_BYTE) : content))) {
         throw new IOException("cannot write log file " + name + ": no space left on device");
       }
 

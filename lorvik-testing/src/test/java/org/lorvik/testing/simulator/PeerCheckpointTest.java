@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -59,8 +60,15 @@ class PeerCheckpointTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void storageCheckpointFollowsRecoveryFromPeers(long seed) {
-    assertThat(runJob(seed, cluster -> killWorkers(cluster, 1)))
-        .containsKeys(RECOVERY, "full checkpoint");
+    Consumer<Cluster> faults =
+        cluster -> {
+          killWorkers(cluster, 1);
+          runAfterEvent(
+              cluster,
+              "WRITING_OUTPUT",
+              () -> assertThat(cluster.eventCounts).containsKey("full checkpoint"));
+        };
+    assertThat(runJob(seed, faults)).containsKeys(RECOVERY, "full checkpoint");
     assertThat(runJob(seed, _ -> {})).doesNotContainKey("full checkpoint");
   }
 
@@ -111,7 +119,37 @@ class PeerCheckpointTest {
         .containsKey(FALLBACK);
   }
 
-  /** Waits for the third checkpoint, which reuses the files of the first. */
+  @Test
+  void renewsCopiesAfterOneLossOnlyIfStorageIsUnavailable() {
+    // The job is too short for a second regular checkpoint.
+    assertThat(runJob(0, /* peerInterval= */ 10, cluster -> killWorkers(cluster, 1)))
+        .containsEntry(CHECKPOINT, 1);
+    Consumer<Cluster> faults =
+        cluster -> {
+          killWorkers(cluster, 1);
+          runAfterEvent(
+              cluster, "RUNNING", () -> cluster.storage.startOutage(20 * EventQueue.SECOND, 1));
+        };
+    assertThat(runJob(0, /* peerInterval= */ 10, faults)).containsEntry(CHECKPOINT, 2);
+  }
+
+  @Test
+  void checkpointAfterRefusedOneStartsNewChain() {
+    Consumer<Cluster> faults =
+        cluster -> {
+          cluster.workers.forEach(worker -> worker.disk.refusesCopies = true);
+          runAfterEvent(
+              cluster,
+              "BLOCKS_REFUSED",
+              () -> cluster.workers.forEach(worker -> worker.disk.refusesCopies = false));
+          runAfterEvent(cluster, CHECKPOINT, () -> killWorkers(cluster, 1));
+        };
+    assertThat(runJob(0, faults))
+        .containsKeys("BLOCKS_REFUSED", RECOVERY)
+        .doesNotContainKey(FALLBACK);
+  }
+
+  /** Waits for the third checkpoint, so that a restore reads a chain. */
   private static void damageCopiesAndKillWorker(
       Cluster cluster, SimulatedLogDisk.CopyDamage damage, int firstHolder, int endHolder) {
     SecondFaultTest.runWhen(
@@ -128,6 +166,11 @@ class PeerCheckpointTest {
 
   /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
   private static Map<String, Integer> runJob(long seed, Consumer<Cluster> faults) {
+    return runJob(seed, /* peerInterval= */ 2, faults);
+  }
+
+  private static Map<String, Integer> runJob(
+      long seed, int peerInterval, Consumer<Cluster> faults) {
     Workload workload =
         IntStream.rangeClosed(0, Workload.MEDIUM_GRAPH)
             .mapToObj(index -> new Workload(Workload.Program.PAGERANK, index))
@@ -142,7 +185,7 @@ class PeerCheckpointTest {
             Scenario.createWithoutFaults(
                 WORKER_COUNT, 20 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
             cluster -> {
-              cluster.peerCheckpointInterval = 2;
+              cluster.peerCheckpointInterval = peerInterval;
               cluster.submitsInOrder = true;
               runAfterEvent(cluster, CHECKPOINT, () -> faults.accept(cluster));
             });

@@ -41,7 +41,11 @@ class SpeculativeLoadTest {
             cluster ->
                 cluster.workers.stream()
                     .filter(worker -> worker.hasSpeculativeLoad)
-                    .forEach(worker -> worker.process.limitNextComputation(1)));
+                    .forEach(
+                        worker -> {
+                          worker.pool.freeUnusedBuffers();
+                          worker.process.limitNextComputation(1);
+                        }));
     assertThat(result.eventCounts).containsKeys(LOAD, "COMPLETED").doesNotContainKey("recovery");
   }
 
