@@ -19,6 +19,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 final class CheckpointScheduler {
   // Fractions of a worker's log budget. The other half is reserved for redo.
   private static final double EARLY_CHECKPOINT_PRESSURE = 0.25;
+  private static final double MAX_PACED_PRESSURE = 0.3;
   private static final double WAITING_PRESSURE = 0.5;
   // After this time, supersteps go on without the upload until the log budget is spent.
   private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
@@ -230,7 +231,14 @@ final class CheckpointScheduler {
         && !moves.needsCheckpoint()
         && moves.getPreparedMove().isEmpty()
         && !job.revocations.needsCheckpoint()
-        && logPressure <= EARLY_CHECKPOINT_PRESSURE;
+        && logPressure <= MAX_PACED_PRESSURE;
+  }
+
+  private double computePacingMillis() {
+    double millis = Math.min(MAX_PACING_MILLIS, PACING_FACTOR * job.storageTrigger.getCostMillis());
+    // The log then grows by at most a third during the upload, and stays below WAITING_PRESSURE.
+    double logMillis = job.redo.getWorkSince(job.replicated.getCheckpointSuperstep()).runMillis();
+    return logPressure > EARLY_CHECKPOINT_PRESSURE ? Math.min(millis, logMillis / 3) : millis;
   }
 
   private void startCheckpoint(int superstep, boolean shouldPace) {
@@ -245,8 +253,7 @@ final class CheckpointScheduler {
     TakeCheckpoint.Builder request =
         TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory);
     if (isPaced) {
-      request.setPacingMs(
-          (long) Math.min(MAX_PACING_MILLIS, PACING_FACTOR * job.storageTrigger.getCostMillis()));
+      request.setPacingMs((long) computePacingMillis());
     } else {
       job.storageTrigger.startMeasurement();
     }
