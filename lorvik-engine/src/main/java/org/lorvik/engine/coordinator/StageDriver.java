@@ -192,10 +192,11 @@ final class StageDriver {
     if (hasAllResults()) {
       return;
     }
+    int previousLossCount = lineage.getLossCount();
     if (!lineage.markLostOutputs(getStage(), job.membership::isLive)) {
       restartStages(
           StageResults.getRestartStage(getStage()), "a worker with temporary files was lost");
-    } else if (!lineage.listRepeatableOutputs().isEmpty()) {
+    } else if (lineage.getLossCount() > previousLossCount) {
       // The running attempts wait for the lost files, and do not know where those will be.
       attempts.cancelAttempts(_ -> true).forEach(this::requeueTask);
     }

@@ -76,6 +76,11 @@ final class StageLineage {
     return lost.isEmpty() || ++lossCount <= MAX_LOSS_COUNT;
   }
 
+  /** Returns how many calls of {@link #markLostOutputs} have found lost outputs. */
+  int getLossCount() {
+    return lossCount;
+  }
+
   /** Returns the lost outputs of the lowest level that has any. Their tasks' input exists. */
   List<Output> listRepeatableOutputs() {
     List<Output> lost = outputs.stream().filter(output -> output.isLost).toList();
