@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses and slow workers during an import of several stages. */
@@ -48,10 +49,25 @@ class ImportRecoveryTest {
     assertThat(cluster.getEventCount("task after a restart")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sample neighbors", "follow parents", "write indexes", "write adjacency"})
+  void lossDuringClusteringNeedsNoRestart(String stageName) {
+    Cluster cluster =
+        runImport(
+            /* isClustered= */ true, stageName, state -> state.workers.getFirst().killProcess());
+
+    assertThat(cluster.getEventCount("repeated task")).isPositive();
+    assertThat(cluster.getEventCount("task after a restart")).isZero();
+  }
+
   private Cluster runImport(String stageName, Consumer<Cluster> fault) {
+    return runImport(/* isClustered= */ false, stageName, fault);
+  }
+
+  private Cluster runImport(boolean isClustered, String stageName, Consumer<Cluster> fault) {
     var job =
         Scenario.JobPlan.createDefault(
-            new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3);
+            new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH, isClustered), 3);
     return Simulation.runScenario(
         new EventQueue(seed, false),
         Scenario.createWithoutFaults(
