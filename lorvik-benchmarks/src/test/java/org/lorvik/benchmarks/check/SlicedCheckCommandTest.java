@@ -10,10 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.testing.cluster.JobOutput;
 import picocli.CommandLine;
 
@@ -21,9 +22,12 @@ import picocli.CommandLine;
 class SlicedCheckCommandTest {
   @TempDir Path directory;
 
-  @Test
-  void acceptsOnlyTheCorrectRanksWithAnySliceCount() throws IOException {
-    runLorvik("generate web --vertices 30000 --edges 200000 --stored-graph --output @/graph");
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "clustered"})
+  void acceptsOnlyTheCorrectRanksWithAnySliceCount(String vertexOrder) throws IOException {
+    runLorvik("generate web --vertices 30000 --edges 200000 --output @/edges");
+    runLorvik(
+        "import --partitions 5 --input @/edges --output @/graph --vertex-order " + vertexOrder);
     runLorvik("run pagerank --iterations 200 --input @/graph --output @/ranks");
     String hash = checkSlices(1).lines().findFirst().orElseThrow();
     assertThat(checkSlices(3)).startsWith(hash).contains("sample_count 10000");
@@ -66,7 +70,7 @@ class SlicedCheckCommandTest {
   }
 
   private void runLorvik(String command) {
-    runInProcess(List.of(splitCommand(command + " --workers 1 --partitions 5"))).requireSuccess();
+    runInProcess(List.of(splitCommand(command + " --workers 1"))).requireSuccess();
   }
 
   /** Splits at spaces, and replaces {@code @} with the test's directory. */

@@ -24,11 +24,19 @@ final class ResultBatch {
   final boolean isUnsigned;
   byte @Nullable [][] strings;
 
-  private ResultBatch(ResultColumn column, int segmentIndex, long offset, long maxBytes)
-      throws IOException {
-    MemorySegment segment = column.segments().get(segmentIndex);
-    values =
-        segment.asSlice(offset, Math.min(maxBytes, segment.byteSize() - offset)).toArray(VALUE);
+  private ResultBatch(ResultColumn column, long firstRow, int rowCount) {
+    values = new long[rowCount];
+    // The batch's row at which the segment starts.
+    long segmentRow = -firstRow;
+    for (MemorySegment segment : column.segments()) {
+      int start = Math.clamp(segmentRow, 0, rowCount);
+      int end = Math.clamp(segmentRow + segment.byteSize() / Long.BYTES, 0, rowCount);
+      if (start < end) {
+        MemorySegment.copy(
+            segment, VALUE, (start - segmentRow) * Long.BYTES, values, start, end - start);
+      }
+      segmentRow += segment.byteSize() / Long.BYTES;
+    }
     isDouble = column instanceof ResultColumn.Doubles;
     isUnsigned = column instanceof ResultColumn.UnsignedLongs;
     for (int row = 0; isUnsigned && row < values.length; row++) {
@@ -59,23 +67,24 @@ final class ResultBatch {
         : MAX_ROW_COUNT;
   }
 
+  /** The batches ignore the segments' bounds, which depend on the placement. */
   static void forEachBatch(ResultColumn ids, ResultColumn values, Consumer consumer)
       throws IOException {
-    long maxBytes = (long) Long.BYTES * Math.min(getMaxRowCount(ids), getMaxRowCount(values));
-    for (int index = 0; index < ids.segments().size(); index++) {
-      for (long offset = 0; offset < ids.segments().get(index).byteSize(); offset += maxBytes) {
-        ResultBatch idBatch = new ResultBatch(ids, index, offset, maxBytes);
-        ResultBatch valueBatch = new ResultBatch(values, index, offset, maxBytes);
-        if (ids instanceof ResultColumn.Strings idText
-            && values instanceof ResultColumn.Strings valueText
-            && idText.decoder().equals(valueText.decoder())) {
-          decodeTogether(idText.decoder(), idBatch, valueBatch);
-        } else {
-          idBatch.decodeStrings(ids);
-          valueBatch.decodeStrings(values);
-        }
-        consumer.writeBatch(idBatch, valueBatch);
+    int maxRowCount = Math.min(getMaxRowCount(ids), getMaxRowCount(values));
+    long totalCount = ids.segments().stream().mapToLong(MemorySegment::byteSize).sum() / Long.BYTES;
+    for (long row = 0; row < totalCount; row += maxRowCount) {
+      int rowCount = (int) Math.min(maxRowCount, totalCount - row);
+      ResultBatch idBatch = new ResultBatch(ids, row, rowCount);
+      ResultBatch valueBatch = new ResultBatch(values, row, rowCount);
+      if (ids instanceof ResultColumn.Strings idText
+          && values instanceof ResultColumn.Strings valueText
+          && idText.decoder().equals(valueText.decoder())) {
+        decodeTogether(idText.decoder(), idBatch, valueBatch);
+      } else {
+        idBatch.decodeStrings(ids);
+        valueBatch.decodeStrings(values);
       }
+      consumer.writeBatch(idBatch, valueBatch);
     }
   }
 }

@@ -65,6 +65,24 @@ class WritersTest {
   }
 
   @Property(tries = 20, seed = "1")
+  void batchesIgnoreTheSegments(@ForAll Random random) throws IOException {
+    long[] values = random.longs(40_000).toArray();
+    List<MemorySegment> segments = new ArrayList<>();
+    for (int start = 0; start < values.length; ) {
+      int end = Math.min(values.length, start + random.nextInt(1 << random.nextInt(16)));
+      segments.add(MemorySegment.ofArray(Arrays.copyOfRange(values, start, end)));
+      start = end;
+    }
+    ResultColumn column = new ResultColumn.Longs(segments);
+    List<long[]> batches = new ArrayList<>();
+
+    ResultBatch.forEachBatch(column, column, (ids, _) -> batches.add(ids.values));
+
+    assertThat(batches).extracting(batch -> batch.length).containsExactly(16_384, 16_384, 7232);
+    assertThat(batches.stream().flatMapToLong(Arrays::stream).toArray()).isEqualTo(values);
+  }
+
+  @Property(tries = 20, seed = "1")
   void resultRowsParseBackToSameBits(@ForAll Random random) throws IOException {
     long[] ids = random.longs(5000).map(id -> id >> random.nextInt(64)).toArray();
     long[] values =
