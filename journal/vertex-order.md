@@ -78,6 +78,7 @@ The runs of one order had equal output checksums, and so had both orders for R-M
 | `wcc`, hashed crawl; other work started on the machine around the second pair | 23.6, 27.3 | 17.8, 21.3 | **1.30** |
 
 So a single short job loses. The choice ignores the program on purpose: `run` on text must give the same bytes as `import` followed by `run`.
+Small graphs lose most, because the stages run cold. With 5M edges and shuffled small ids, an import on four cores took 6.7 to 9.8 s instead of 2.4 s (three alternating runs).
 
 4 two-core virtual machines with HDFS, and a crawl of 20M pages and 400M links. PageRank for 30 iterations sent 2.43 GB with hashed ids and 2.20 GB with prefixed ids: **1.11 times**.
 Their L1 changes agreed to 12 digits.
