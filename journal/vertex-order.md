@@ -75,7 +75,7 @@ The runs of one order had equal output checksums, and so had both orders for R-M
 |---|---|---|---|
 | PageRank for 200 iterations, hashed crawl | 42.9, 38.3, 39.0 | 54.0, 53.7, 54.0 | 0.72 |
 | The same on R-MAT, which `auto` leaves in id order | 44.3, 38.4, 39.5 | 40.9, 39.8, 42.8 | 0.97, within the noise |
-| `wcc`, hashed crawl; other work started on the machine around the second pair | 23.6, 27.3 | 17.8, 21.3 | **1.30** |
+| `wcc`, hashed crawl; other work started on the machine around the second pair, and later runs used a newer build | 23.6, 27.3, 22.9 | 17.8, 21.3, 17.7 | **1.33** |
 
 So a single short job loses. The choice ignores the program on purpose: `run` on text must give the same bytes as `import` followed by `run`.
 Small graphs lose most, because the stages run cold. With 5M edges and shuffled small ids, an import on four cores took 6.7 to 9.8 s instead of 2.4 s (three alternating runs).
