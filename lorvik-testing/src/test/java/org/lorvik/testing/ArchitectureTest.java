@@ -101,7 +101,11 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.resideInAnyPackage(
-                    "io.netty..", "org.apache.ratis..", "java.nio.file..", "java.nio.channels..")
+                    "io.netty..",
+                    "org.apache.ratis..",
+                    "org.lorvik.engine.eventloop..",
+                    "java.nio.file..",
+                    "java.nio.channels..")
                 // Storage reports a missing file with an exception from java.nio.file.
                 .and(DescribedPredicate.not(JavaClass.Predicates.assignableTo(Exception.class))))
         .orShould()
@@ -110,6 +114,18 @@ class ArchitectureTest {
                 "the target uses the system clock, threads or unseeded randomness",
                 access ->
                     NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).matches()))
+        .check(MAIN_CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transport", "consensus", "protocol", "eventloop"})
+  void packageUsesNoCoordinatorOrWorker(String packageName) {
+    noClasses()
+        .that()
+        .resideInAPackage("org.lorvik.engine." + packageName + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.lorvik.engine.coordinator..", "org.lorvik.engine.worker..")
         .check(MAIN_CLASSES);
   }
 

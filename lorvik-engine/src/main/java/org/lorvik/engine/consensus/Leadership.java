@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.protocol.NotLeaderException;
 
 /**
  * The proposals of one term in which this member leads. One batch is in flight at a time, which

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.transport.RpcClient;
 import org.lorvik.engine.transport.Transport;

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.NotLeaderException;
 
 /**
  * What clients can ask of the leader, called on its event thread. A future fails with {@link

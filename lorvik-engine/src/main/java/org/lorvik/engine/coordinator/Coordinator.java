@@ -15,6 +15,9 @@ import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.CoordinatorEvents;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
+import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 

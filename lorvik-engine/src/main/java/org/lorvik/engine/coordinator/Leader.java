@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 

@@ -9,6 +9,7 @@ import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 

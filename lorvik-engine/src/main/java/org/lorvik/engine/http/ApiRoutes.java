@@ -30,12 +30,12 @@ import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.coordinator.EventRange;
-import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.coordinator.SubmissionConflictException;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.storage.Storage;
 
 /** Maps each path of the API to a request to the leader. */

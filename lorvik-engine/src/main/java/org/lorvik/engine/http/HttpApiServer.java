@@ -24,7 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.engine.coordinator.CoordinatorService;
-import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -6,11 +6,11 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.lorvik.engine.coordinator.ClientRequests;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.MemberStatus;
 
 /** Renders the leader's view in Prometheus's text format. Nothing is kept between scrapes. */
 final class PrometheusMetrics {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PartitionStatus;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -21,6 +20,7 @@ import org.lorvik.engine.proto.TimeCategory;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMetrics;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.ProductVersion;
 
 /** Converts the coordinator's job and worker status to the API's documents. */

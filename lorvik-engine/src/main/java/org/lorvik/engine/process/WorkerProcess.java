@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.log.FileLogDisk;
 import org.lorvik.engine.memory.BufferPool;

@@ -1,5 +1,6 @@
 /**
- * What the state machines share with their runtime: the scheduler, and the frames between workers.
+ * The interfaces between the state machines and their environment: input events, the network, the
+ * scheduler, and the frames between workers.
  */
 @NullMarked
 package org.lorvik.engine.protocol;

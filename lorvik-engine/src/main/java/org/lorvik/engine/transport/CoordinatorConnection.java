@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerMessage;
-import org.lorvik.engine.worker.WorkerEvents;
+import org.lorvik.engine.protocol.WorkerEvents;
 import org.slf4j.LoggerFactory;
 
 /** A worker's connection to the leader, which it finds by trying the members in turn. */

@@ -21,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.WorkerInfo;
-import org.lorvik.engine.worker.ShuffleDisk;
+import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FileStorage;
 import org.lorvik.storage.Storage;

@@ -13,10 +13,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.coordinator.CoordinatorEvents;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.CoordinatorEvents;
 import org.lorvik.engine.protocol.HostProber;
 
 /** A coordinator's connections from workers. Every method is called on the event thread. */

@@ -12,8 +12,8 @@ import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
-import org.lorvik.engine.worker.WorkerEvents;
-import org.lorvik.engine.worker.WorkerNetwork;
+import org.lorvik.engine.protocol.WorkerEvents;
+import org.lorvik.engine.protocol.WorkerNetwork;
 
 /** The network of a worker process: its frame port, its peers and its coordinator connection. */
 public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {

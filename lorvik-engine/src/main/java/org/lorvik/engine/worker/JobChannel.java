@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.protocol.WorkerNetwork;
 
 /** One job's access to the scheduler and the network, which knows when the job's work is over. */
 final class JobChannel {

@@ -12,6 +12,7 @@ import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.RunDirectories;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunTask;
+import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;

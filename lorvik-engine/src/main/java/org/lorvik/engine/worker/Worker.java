@@ -14,6 +14,8 @@ import org.lorvik.engine.proto.WorkerMetrics;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.protocol.WorkerEvents;
+import org.lorvik.engine.protocol.WorkerNetwork;
 import org.lorvik.storage.ReplicatedStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -4,6 +4,7 @@ import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Storage;
 
 /** What a worker's background operations use. */

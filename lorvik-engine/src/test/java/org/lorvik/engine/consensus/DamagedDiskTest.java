@@ -23,7 +23,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.protocol.MemberStatus;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DamagedDiskTest {

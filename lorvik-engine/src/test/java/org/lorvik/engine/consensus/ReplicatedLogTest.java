@@ -15,8 +15,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
-import org.lorvik.engine.coordinator.NotLeaderException;
+import org.lorvik.engine.protocol.MemberStatus;
+import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.engine.protocol.ProductVersion;
 
 @Execution(ExecutionMode.CONCURRENT)

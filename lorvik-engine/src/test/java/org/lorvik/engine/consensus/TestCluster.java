@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
-import org.lorvik.engine.process.EventThread;
+import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.process.RecordingCoordinator;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.transport.ClusterSecret;

@@ -18,7 +18,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
+import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.RpcClient;
 import org.lorvik.engine.transport.Transport;

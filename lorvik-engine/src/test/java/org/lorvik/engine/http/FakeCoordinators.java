@@ -17,9 +17,7 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
 import org.lorvik.engine.coordinator.EventRange;
-import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.coordinator.SubmissionConflictException;
 import org.lorvik.engine.process.RuntimeFixtures;
 import org.lorvik.engine.proto.JobEvent;
@@ -27,6 +25,8 @@ import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.MemberStatus;
+import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 

@@ -20,9 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.client.ClusterFile;
-import org.lorvik.engine.coordinator.CoordinatorService.MemberStatus;
-import org.lorvik.engine.coordinator.NotLeaderException;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.MemberStatus;
+import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.engine.protocol.ProductVersion;
 
 class ProcessTest {

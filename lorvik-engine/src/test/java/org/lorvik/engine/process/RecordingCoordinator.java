@@ -9,10 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.lorvik.engine.coordinator.CoordinatorEvents;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.CoordinatorEvents;
 
 /** A state machine whose replicated state is the list of its commands' texts. */
 public final class RecordingCoordinator implements CoordinatorEvents {

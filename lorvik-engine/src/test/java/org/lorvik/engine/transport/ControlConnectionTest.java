@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lorvik.engine.process.EventThread;
+import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.process.RecordingCoordinator;
 import org.lorvik.engine.process.RecordingCoordinator.ConnectionEvent;
 import org.lorvik.engine.proto.CoordinatorMessage;

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lorvik.engine.process.EventThread;
+import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.process.RecordingCoordinator;
 import org.lorvik.engine.process.RecordingCoordinator.ConnectionEvent;
 import org.lorvik.engine.transport.Transport.Protocol;

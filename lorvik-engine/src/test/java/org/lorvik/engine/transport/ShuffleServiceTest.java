@@ -13,7 +13,7 @@ import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.engine.proto.WorkerInfo;
-import org.lorvik.engine.worker.ShuffleDisk;
+import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.StorageOutput;
 

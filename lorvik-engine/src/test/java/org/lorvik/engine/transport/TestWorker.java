@@ -15,14 +15,14 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.process.EventThread;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
-import org.lorvik.engine.worker.WorkerEvents;
+import org.lorvik.engine.protocol.WorkerEvents;
 
 /** An endpoint whose state machine records its events, and says "hello" to each coordinator. */
 final class TestWorker implements WorkerEvents, AutoCloseable {

@@ -18,16 +18,17 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.process.EventThread;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.WorkerNetwork;
 
 class RoutingTest {
   private record Link(int sourceKey, int targetKey) {}

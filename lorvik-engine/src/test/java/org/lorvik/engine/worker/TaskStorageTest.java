@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 

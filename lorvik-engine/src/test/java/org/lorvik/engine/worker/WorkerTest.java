@@ -13,6 +13,7 @@ import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.protocol.WorkerNetwork;
 
 class WorkerTest {
   private final List<String> calls = new ArrayList<>();

@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.coordinator.CoordinatorConfig;
-import org.lorvik.engine.coordinator.CoordinatorNetwork;
 import org.lorvik.engine.program.InProcessMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
 
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {

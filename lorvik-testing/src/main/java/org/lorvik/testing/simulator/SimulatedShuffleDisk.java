@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.proto.WorkerInfo;
-import org.lorvik.engine.worker.ShuffleDisk;
+import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.StorageOutput;

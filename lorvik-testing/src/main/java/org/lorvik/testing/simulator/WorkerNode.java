@@ -15,9 +15,9 @@ import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.WorkerNetwork;
 import org.lorvik.engine.worker.Worker;
 import org.lorvik.engine.worker.WorkerConfig;
-import org.lorvik.engine.worker.WorkerNetwork;
 import org.lorvik.engine.worker.WorkerResources;
 
 /** One worker process: the production state machine and its simulated connections and disk. */

@@ -1,4 +1,4 @@
-package org.lorvik.engine.coordinator;
+package org.lorvik.engine.protocol;
 
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;

@@ -1,4 +1,4 @@
-package org.lorvik.engine.coordinator;
+package org.lorvik.engine.protocol;
 
 /** The member does not lead, or stopped leading before a request was answered. */
 public final class NotLeaderException extends RuntimeException {

@@ -1,9 +1,7 @@
-package org.lorvik.engine.worker;
+package org.lorvik.engine.protocol;
 
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
-import org.lorvik.engine.protocol.Frame;
-import org.lorvik.engine.protocol.HostProber;
 
 /** A worker's connections. No method blocks or calls back into the worker before it returns. */
 public interface WorkerNetwork extends HostProber {

@@ -1,4 +1,4 @@
-package org.lorvik.engine.worker;
+package org.lorvik.engine.protocol;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

@@ -1,10 +1,9 @@
-package org.lorvik.engine.coordinator;
+package org.lorvik.engine.protocol;
 
 import java.util.function.Consumer;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
-import org.lorvik.engine.protocol.HostProber;
 
 /** A coordinator's log and connections. No method blocks or calls back before it returns. */
 public interface CoordinatorNetwork extends HostProber {

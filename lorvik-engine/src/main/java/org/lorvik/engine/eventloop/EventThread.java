@@ -1,4 +1,4 @@
-package org.lorvik.engine.process;
+package org.lorvik.engine.eventloop;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -33,7 +33,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   private final Map<Lane, ThreadPoolExecutor> executorsByLane = new EnumMap<>(Lane.class);
 
   /** An exception that escapes on the event thread halts the process. */
-  EventThread(int concurrentThreadCount) {
+  public EventThread(int concurrentThreadCount) {
     this(concurrentThreadCount, EventThread::haltProcess);
   }
 

@@ -1,7 +1,6 @@
-package org.lorvik.engine.process;
+package org.lorvik.engine.eventloop;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lorvik.engine.process.RuntimeFixtures.takeNext;
 
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CyclicBarrier;
@@ -10,10 +9,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lorvik.engine.protocol.Scheduler.Lane;
 
+@Timeout(60)
 class EventThreadTest {
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
   @AutoClose private final EventThread eventThread = new EventThread(3, events::add);
@@ -44,7 +45,7 @@ class EventThreadTest {
     }
 
     for (int index = 0; index < 1000; index++) {
-      assertThat(takeNext(events)).isEqualTo(index);
+      assertThat(events.take()).isEqualTo(index);
     }
   }
 
@@ -65,7 +66,7 @@ class EventThreadTest {
     for (int index = 0; index < 3; index++) {
       eventThread.submitWork(Lane.CONCURRENT, barrier::await, events::add, events::add);
     }
-    assertThat(new Object[] {takeNext(events), takeNext(events), takeNext(events)})
+    assertThat(new Object[] {events.take(), events.take(), events.take()})
         .containsExactlyInAnyOrder(0, 1, 2);
   }
 
@@ -81,7 +82,7 @@ class EventThreadTest {
         failure -> {
           throw new IllegalStateException(failure);
         });
-    assertThat((Throwable) takeNext(events))
+    assertThat((Throwable) events.take())
         .isInstanceOf(IllegalStateException.class)
         .hasCause(workFailure);
   }

@@ -1,7 +1,6 @@
-package org.lorvik.engine.worker;
+package org.lorvik.engine.protocol;
 
 import org.lorvik.engine.proto.CoordinatorMessage;
-import org.lorvik.engine.protocol.Frame;
 
 /** The inputs of a worker's state machine, all called on its event thread. */
 public interface WorkerEvents {

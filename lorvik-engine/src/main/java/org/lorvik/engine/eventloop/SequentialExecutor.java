@@ -1,4 +1,4 @@
-package org.lorvik.engine.process;
+package org.lorvik.engine.eventloop;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
