@@ -22,7 +22,13 @@
     <module>lorvik-storage</module>
     <module>lorvik-formats</module>
     <module>lorvik-client</module>
-    <module>lorvik-engine</module>
+    <module>lorvik-common</module>
+    <module>lorvik-memory</module>
+    <module>lorvik-graph</module>
+    <module>lorvik-import</module>
+    <module>lorvik-dataflow</module>
+    <module>lorvik-runtime</module>
+    <module>lorvik-server</module>
     <module>lorvik-testkit</module>
     <module>lorvik-cli</module>
     <module>lorvik-testing</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.lorvik</groupId>
-      <artifactId>lorvik-engine</artifactId>
+      <artifactId>lorvik-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

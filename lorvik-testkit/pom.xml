@@ -17,23 +17,13 @@
   <dependencies>
     <dependency>
       <groupId>org.lorvik</groupId>
-      <artifactId>lorvik-engine</artifactId>
+      <artifactId>lorvik-dataflow</artifactId>
       <version>${project.version}</version>
-      <!-- The kit opens no socket, and leaves the logging backend to the user. -->
-      <exclusions>
-        <exclusion>
-          <groupId>io.netty</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.apache.ratis</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.slf4j</groupId>
-          <artifactId>slf4j-simple</artifactId>
-        </exclusion>
-      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.lorvik</groupId>
+      <artifactId>lorvik-import</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.lorvik</groupId>
