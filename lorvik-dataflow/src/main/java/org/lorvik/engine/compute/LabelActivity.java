@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
- * The vertices of one partition that its last two supersteps may have computed, and whose labels may
- * therefore have changed. A new or restored partition assumes all.
+ * The vertices of one partition that its last two supersteps may have computed, and whose labels
+ * may therefore have changed. A new or restored partition assumes all.
  */
 final class LabelActivity {
   private final int vertexCount;
@@ -26,7 +26,9 @@ final class LabelActivity {
     return words;
   }
 
-  /** Starts a superstep that computes the vertices of a bitmap, or any if {@code activeBits} is 0. */
+  /**
+   * Starts a superstep that computes the vertices of a bitmap, or any if {@code activeBits} is 0.
+   */
   void beginSuperstep(long activeBits) {
     long[] words = activeBits == 0 ? createFullBitmap(vertexCount) : earlierBits;
     earlierBits = lastBits;

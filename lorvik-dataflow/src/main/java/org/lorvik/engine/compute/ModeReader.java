@@ -43,6 +43,9 @@ final class ModeReader extends ChannelReader {
   // The rows of a label channel in a dense superstep, which tell who has a message.
   private @Nullable ModeGather labelRows;
 
+  // Any other vertex had a mode equal to its label two supersteps ago, and has kept both.
+  private long[] candidates = new long[0];
+
   ModeReader(BoundChannel channel, StoredGraph graph) {
     super(channel);
     isSymmetric =
@@ -101,13 +104,17 @@ final class ModeReader extends ChannelReader {
     }
     long labels = partition.getOutbox(channel.index()).getValuesAddress();
     long activeBits = partition.getActiveBitsAddress();
-    int vertexCount = partition.getTopology().getVertexCount();
-    for (int vertex = ModeHistory.findMismatch(results, labels, 0, vertexCount);
-        vertex < vertexCount;
-        vertex = ModeHistory.findMismatch(results, labels, vertex + 1, vertexCount)) {
-      if (hasMessage(vertex)) {
-        setLong(activeBits, vertex >>> 6, getLong(activeBits, vertex >>> 6) | 1L << vertex);
+    long modes = results;
+    messageRows.markRows(candidates);
+    for (int word = 0; word < candidates.length; word++) {
+      long activated = 0;
+      for (long bits = candidates[word]; bits != 0; bits &= bits - 1) {
+        int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if (getLong(modes, vertex) != getLong(labels, vertex) && hasMessage(vertex)) {
+          activated |= 1L << vertex;
+        }
       }
+      setLong(activeBits, word, getLong(activeBits, word) | activated);
     }
   }
 
@@ -129,9 +136,14 @@ final class ModeReader extends ChannelReader {
     long ownValues = partition.getOutbox(channel.index()).getValuesAddress();
     ModeHistory history =
         partition.getModeHistory(channel.index(), () -> new ModeHistory(layout, isSymmetric));
+    candidates =
+        channel.spec().isLabel()
+            ? partition.getOutbox(channel.index()).getLabelActivity().listRecentVertices()
+            : LabelActivity.createFullBitmap(vertexCount);
     boolean isIncremental =
         history.beginSuperstep(
-            partition.getComputeCount(), ownValues, tracked, unknownRows, scratchRows);
+            partition.getComputeCount(), ownValues, candidates, tracked, unknownRows, scratchRows);
+    unknownRows.markRows(candidates);
     ModeColumn modes = history.getModes();
     results = modes.modes();
 

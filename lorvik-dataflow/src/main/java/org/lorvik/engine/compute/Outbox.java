@@ -13,6 +13,7 @@ import org.lorvik.engine.compute.mode.CountedPartials;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ChangeColumn;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.Reducer;
@@ -33,8 +34,7 @@ public final class Outbox {
   private final MessageList idMessages;
   private long frontierSize;
 
-  // Of a label channel, unless a vertex has been computed since.
-  private @Nullable Long labelDigest;
+  private @Nullable LabelActivity labelActivity;
 
   /**
    * Creates an empty outbox.
@@ -129,6 +129,29 @@ public final class Outbox {
     }
   }
 
+  /**
+   * Updates {@code previous}, a mode channel's export vector of the superstep before the last, and
+   * adds the differences to {@code changes}.
+   */
+  public void findChanges(long previous, ChangeColumn changes) {
+    PartitionLayout layout = topology.getLayout(channel.getLayoutKey());
+    long column = values;
+    if (channel.spec().isLabel() && layout.getDirectCount() == topology.getVertexCount()) {
+      long[] computed = getLabelActivity().getLastVertices();
+      for (int word = 0; word < computed.length; word++) {
+        for (long bits = computed[word]; bits != 0; bits &= bits - 1) {
+          int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+          changes.updateValue(previous, vertex, getLong(column, vertex));
+        }
+      }
+      return;
+    }
+    long directVertices = layout.getDirectVerticesAddress();
+    for (int slot = 0, end = layout.getDirectCount(); slot < end; slot++) {
+      changes.updateValue(previous, slot, getLong(column, getInt(directVertices, slot)));
+    }
+  }
+
   /** Adds the partials of a mode channel, which accompany its export vector. */
   public void addCountedPartials(ScratchBuffer scratch, MessageList remoteList) {
     CountedPartials.addPartials(
@@ -217,7 +240,7 @@ public final class Outbox {
     if (channel.spec().isLabel()) {
       // The cdlp of Lorvik 0.1.0 sent a label with the absent bits as messages.
       freeLists();
-      invalidateLabelDigest();
+      labelActivity = null;
     }
     return size;
   }
@@ -236,16 +259,15 @@ public final class Outbox {
 
   /** Makes every label a sent value, and returns the digest of sending each. */
   long finishLabels() {
-    int vertexCount = topology.getVertexCount();
-    frontierSize = vertexCount;
-    if (labelDigest == null) {
-      labelDigest = Digests.hashColumn(values, vertexCount);
-    }
-    return labelDigest;
+    frontierSize = topology.getVertexCount();
+    return getLabelActivity().computeDigest(values);
   }
 
-  void invalidateLabelDigest() {
-    labelDigest = null;
+  LabelActivity getLabelActivity() {
+    if (labelActivity == null) {
+      labelActivity = new LabelActivity(topology.getVertexCount());
+    }
+    return labelActivity;
   }
 
   void clearMessages() {

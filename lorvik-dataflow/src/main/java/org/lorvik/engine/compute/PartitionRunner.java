@@ -1,5 +1,6 @@
 package org.lorvik.engine.compute;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
@@ -60,6 +61,7 @@ public final class PartitionRunner implements AutoCloseable {
       readInputs(partition, inputs);
       computedVertexCount = partition.countActiveVertices();
     }
+    recordLabelActivity(partition);
     VertexCursor cursor =
         new VertexCursor(
             graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess, latch);
@@ -67,9 +69,6 @@ public final class PartitionRunner implements AutoCloseable {
         .getChangedBlocks()
         .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);
     if (computedVertexCount > 0) {
-      for (int channel = 0; channel < readers.length; channel++) {
-        partition.getOutbox(channel).invalidateLabelDigest();
-      }
       computeVertices(partition, cursor);
     }
     for (ChannelReader reader : readers) {
@@ -106,6 +105,20 @@ public final class PartitionRunner implements AutoCloseable {
     return channel.spec().reducer() == null
         ? new UncombinedReader(channel)
         : new CombinedReader(channel);
+  }
+
+  private void recordLabelActivity(Partition partition) {
+    for (ChannelReader reader : readers) {
+      if (reader.channel.spec().isLabel()) {
+        // Eager messages compute further vertices.
+        boolean mayComputeOthers =
+            Arrays.stream(readers).anyMatch(MonotoneReader.class::isInstance);
+        partition
+            .getOutbox(reader.channel.index())
+            .getLabelActivity()
+            .beginSuperstep(mayComputeOthers ? 0 : partition.getActiveBitsAddress());
+      }
+    }
   }
 
   private void computeVertices(Partition partition, VertexCursor cursor) {

@@ -6,6 +6,7 @@ import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.ChangeCodec;
+import org.lorvik.engine.memory.ChangeColumn;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -100,7 +101,8 @@ final class ExportVector implements AutoCloseable {
               if (type == Part.Type.CHANGES) {
                 column =
                     ChangeCodec.decodeColumn(
-                        column, getSlotCount(index), context.secondScratches[threadIndex]);
+                            column, getSlotCount(index), context.secondScratches[threadIndex])
+                        .address();
               }
               sender.appendPartition(
                   threadIndex, type, getFirstSlot(index), getSlotCount(index), column);
@@ -209,11 +211,26 @@ final class ExportVector implements AutoCloseable {
       if (count == 0) {
         return;
       }
+      if (sentType == Part.Type.CHANGES) {
+        CompilationBarrier.runSeparately(() -> sendChanges(threadIndex, index, sender));
+      } else {
+        sendValues(threadIndex, index, sender);
+      }
+      long latest = getLatestValues(index);
+      if (request.segment() != null && loggedType != sentType) {
+        packPartition(threadIndex, index, loggedType, latest, latest, sender);
+      }
+      sender.appendPartition(
+          threadIndex, Part.Type.PLAIN_VALUES, getFirstSlot(index), count, latest);
+    }
+
+    /** Logs and sends the packed slots where they are needed, and updates the latest values. */
+    private void sendValues(int threadIndex, int index, RangeSender sender) {
+      int count = getSlotCount(index);
       boolean keepsValues = channel.spec().alwaysDense();
       boolean isLogged = request.segment() != null;
       boolean isPacked =
           !keepsValues
-              || sentType == Part.Type.CHANGES
               || (isLogged && loggedType == sentType)
               || sender.needsSlotBelow(sentType, getFirstSlot(index + 1));
       long latest = getLatestValues(index);
@@ -223,16 +240,9 @@ final class ExportVector implements AutoCloseable {
       if (!keepsValues) {
         DifferenceCodec.swapWithZero(values, count, channel.spec().getAbsentBits());
       }
-      if (sentType == Part.Type.CHANGES) {
-        sendChanges(threadIndex, index, values, sender);
-      } else if (isPacked) {
+      if (isPacked) {
         packPartition(threadIndex, index, sentType, values, keepsValues ? latest : values, sender);
       }
-      if (isLogged && loggedType != sentType) {
-        packPartition(threadIndex, index, loggedType, latest, latest, sender);
-      }
-      sender.appendPartition(
-          threadIndex, Part.Type.PLAIN_VALUES, getFirstSlot(index), count, latest);
     }
 
     /**
@@ -265,23 +275,23 @@ final class ExportVector implements AutoCloseable {
       }
     }
 
-    /** Logs and sends the differences of {@code values}, which it overwrites, from the latest. */
-    private void sendChanges(int threadIndex, int index, long values, RangeSender sender) {
+    /** Logs and sends the changes of the latest values, and applies them. */
+    private void sendChanges(int threadIndex, int index, RangeSender sender) {
       int count = getSlotCount(index);
-      boolean hasChange = ChangeCodec.subtractValues(values, count, getLatestValues(index));
+      ChangeColumn column = ChangeColumn.createEmpty(context.secondScratches[threadIndex], count);
+      CompilationBarrier.runSeparately(
+          () -> getOutbox(index).findChanges(getLatestValues(index), column));
       LogSegment segment = request.segment();
       if (segment != null && loggedType == sentType) {
         try (NativeBuffer list = context.pool.acquireBuffer(ChangeCodec.getMaxEncodedSize(count))) {
           ChangeCodec changes = new ChangeCodec(list.getAddress());
-          CompilationBarrier.runSeparately(
-              () -> changes.appendColumn(values, hasChange ? count : 0));
+          CompilationBarrier.runSeparately(() -> changes.appendColumn(column));
           list.truncateSize(changes.finishList());
           segment.addChunk(
               sentType.getChunkKey(index, channel.index()), context.pool.copyBuffer(list));
         }
       }
-      sender.appendPartition(
-          threadIndex, sentType, getFirstSlot(index), count, hasChange ? values : 0);
+      sender.appendPartition(threadIndex, sentType, getFirstSlot(index), count, column.address());
     }
 
     private Outbox getOutbox(int partitionIndex) {

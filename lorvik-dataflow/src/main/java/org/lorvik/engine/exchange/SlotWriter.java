@@ -7,6 +7,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ChangeCodec;
+import org.lorvik.engine.memory.ChangeColumn;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -56,7 +57,7 @@ final class SlotWriter implements AutoCloseable {
    * Appends the subscribed values of the partition with the slots {@code [firstSlot, nextSlot)}.
    *
    * @param source the partition's plain values or its {@link DifferenceCodec} column. For {@code
-   *     CHANGES}, its plain differences, or 0 if all are 0.
+   *     CHANGES}, its {@link ChangeColumn}.
    * @param columnIndex the index of that column
    */
   void appendValues(int firstSlot, int nextSlot, long source, long columnIndex, BufferPool pool) {
@@ -74,10 +75,9 @@ final class SlotWriter implements AutoCloseable {
       int end = findEnd(nextSlot);
       ChangeCodec list = changes;
       if (list != null) {
-        if (source != 0) {
-          CompilationBarrier.runSeparately(
-              () -> list.appendSelection(source, slots, firstSlot, writtenCount, end));
-        }
+        ChangeColumn column = new ChangeColumn(source, nextSlot - firstSlot);
+        CompilationBarrier.runSeparately(
+            () -> list.appendSelection(column, slots, firstSlot, writtenCount, end));
       } else if (isPlain()) {
         CompilationBarrier.runSeparately(
             () -> copyPlainValues(source, slots, firstSlot, writtenCount, end, target));

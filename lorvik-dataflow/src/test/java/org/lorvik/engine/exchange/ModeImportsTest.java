@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import org.lorvik.engine.compute.mode.TrackedImports;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.ChangeCodec;
+import org.lorvik.engine.memory.ChangeColumn;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -75,10 +76,11 @@ class ModeImportsTest {
         for (long data = payloads.getAddress(); start < blockEnd; ) {
           int count = 1 + random.nextInt(blockEnd - start);
           boolean isWhole = !hadValues || random.nextInt(4) == 0;
-          long column = scratch.reserveLongs(count);
+          ChangeColumn changeColumn = ChangeColumn.createEmpty(scratch, count);
+          long column = changeColumn.address();
           for (int index = 0; index < count; index++) {
-            NativeMemory.setLong(
-                column, index, values[start + index] - (isWhole ? 0 : previous[start + index]));
+            NativeMemory.setLong(column, index, (isWhole ? values : previous)[start + index]);
+            changeColumn.updateValue(column, index, values[start + index]);
           }
           parts.add(
               new Part(isWhole ? Part.Type.VALUES : Part.Type.CHANGES, 0, start, count, data));
@@ -86,7 +88,7 @@ class ModeImportsTest {
             data += DifferenceCodec.encodeValues(column, count, column, 0, data);
           } else {
             ChangeCodec changes = new ChangeCodec(data);
-            changes.appendColumn(column, count);
+            changes.appendColumn(changeColumn);
             data += changes.finishList();
           }
           start += count;

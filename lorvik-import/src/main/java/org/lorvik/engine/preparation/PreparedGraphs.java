@@ -3,9 +3,12 @@ package org.lorvik.engine.preparation;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
@@ -56,6 +59,43 @@ final class PreparedGraphs {
               estimateMemoryBytes(graph, layoutKeys, edgeLists, bytesPerVertex, partition));
     }
     return result.build();
+  }
+
+  /**
+   * Fails the job, before its layouts or in-edges exist, if a lower bound on the estimate of {@link
+   * #describeGraph} exceeds the workers' memory.
+   */
+  static void checkMinimumMemory(TaskContext context, StoredGraph graph, long minImportCount) {
+    GraphRequirements requirements = context.requirements();
+    long bytesPerVertex = (long) Long.BYTES + Integer.BYTES + requirements.getStateBytesPerVertex();
+    long bitsPerEdge =
+        Adjacency.getTargetBitCount(graph.getVertexCount())
+            * requirements.getEdgeListsList().stream()
+                .flatMap(
+                    key ->
+                        StoredGraph.splitDirection(graph.normalizeKey(key).getDirection()).stream())
+                .distinct()
+                .count();
+    for (LayoutKey key :
+        requirements.getLayoutsList().stream().map(graph::normalizeKey).distinct().toList()) {
+      long entryBits = Short.SIZE + (key.getWeighted() ? (long) Double.SIZE : 0);
+      bitsPerEdge += entryBits * StoredGraph.splitDirection(key.getDirection()).size();
+    }
+    long partitionBytes =
+        bytesPerVertex * graph.getVertexCount()
+            + bitsPerEdge * graph.getEdgeCount() / Byte.SIZE
+            + BYTES_PER_IMPORT * minImportCount;
+    long requiredBytes = MemoryReserve.getRequiredBytes(partitionBytes, 1);
+    if (requiredBytes > context.clusterMemoryBytes()) {
+      throw new JobFailedException(
+          ("not enough memory: %d vertices and %d edges require at least %d bytes, and the workers"
+                  + " have %d bytes; add workers, or raise --worker-memory")
+              .formatted(
+                  graph.getVertexCount(),
+                  graph.getEdgeCount(),
+                  requiredBytes,
+                  context.clusterMemoryBytes()));
+    }
   }
 
   private static long estimateMemoryBytes(

@@ -17,9 +17,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GenerateSpec;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;
@@ -350,6 +352,39 @@ class GraphPreparationTest {
                 .prepareGraph(input.toBuilder().setPartitionCount(1).build(), REQUIREMENTS)
                 .getEdgeCount())
         .isEqualTo(1);
+  }
+
+  @Test
+  void jobThatCannotFitFailsBeforeItsLayout() throws IOException {
+    String text =
+        IntStream.range(0, 1000).mapToObj(id -> id + " 0\n").collect(Collectors.joining());
+    InputSpec input = cluster.importGraph(cluster.writeInput(text));
+
+    assertRejected(
+        input,
+        REQUIREMENTS.toBuilder().setStateBytesPerVertex(Integer.MAX_VALUE).build(),
+        "not enough memory: 1000 vertices and 1000 edges require at least");
+    assertThat(cluster.listFiles("mem:/graph/layouts")).isEmpty();
+  }
+
+  @Test
+  void onlyAHubReceivesCountsAndLabelsNeedNoInEdges() throws IOException {
+    String text =
+        IntStream.range(0, 900)
+            .mapToObj(id -> id + " 0\n" + id + " " + (id + 150) / 10 * 10 % 900 + "\n")
+            .collect(Collectors.joining());
+    LayoutKey key =
+        LayoutKey.newBuilder().setDirection(EdgeDirection.BOTH).setCounted(true).build();
+
+    PreparedGraph graph =
+        cluster.prepareGraph(
+            cluster.importGraph(cluster.writeInput(text).toBuilder().setPartitionCount(9).build()),
+            GraphRequirements.newBuilder().addLayouts(key).setHasOnlyLabelModes(true).build());
+
+    assertThat(cluster.listFiles("mem:/graph/layouts/in-edges")).isEmpty();
+    try (PartitionLayout layout = cluster.openGraph(graph).loadLayout(4, key)) {
+      assertThat(layout.getCountedRows().getRowCount()).isEqualTo(1);
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 public final class ChangeCodec {
   private static final int SHORT_GAP_CODE = 14;
   private static final int LONG_GAP_CODE = 15;
+  private static final int MAX_SKIP_LENGTH = 64;
 
   private final long start;
   private long address;
@@ -30,45 +31,36 @@ public final class ChangeCodec {
     return (1L + Long.BYTES) * count + 1;
   }
 
-  /**
-   * Replaces {@code values} by their differences from {@code previous}, and {@code previous} by the
-   * values. Returns whether any has changed.
-   */
-  public static boolean subtractValues(long values, int count, long previous) {
-    long changedBits = 0;
-    for (int index = 0; index < count; index++) {
-      long value = getLong(values, index);
-      long difference = value - getLong(previous, index);
-      setLong(values, index, difference);
-      // An unchanged cache line is not written back to memory.
-      if (difference != 0) {
-        setLong(previous, index, value);
-        changedBits |= difference;
-      }
-    }
-    return changedBits != 0;
-  }
-
   /** Appends a whole column. */
-  public void appendColumn(long differences, int count) {
-    for (int position = 0; position < count; position++) {
-      long difference = getLong(differences, position);
-      if (difference != 0) {
-        appendChange(position, difference);
-      }
+  public void appendColumn(ChangeColumn column) {
+    for (int index = column.findChange(0);
+        index < column.count();
+        index = column.findChange(index + 1)) {
+      appendChange(index, column.getDifference(index));
     }
   }
 
   /**
    * Appends the positions {@code [start, end)}.
    *
-   * @param indexes per position, an int32: {@code firstIndex} plus its index in {@code differences}
+   * @param indexes per position, an int32: {@code firstIndex} plus its index in {@code column}.
+   *     They never decrease.
    */
-  public void appendSelection(long differences, long indexes, int firstIndex, int start, int end) {
-    for (int position = start; position < end; position++) {
-      long difference = getLong(differences, getInt(indexes, position) - firstIndex);
-      if (difference != 0) {
-        appendChange(position, difference);
+  public void appendSelection(
+      ChangeColumn column, long indexes, int firstIndex, int start, int end) {
+    for (int position = start; position < end; ) {
+      int change = column.findChange(getInt(indexes, position) - firstIndex);
+      if (change == column.count()) {
+        return;
+      }
+      for (int step = MAX_SKIP_LENGTH; step > 0; step >>>= 3) {
+        while (position + step <= end
+            && getInt(indexes, position + step - 1) - firstIndex < change) {
+          position += step;
+        }
+      }
+      if (position < end && getInt(indexes, position) - firstIndex == change) {
+        appendChange(position++, column.getDifference(change));
       }
     }
   }
@@ -105,20 +97,14 @@ public final class ChangeCodec {
     }
   }
 
-  /**
-   * Returns the address of a list's {@code count} differences in {@code scratch}, or 0 if all are
-   * 0.
-   */
-  public static long decodeColumn(long list, int count, ScratchBuffer scratch) {
-    if (NativeMemory.getByte(list, 0) == 0) {
-      return 0;
-    }
-    long column = scratch.reserveBytes((2L * Long.BYTES + Integer.BYTES) * count);
-    long differences = column + (long) count * Long.BYTES;
+  /** Returns a list as a column of {@code count} differences in {@code scratch}. */
+  public static ChangeColumn decodeColumn(long list, int count, ScratchBuffer scratch) {
+    // The column takes less than the first half.
+    long differences = scratch.reserveLongs(4L * count) + 2L * count * Long.BYTES;
     long positions = differences + (long) count * Long.BYTES;
-    NativeMemory.fillLongs(column, count, 0);
+    ChangeColumn column = ChangeColumn.createEmpty(scratch, count);
     for (int index = decodeList(list, 0, positions, differences) - 1; index >= 0; index--) {
-      setLong(column, getInt(positions, index), getLong(differences, index));
+      column.addChange(getInt(positions, index), getLong(differences, index));
     }
     return column;
   }

@@ -2,29 +2,56 @@ package org.lorvik.engine.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ChangeCodecTest {
-  @Property(tries = 300, seed = "1")
-  void decodingRestoresTheColumn(@ForAll long seed) {
+  @Property(tries = 200, seed = "1")
+  void decodingRestoresTheSelectedDifferences(@ForAll long seed, @ForAll boolean selectsAll) {
     Random random = new Random(seed);
-    int count = 1 + random.nextInt(1 << random.nextInt(20));
-    long background = count < 1000 && random.nextInt(4) == 0 ? Long.MIN_VALUE : 0;
-    try (var column = NativeBuffer.allocateLongs(count, background);
-        var list = NativeBuffer.allocate(ChangeCodec.getMaxEncodedSize(count));
+    long[] differences = new long[1 + random.nextInt(1 << random.nextInt(19))];
+    Arrays.fill(
+        differences, differences.length < 1000 && random.nextInt(4) == 0 ? Long.MIN_VALUE : 0);
+    random
+        .ints(random.nextInt(1 << random.nextInt(9)), 0, differences.length)
+        .forEach(index -> differences[index] = random.nextLong() >> random.nextInt(Long.SIZE));
+    int[] selection =
+        IntStream.range(0, differences.length)
+            .filter(_ -> selectsAll || random.nextBoolean())
+            .toArray();
+    try (var indexes = NativeBuffer.allocateLongs(selection.length, 0);
+        var list = NativeBuffer.allocate(ChangeCodec.getMaxEncodedSize(selection.length));
         var scratch = new ScratchBuffer()) {
-      for (int change = random.nextInt(1 << random.nextInt(8)); change >= 0; change--) {
-        long difference = random.nextLong() >> random.nextInt(Long.SIZE) | 1;
-        NativeMemory.setLong(column.getAddress(), random.nextInt(count), difference);
-      }
+      ChangeColumn column = ChangeColumn.createEmpty(scratch, differences.length);
+      IntStream.range(0, differences.length)
+          .filter(index -> differences[index] != 0)
+          .forEach(index -> column.addChange(index, differences[index]));
       ChangeCodec changes = new ChangeCodec(list.getAddress());
-      changes.appendColumn(column.getAddress(), count);
+      if (selectsAll) {
+        changes.appendColumn(column);
+      } else {
+        int firstIndex = Integer.MAX_VALUE - random.nextInt(2 * differences.length);
+        for (int position = 0; position < selection.length; position++) {
+          NativeMemory.setInt(indexes.getAddress(), position, firstIndex + selection[position]);
+        }
+        int middle = random.nextInt(selection.length + 1);
+        changes.appendSelection(column, indexes.getAddress(), firstIndex, 0, middle);
+        changes.appendSelection(column, indexes.getAddress(), firstIndex, middle, selection.length);
+      }
       assertThat(changes.finishList()).isLessThanOrEqualTo(list.getSize());
-      long decoded = ChangeCodec.decodeColumn(list.getAddress(), count, scratch);
-      assertThat(NativeMemory.getSegment(decoded, column.getSize()).mismatch(column.getSegment()))
-          .isNegative();
+
+      ChangeColumn decoded = ChangeCodec.decodeColumn(list.getAddress(), selection.length, scratch);
+      long[] actual = new long[selection.length];
+      for (int index = decoded.findChange(0);
+          index < actual.length;
+          index = decoded.findChange(index + 1)) {
+        actual[index] = decoded.getDifference(index);
+      }
+      assertThat(actual)
+          .isEqualTo(Arrays.stream(selection).mapToLong(index -> differences[index]).toArray());
     }
   }
 }

@@ -456,7 +456,11 @@ final class StageDriver {
                 && (long) workers.size() * workers.size() <= hostCount * MAX_CONNECTIONS_PER_HOST)
         .setClusterThreadCount(workers.stream().mapToInt(WorkerInfo::getThreadCount).sum())
         .setTaskMemoryBytes((long) (bytesPerThread * TASK_MEMORY_FRACTION))
-        .setClusterMemoryBytes(workers.stream().mapToLong(WorkerInfo::getMemoryBytes).sum())
+        // After a loss, a job waits for more memory instead of failing.
+        .setClusterMemoryBytes(
+            job.data.getEventTotals().getLostWorkerCount() > 0
+                ? Long.MAX_VALUE
+                : workers.stream().mapToLong(WorkerInfo::getMemoryBytes).sum())
         .build();
   }
 }

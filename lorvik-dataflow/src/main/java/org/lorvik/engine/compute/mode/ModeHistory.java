@@ -43,19 +43,6 @@ public final class ModeHistory implements AutoCloseable {
     this.columns = NativeBuffer.allocate(4 * columnBytes + 2L * vertexCount * Character.BYTES);
   }
 
-  /**
-   * Returns the first index in {@code [start, end)} at which two int64 arrays differ, or {@code
-   * end}.
-   */
-  public static int findMismatch(long left, long right, int start, int end) {
-    for (int index = start; index < end; index++) {
-      if (getLong(left, index) != getLong(right, index)) {
-        return index;
-      }
-    }
-    return end;
-  }
-
   /** Returns this superstep's modes. */
   public ModeColumn getModes() {
     return new ModeColumn(
@@ -67,12 +54,14 @@ public final class ModeHistory implements AutoCloseable {
    * Starts a superstep with the modes of two supersteps ago, and lists the rows in which they may
    * be outdated in {@code unknownRows}. The caller must set those modes.
    *
+   * @param candidates a bitmap of the vertices whose own value may differ from two supersteps ago
    * @param imports null if their changes are unknown
    * @return false if it has listed every row
    */
   public boolean beginSuperstep(
       int computeCount,
       long ownValues,
+      long[] candidates,
       @Nullable TrackedImports imports,
       RowList unknownRows,
       RowList scratchRows) {
@@ -84,7 +73,7 @@ public final class ModeHistory implements AutoCloseable {
     if (hasHistory
         && imports != null
         && imports.countChanges() <= FREE_CHANGE_COUNT + importCount / IMPORTS_PER_CHANGE
-        && tryListChangedVertices(ownValues, scratchRows)) {
+        && tryListChangedVertices(ownValues, candidates, scratchRows)) {
       CompilationBarrier.runSeparately(() -> changeVertices(scratchRows, ownValues, unknownRows));
       TrackedImports.ChangeSink sink =
           (index, value) -> changeReaders(1 + vertexCount + index, value, modes, unknownRows);
@@ -111,16 +100,19 @@ public final class ModeHistory implements AutoCloseable {
   }
 
   /** Returns false if they are too many. */
-  private boolean tryListChangedVertices(long ownValues, RowList vertices) {
+  private boolean tryListChangedVertices(long ownValues, long[] candidates, RowList vertices) {
     vertices.clearRows(vertexCount);
     long stored = getStoredValues();
-    for (int vertex = findMismatch(ownValues, stored, 0, vertexCount);
-        vertex < vertexCount;
-        vertex = findMismatch(ownValues, stored, vertex + 1, vertexCount)) {
-      if (vertices.count == FREE_CHANGE_COUNT + vertexCount / OWN_VALUES_PER_CHANGE) {
+    for (int word = 0; word < candidates.length; word++) {
+      for (long bits = candidates[word]; bits != 0; bits &= bits - 1) {
+        int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        vertices.rows[vertices.count] = vertex;
+        vertices.count +=
+            1 - ModeGather.countMatch(getLong(ownValues, vertex), getLong(stored, vertex));
+      }
+      if (vertices.count > FREE_CHANGE_COUNT + vertexCount / OWN_VALUES_PER_CHANGE) {
         return false;
       }
-      vertices.addRow(vertex);
     }
     return true;
   }

@@ -19,6 +19,13 @@ public final class RowList {
     rows[count++] = row;
   }
 
+  /** Sets each row's bit in {@code bitmap}. */
+  public void markRows(long[] bitmap) {
+    for (int index = 0; index < count; index++) {
+      bitmap[rows[index] >>> 6] |= 1L << rows[index];
+    }
+  }
+
   public long countEntries(ModeGather gather) {
     long entryCount = 0;
     for (int index = 0; index < count; index++) {
