@@ -12,7 +12,7 @@ import org.lorvik.storage.Storage;
  * @param clusterThreadCount how many tasks the cluster runs at once. Stored results must not depend
  *     on it.
  * @param taskMemoryBytes the off-heap and heap memory that one task may use on the smallest worker
- * @param clusterMemoryBytes the sum of the workers' memory limits
+ * @param clusterMemoryBytes the memory that all workers have for partitions
  * @param isCancelled polled by long tasks, which then throw CancellationException
  */
 public record TaskContext(

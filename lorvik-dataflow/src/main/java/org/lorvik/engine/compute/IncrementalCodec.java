@@ -27,6 +27,7 @@ public final class IncrementalCodec {
                 LongStream.of(partition.getPropertyAddresses()),
                 partition.getOutboxes().stream().mapToLong(Outbox::getValuesAddress))
             .filter(address -> address != 0)
+            .distinct()
             .mapToObj(
                 address -> new ColumnHistory(address, partition.getTopology().getVertexCount()))
             .toList();

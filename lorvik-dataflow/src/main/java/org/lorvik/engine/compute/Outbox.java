@@ -212,9 +212,10 @@ public final class Outbox {
    * Returns the number of bytes.
    */
   long encodeState(long target, OutboxValuesCodec valuesCodec) {
-    setLong(target, 0, frontierSize);
+    // A label channel's column is a property, which the state already holds.
+    setLong(target, 0, channel.spec().isLabel() ? 0 : frontierSize);
     long size = Long.BYTES;
-    if (hasValues()) {
+    if (hasValues() && !channel.spec().isLabel()) {
       size += valuesCodec.encodeValues(values, absentBits, target + size);
     } else if (channel.monotone() != null) {
       size += senders.encodeBitmap(target + size);
@@ -241,6 +242,7 @@ public final class Outbox {
       // The cdlp of Lorvik 0.1.0 sent a label with the absent bits as messages.
       freeLists();
       labelActivity = null;
+      frontierSize = topology.getVertexCount();
     }
     return size;
   }

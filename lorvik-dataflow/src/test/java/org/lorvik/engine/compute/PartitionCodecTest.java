@@ -12,6 +12,8 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.lorvik.api.Direction;
+import org.lorvik.api.LongProperty;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -93,6 +95,27 @@ class PartitionCodecTest {
           .isEqualTo(readLongs(saved.getColumnAddress(0), 2 * VERTEX_COUNT));
     }
     states.forEach(NativeBuffer::close);
+    pool.freeUnusedBuffers();
+  }
+
+  @Example
+  void incrementalStateKeepsLabelsThatAnOutboxShares() throws IOException {
+    schema.addLabelChannel("votes", Direction.BOTH, new LongProperty(1));
+    List<BoundChannel> channels = BoundChannel.bindChannels(schema, graph);
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition saved = new Partition(topology, schema, channels, pool);
+        Partition restored = new Partition(topology, schema, channels, pool)) {
+      computeVertices(saved, 0, IntStream.range(0, VERTEX_COUNT), new Random(1));
+      saved.getOutbox(0).finishLabels();
+      try (NativeBuffer state =
+          saved.getIncrementalCodec().encodeState(0, PartitionCodec.NO_BASE)) {
+        restored.getIncrementalCodec().decodeStates(List.of(state));
+      }
+
+      assertThat(readLongs(restored.getColumnAddress(0), 2 * VERTEX_COUNT))
+          .isEqualTo(readLongs(saved.getColumnAddress(0), 2 * VERTEX_COUNT));
+      assertThat(restored.getOutbox(0).getFrontierSize()).isEqualTo(VERTEX_COUNT);
+    }
     pool.freeUnusedBuffers();
   }
 

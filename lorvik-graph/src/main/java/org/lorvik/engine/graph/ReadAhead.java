@@ -86,6 +86,7 @@ public final class ReadAhead implements AutoCloseable {
     return windows.containsKey(column);
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The window owns its arena.
   private void readWindow(
       SectionSource source, SectionColumn column, IntFunction<SectionRange> ranges)
       throws IOException {

@@ -8,7 +8,6 @@ import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
-import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
@@ -81,15 +80,14 @@ final class PreparedGraphs {
       long entryBits = Short.SIZE + (key.getWeighted() ? (long) Double.SIZE : 0);
       bitsPerEdge += entryBits * StoredGraph.splitDirection(key.getDirection()).size();
     }
-    long partitionBytes =
+    long requiredBytes =
         bytesPerVertex * graph.getVertexCount()
             + bitsPerEdge * graph.getEdgeCount() / Byte.SIZE
             + BYTES_PER_IMPORT * minImportCount;
-    long requiredBytes = MemoryReserve.getRequiredBytes(partitionBytes, 1);
     if (requiredBytes > context.clusterMemoryBytes()) {
       throw new JobFailedException(
           ("not enough memory: %d vertices and %d edges require at least %d bytes, and the workers"
-                  + " have %d bytes; add workers, or raise --worker-memory")
+                  + " have %d bytes for partitions; add workers, or raise --worker-memory")
               .formatted(
                   graph.getVertexCount(),
                   graph.getEdgeCount(),

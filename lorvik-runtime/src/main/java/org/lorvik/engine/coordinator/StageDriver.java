@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.TaskAttempts.Attempt;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.GraphRequirements;
@@ -460,7 +461,10 @@ final class StageDriver {
         .setClusterMemoryBytes(
             job.data.getEventTotals().getLostWorkerCount() > 0
                 ? Long.MAX_VALUE
-                : workers.stream().mapToLong(WorkerInfo::getMemoryBytes).sum())
+                : workers.stream()
+                    .mapToLong(WorkerInfo::getMemoryBytes)
+                    .map(MemoryReserve::getPartitionBytes)
+                    .sum())
         .build();
   }
 }

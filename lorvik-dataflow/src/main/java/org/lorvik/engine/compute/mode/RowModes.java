@@ -40,7 +40,7 @@ public final class RowModes {
       int start = gather.getRowStart(row);
       int end = gather.getRowStart(row + 1);
       long candidate = ABSENT_BITS;
-      long lead = start - end;
+      long lead = (long) start - end;
       if (gather.readEntry(start + (end - start) / 2) <= vertexCount) {
         candidate = gather.readValue(start + (end - start) / 4);
         for (int position = start, entry;
