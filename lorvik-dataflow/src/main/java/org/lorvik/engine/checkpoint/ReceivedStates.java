@@ -41,6 +41,11 @@ public final class ReceivedStates implements StateSource, AutoCloseable {
     return missingPartitions.isEmpty();
   }
 
+  /** Returns whether these are all expected states, and those of {@code checkpointSuperstep}. */
+  public boolean canReplaceCheckpoint(int checkpointSuperstep) {
+    return isComplete() && superstep == checkpointSuperstep;
+  }
+
   @Override
   public int getSuperstep() {
     return superstep;

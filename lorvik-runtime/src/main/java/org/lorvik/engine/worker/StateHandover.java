@@ -72,7 +72,7 @@ final class StateHandover implements AutoCloseable {
         configuration.hasPeerCheckpoint()
             ? configuration.getPeerCheckpoint().getSuperstep()
             : configuration.getCheckpoint().getSuperstep();
-    return states.isComplete() && states.getSuperstep() == superstep ? states : null;
+    return states.canReplaceCheckpoint(superstep) ? states : null;
   }
 
   @Override

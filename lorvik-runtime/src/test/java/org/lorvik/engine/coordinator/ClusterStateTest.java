@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.TextFormat;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
@@ -72,6 +74,66 @@ class ClusterStateTest {
     assertThat(job.getData().getRecordsList()).isEmpty();
     assertThat(job.getData().getEventTotals())
         .isEqualTo(EventTotals.newBuilder().setLostWorkerCount(1).setCheckpointBytes(7).build());
+  }
+
+  @Test
+  void dropsPeerCheckpointWhenMoveUsesStorageCheckpointOfSameSuperstep() throws Exception {
+    commitPeerCheckpointOfFirstOwner();
+    commitCheckpoint(1, 5);
+    assertThat(getJob().getData().hasPeerCheckpoint()).isTrue();
+
+    moveFirstPartition(/* incarnation= */ 3);
+
+    assertThat(getJob().getData().hasPeerCheckpoint()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void keepsPeerCheckpointBesideStorageUnlessItsHolderGotThePartition(long receiver, boolean isKept)
+      throws Exception {
+    commitPeerCheckpointOfFirstOwner();
+    moveFirstPartition(receiver);
+    assertThat(getJob().getData().hasPeerCheckpoint()).isTrue();
+
+    commitCheckpoint(2, 5);
+
+    assertThat(getJob().getData().hasPeerCheckpoint()).isEqualTo(isKept);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 0"})
+  void countsDrainingWorkerAsLostOnlyWithShard(long incarnation, int lostCount) throws Exception {
+    commitPeerCheckpointOfFirstOwner();
+
+    applyText("add_worker { incarnation: " + incarnation + " }");
+    applyText("remove_worker { is_draining: true incarnation: " + incarnation + " }");
+
+    assertThat(state.getLostWorkers()).hasSize(lostCount);
+  }
+
+  /** Worker 1 owns partition 0, and worker 2 owns partition 1 and holds the copy. */
+  private void commitPeerCheckpointOfFirstOwner() throws Exception {
+    state.applyCommand(Command.newBuilder().setSubmitJob(JobSpec.getDefaultInstance()).build());
+    applyText(
+        """
+        start_epoch {
+          shards { partition_count: 1 incarnation: 1 }
+          shards { id: 1 first_partition: 1 partition_count: 1 incarnation: 2 } }
+        """);
+    applyText(
+        "commit_peer_checkpoint { epoch: 1 superstep: 5 copies { slices { holder: 2 partitions: 0 }"
+            + " } }");
+  }
+
+  private void moveFirstPartition(long incarnation) {
+    StartEpoch.Builder start =
+        StartEpoch.newBuilder().addAllShards(getJob().getData().getShardsList());
+    start.getShardsBuilder(0).setId(2).setIncarnation(incarnation);
+    applyJobCommand(Command.newBuilder().setStartEpoch(start));
+  }
+
+  private void applyText(String command) throws Exception {
+    applyJobCommand(TextFormat.parse(command, Command.class).toBuilder());
   }
 
   private long startEpoch() {

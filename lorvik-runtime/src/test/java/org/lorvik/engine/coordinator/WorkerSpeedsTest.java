@@ -45,6 +45,27 @@ class WorkerSpeedsTest {
     assertThat(hostSpeeds.predictRelativeSpeed(replacement)).isEqualTo(1);
   }
 
+  @Test
+  void predictsHostSpeedByTasksOfSeveralStages() {
+    WorkerInfo slowWorker = WorkerInfo.newBuilder().setHost("slow").setThreadCount(2).build();
+    WorkerInfo fastWorker = slowWorker.toBuilder().setHost("fast").setIncarnation(1).build();
+    TaskSpeeds tasks = new TaskSpeeds(hostSpeeds);
+
+    for (int stage = 1; stage <= 5; stage++) {
+      assertThat(hostSpeeds.predictRelativeSpeed(slowWorker)).isEqualTo(1);
+      for (int task = 0; task < 3; task++) {
+        tasks.addTask(slowWorker, 2000L * stage);
+        tasks.addTask(fastWorker, 1000L * stage);
+      }
+      tasks.endStage();
+    }
+
+    assertThat(
+            hostSpeeds.predictRelativeSpeed(fastWorker)
+                / hostSpeeds.predictRelativeSpeed(slowWorker))
+        .isBetween(1.6, 2.0);
+  }
+
   /** Returns the speed of one worker with the given busy times, relative to 19 that take 200 ms. */
   private double measureRelativeSpeed(IntToDoubleFunction busyMillis) {
     List<WorkerInfo> workers =

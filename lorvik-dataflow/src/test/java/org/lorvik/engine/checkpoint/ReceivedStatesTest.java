@@ -1,0 +1,70 @@
+package org.lorvik.engine.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.shard.PathGraphs;
+import org.lorvik.storage.InMemoryStorage;
+
+class ReceivedStatesTest {
+  private static final int SUPERSTEP = 7;
+
+  private final BufferPool pool = new BufferPool();
+  private final ProgramSchema schema = new ProgramSchema();
+  private final StoredGraph graph;
+
+  ReceivedStatesTest() throws IOException {
+    InMemoryStorage storage = new InMemoryStorage();
+    schema.addLongProperty("value");
+    graph = StoredGraph.open(storage, PathGraphs.importGraph(storage, 1));
+  }
+
+  @Property(tries = 50, seed = "1")
+  void restoresReorderedAndRepeatedChunks(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 6) int chunkCount) throws IOException {
+    Random random = new Random(seed);
+    long[] values = random.longs(PathGraphs.VERTEX_COUNT).toArray();
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition sent = new Partition(topology, schema, List.of(), pool);
+        Partition restored = new Partition(topology, schema, List.of(), pool);
+        ReceivedStates states =
+            new ReceivedStates(SUPERSTEP, BitSet.valueOf(new long[] {1}), pool)) {
+      for (int index = 0; index < values.length; index++) {
+        NativeMemory.setLong(sent.getColumnAddress(0), index, values[index]);
+      }
+
+      try (NativeBuffer state = sent.encodeState(pool)) {
+        for (BitSet sentChunks = new BitSet(); sentChunks.cardinality() < chunkCount; ) {
+          assertThat(states.canReplaceCheckpoint(SUPERSTEP)).isFalse();
+          int index = random.nextInt(chunkCount);
+          long start = state.getSize() * index / chunkCount;
+          long end = state.getSize() * (index + 1) / chunkCount;
+          states.addChunk(0, index, chunkCount, state.createSlice(start, end - start));
+          sentChunks.set(index);
+        }
+      }
+      states.restorePartition(restored);
+
+      assertThat(states.canReplaceCheckpoint(SUPERSTEP)).isTrue();
+      assertThat(states.canReplaceCheckpoint(SUPERSTEP + 1)).isFalse();
+      for (int index = 0; index < values.length; index++) {
+        assertThat(NativeMemory.getLong(restored.getColumnAddress(0), index))
+            .isEqualTo(values[index]);
+      }
+    }
+    pool.freeUnusedBuffers();
+  }
+}

@@ -1,0 +1,33 @@
+package org.lorvik.engine.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.protocol.Frame;
+
+class FrameGateTest {
+  @Test
+  void passesOnlyFramesOfOpenAdvanceRound() {
+    FrameGate gate = new FrameGate();
+    List<Frame> passedFrames = new ArrayList<>();
+    Frame earlyFrame = createFrame(5, -11);
+
+    gate.acceptFrame(earlyFrame);
+    gate.openAdvanceRound(5, -10, _ -> true, passedFrames::add);
+    assertThat(passedFrames).isEmpty();
+    gate.openAdvanceRound(5, -11, _ -> true, passedFrames::add);
+    gate.acceptFrame(createFrame(5, -10));
+    gate.acceptFrame(createFrame(4, -11));
+
+    assertThat(passedFrames).containsExactly(earlyFrame);
+    assertThat(gate.getRejectedFrameCount()).isEqualTo(2);
+  }
+
+  private static Frame createFrame(long epoch, int round) {
+    return new Frame(
+        Frame.Kind.PART, 1, epoch, 1, 2, round, 0, 0, 0, 0, NativeBuffer.createEmpty());
+  }
+}
