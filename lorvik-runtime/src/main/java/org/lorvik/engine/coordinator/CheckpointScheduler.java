@@ -41,7 +41,6 @@ final class CheckpointScheduler {
   private CheckpointManifest.@Nullable Builder pending;
   private long pendingStartMillis;
   private boolean isFailing;
-  private boolean isPaced;
   private boolean hasPartialLog;
   private int lastStartedSuperstep;
   private double logPressure;
@@ -183,10 +182,6 @@ final class CheckpointScheduler {
         () -> {
           pending = null;
           logPressure = 0;
-          if (!isPaced) {
-            job.moveCosts.setCheckpointMillis(
-                (double) (job.context.getNowMillis() - pendingStartMillis));
-          }
           if (job.data.getCheckpoint().equals(manifest)) {
             owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
             CheckpointRetention.deleteObsoleteCheckpoints(job);
@@ -249,10 +244,9 @@ final class CheckpointScheduler {
     hasPartialLog = false;
     lastStartedSuperstep = superstep;
     job.redo.markCheckpoint();
-    isPaced = shouldPace;
     TakeCheckpoint.Builder request =
         TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory);
-    if (isPaced) {
+    if (shouldPace) {
       request.setPacingMs((long) computePacingMillis());
     } else {
       job.storageTrigger.startMeasurement();

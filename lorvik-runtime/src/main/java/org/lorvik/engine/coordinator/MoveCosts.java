@@ -5,14 +5,13 @@ import org.lorvik.engine.proto.SuperstepRecord;
 
 /** How long a move stalls one job, from its checkpoints and earlier moves. */
 final class MoveCosts {
-  // Reading the state and exchanging the new subscriptions (journal/moves.md).
-  private static final double SWITCH_SUPERSTEP_COUNT = 2;
+  // The keyframes and the slower first supersteps of new shards (journal/moves.md).
+  private static final double SWITCH_SUPERSTEP_COUNT = 1;
   private static final double EPOCH_MILLIS = 200;
   // After an optional move, the job runs this many times its stall before the next one. That bounds
   // the loss if the speeds do not predict the gain.
   private static final double COOLDOWN_FACTOR = 10;
 
-  private double checkpointMillis;
   private double lastMoveMillis;
   private boolean isMoveUnmeasured;
   private boolean isLastMoveOptional;
@@ -30,11 +29,6 @@ final class MoveCosts {
     return run.getSuperstepLimit() == 0
         ? count
         : Math.min(count, run.getSuperstepLimit() - record.getSuperstep());
-  }
-
-  /** Records how long the last checkpoint took to commit. */
-  void setCheckpointMillis(double millis) {
-    checkpointMillis = millis;
   }
 
   /** Records a move. An optional one neither emptied a worker nor utilized an underused one. */
@@ -57,11 +51,14 @@ final class MoveCosts {
     return !isMoveUnmeasured && cooldownMillis <= 0;
   }
 
-  /** Returns the stall that a move must repay, at least that of the last one. */
-  double estimateStallMillis(double superstepMillis) {
-    // A checkpoint delays a job by about half its duration even if no barrier waits for it.
+  /**
+   * Returns the time that a move must repay: its stall, at least the last one's, and the storage
+   * checkpoint that it causes.
+   */
+  double estimateCostMillis(
+      double superstepMillis, double peerCheckpointMillis, double storageCheckpointMillis) {
     double estimate =
-        EPOCH_MILLIS + checkpointMillis / 2 + SWITCH_SUPERSTEP_COUNT * superstepMillis;
-    return Math.max(estimate, lastMoveMillis - superstepMillis);
+        EPOCH_MILLIS + peerCheckpointMillis + SWITCH_SUPERSTEP_COUNT * superstepMillis;
+    return Math.max(estimate, lastMoveMillis - superstepMillis) + storageCheckpointMillis;
   }
 }

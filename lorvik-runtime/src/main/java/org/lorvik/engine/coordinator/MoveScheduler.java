@@ -154,7 +154,9 @@ final class MoveScheduler {
         Math.max(
             MIN_PAYBACK_SUPERSTEP_COUNT, (int) (PAYBACK_MILLIS / job.speeds.getSuperstepMillis()));
     int paybackSuperstepCount =
-        job.moveCosts.allowsOptionalMove() ? Math.min(lastingCount, remainingCount) : 1;
+        job.moveCosts.allowsOptionalMove()
+            ? (int) (job.speeds.estimateDeclineFactor() * Math.min(lastingCount, remainingCount))
+            : 1;
     // An explicit interval bounds the time until a new worker has its share.
     boolean mustJoinRepay =
         CheckpointIntervals.isAutomatic(job.getRun())

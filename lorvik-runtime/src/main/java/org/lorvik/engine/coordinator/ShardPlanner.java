@@ -133,7 +133,11 @@ final class ShardPlanner {
     double busyFraction = job.speeds.getBusyFraction(workers);
     MoveModel model =
         new MoveModel(
-            job.moveCosts.estimateStallMillis(job.speeds.getSuperstepMillis()) / busyFraction,
+            job.moveCosts.estimateCostMillis(
+                    job.speeds.getSuperstepMillis(),
+                    job.peerTrigger.getCostMillis(),
+                    job.storageTrigger.getCostMillis())
+                / busyFraction,
             Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
             paybackSuperstepCount,
             job.speeds.estimateNoise(),

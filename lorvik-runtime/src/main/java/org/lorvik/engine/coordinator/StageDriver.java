@@ -44,6 +44,7 @@ final class StageDriver {
   private static final long SLOW_TASK_CHECK_MILLIS = 250;
 
   private final ActiveJob job;
+  private final TaskSpeeds speeds;
   private final GraphRequirements requirements;
   private final TaskQueue waitingTasks = new TaskQueue();
   private final TaskAttempts attempts;
@@ -74,6 +75,7 @@ final class StageDriver {
 
   StageDriver(ActiveJob job, GraphRequirements requirements) {
     this.job = job;
+    this.speeds = new TaskSpeeds(job.context.hostSpeeds);
     attempts = new TaskAttempts(job);
     this.requirements = requirements;
     beginStage();
@@ -146,6 +148,7 @@ final class StageDriver {
     } else {
       attempts.cancelAttempts(other -> other.runsTask(taskIndex));
       slowTasks.recordCompletion(job.context.getNowMillis() - attempt.startMillis());
+      speeds.addTask(attempt.worker(), job.context.getNowMillis() - attempt.startMillis());
       waitingTasks.recordCompletion(taskIndex, incarnation);
       enqueuePlanningIfDone();
     }
@@ -226,6 +229,7 @@ final class StageDriver {
         planningStartMillis - stageStartMillis,
         job.context.getNowMillis() - planningStartMillis);
     isStageFinished = true;
+    speeds.endStage();
     if (plan.hasStage()) {
       lineage.addOutputs(results.listOutputs());
       proposeStage(results.linkStage(getStage(), plan.getStage()));

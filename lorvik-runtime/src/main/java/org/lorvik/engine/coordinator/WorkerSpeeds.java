@@ -32,6 +32,8 @@ final class WorkerSpeeds {
   private final SpeedDeviations deviations;
   private final Average superstepTimes = new Average();
   private double loadMillis;
+  // The mean of about the last two supersteps.
+  private double recentMillis;
   private double maxBusyMillis;
   private boolean isDelayed;
 
@@ -76,6 +78,7 @@ final class WorkerSpeeds {
   void addSuperstepTime(double millis) {
     if (!isDelayed || superstepTimes.weight == 0) {
       superstepTimes.addSample(0, millis);
+      recentMillis = recentMillis == 0 ? millis : (recentMillis + millis) / 2;
     }
     deviations.endSuperstep(!isDelayed && maxBusyMillis >= MIN_SAMPLE_MILLIS);
     maxBusyMillis = 0;
@@ -89,6 +92,16 @@ final class WorkerSpeeds {
 
   double getSuperstepMillis() {
     return superstepTimes.weight == 0 ? 0 : superstepTimes.millis / superstepTimes.weight;
+  }
+
+  /**
+   * Returns the expected length of later supersteps relative to {@link #getSuperstepMillis}. A
+   * decline, as in a job that converges, is expected to repeat twice more.
+   */
+  double estimateDeclineFactor() {
+    return recentMillis < getSuperstepMillis()
+        ? Math.pow(recentMillis / getSuperstepMillis(), 3)
+        : 1;
   }
 
   /** Returns the time to load a partition, in supersteps of that partition. */

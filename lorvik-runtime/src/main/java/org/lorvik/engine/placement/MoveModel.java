@@ -3,15 +3,15 @@ package org.lorvik.engine.placement;
 /**
  * What a move costs, and for how long it gains.
  *
- * @param stallMillis the time for which a move holds the barrier
+ * @param costMillis the time by which a move and its checkpoints delay the job
  * @param loadFactor the time to load a partition, in supersteps of that partition
  * @param paybackSuperstepCount the supersteps in which an optional move must repay its cost
  * @param noise the standard deviation of the logarithm of a worker's speed between supersteps
  * @param joinPaybackSuperstepCount the supersteps in which a move to an underused worker must repay
- *     its stall, or infinity to make it at any cost
+ *     its cost, or infinity to make it at any cost
  */
 public record MoveModel(
-    double stallMillis,
+    double costMillis,
     double loadFactor,
     double paybackSuperstepCount,
     double noise,

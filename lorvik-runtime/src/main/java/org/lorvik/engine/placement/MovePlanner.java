@@ -17,8 +17,8 @@ public final class MovePlanner {
   private static final double OVERHEAD_PER_HALVING = 0.08;
   // The time to build a partition's inbox, relative to its whole load.
   private static final double INBOX_LOAD_FRACTION = 0.2;
-  // A move's checkpoint, new standby copies and cold code cost about as much again as the barrier.
-  private static final double STALL_FACTOR = 2;
+  // Speeds drift, and each new shard adds traffic, so about half of a predicted relief is realized.
+  private static final double RELIEF_COST_FACTOR = 2;
 
   // The scale of a Gumbel distribution whose standard deviation is 1.
   private static final double GUMBEL_SCALE = Math.sqrt(6) / Math.PI;
@@ -91,12 +91,11 @@ public final class MovePlanner {
     boolean isFaster = newMillis * MIN_GAIN_FACTOR < oldMillis;
     if (utilizesMoreWorkers(plan)) {
       if (Double.isFinite(model.joinPaybackSuperstepCount())) {
-        return model.joinPaybackSuperstepCount() * (oldMillis - newMillis)
-            > STALL_FACTOR * model.stallMillis();
+        return model.joinPaybackSuperstepCount() * (oldMillis - newMillis) > model.costMillis();
       }
       return isFaster || (plan.size() <= current.size() && newMillis < oldMillis * MIN_GAIN_FACTOR);
     }
-    return isFaster && predictNetGainMillis(plan) > STALL_FACTOR * model.stallMillis();
+    return isFaster && predictNetGainMillis(plan) > RELIEF_COST_FACTOR * model.costMillis();
   }
 
   private boolean needsDraining(List<Placement> runs) {

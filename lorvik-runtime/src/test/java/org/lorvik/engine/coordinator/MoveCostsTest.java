@@ -26,7 +26,7 @@ class MoveCostsTest {
     costs.countMove(true);
     costs.addSuperstepTime(5100);
     costs.addSuperstepTime(100);
-    assertThat(costs.estimateStallMillis(100)).isEqualTo(5000);
+    assertThat(costs.estimateCostMillis(100, 300, 700)).isEqualTo(5700);
     assertThat(costs.allowsOptionalMove()).isFalse();
     costs.addSuperstepTime(51_000);
     assertThat(costs.allowsOptionalMove()).isTrue();

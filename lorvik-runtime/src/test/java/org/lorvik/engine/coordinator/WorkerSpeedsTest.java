@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -64,6 +65,16 @@ class WorkerSpeedsTest {
             hostSpeeds.predictRelativeSpeed(fastWorker)
                 / hostSpeeds.predictRelativeSpeed(slowWorker))
         .isBetween(1.6, 2.0);
+  }
+
+  @Test
+  void expectsDecliningSuperstepsToDeclineFurther() {
+    measureRelativeSpeed(_ -> 200);
+    assertThat(speeds.estimateDeclineFactor()).isCloseTo(1, within(1e-9));
+
+    DoubleStream.of(300, 200, 150, 100).forEach(speeds::addSuperstepTime);
+
+    assertThat(speeds.estimateDeclineFactor() * speeds.getSuperstepMillis()).isLessThan(100);
   }
 
   /** Returns the speed of one worker with the given busy times, relative to 19 that take 200 ms. */
