@@ -138,7 +138,7 @@ final class HistoryArchive {
   private void runOperation(Callable<Boolean> work, Runnable onSuccess) {
     isBusy = true;
     context.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         work,
         _ -> onSuccess.run(),
         throwable -> {

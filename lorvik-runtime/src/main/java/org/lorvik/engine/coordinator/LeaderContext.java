@@ -85,9 +85,12 @@ final class LeaderContext {
   }
 
   <T> void submitWork(
-      Scheduler.Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+      Scheduler.ExecutorKind executorKind,
+      Callable<T> work,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
     scheduler.submitWork(
-        lane,
+        executorKind,
         work,
         result -> guardCallback(() -> onSuccess.accept(result)).run(),
         throwable -> guardCallback(() -> onFailure.accept(throwable)).run());
@@ -133,6 +136,6 @@ final class LeaderContext {
                 () -> runAttempt(work, onSuccess, onFailure, attemptCount + 1));
           }
         };
-    submitWork(Scheduler.Lane.CONCURRENT, work, onSuccess, retry);
+    submitWork(Scheduler.ExecutorKind.CONCURRENT, work, onSuccess, retry);
   }
 }

@@ -67,7 +67,7 @@ final class OutputClaimer {
     OutputAccess access =
         new OutputAccess(context.storage, output, job.getLocations().jobDirectory());
     context.scheduler.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           NestedLocations.checkOutput(spec, context.config.storageLocation());
           return new Attempt(
@@ -135,7 +135,7 @@ final class OutputClaimer {
       return;
     }
     context.scheduler.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           claim.withdrawClaim(context.term);
           return true;

@@ -139,7 +139,7 @@ final class RecordSequence {
     SuperstepRecord previous = getCount() == 0 ? null : getLastRecord();
     long digest = reports.stream().mapToLong(ShardReport::getDigest).sum();
     job.context.submitWork(
-        Scheduler.Lane.COMPUTE,
+        Scheduler.ExecutorKind.COMPUTE,
         () -> master.buildRecord(graph, previous, reports),
         record -> {
           // An earlier leader's record may have been adopted meanwhile.

@@ -15,7 +15,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import org.lorvik.engine.protocol.Scheduler;
-import org.lorvik.engine.protocol.Scheduler.Lane;
+import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 import org.slf4j.LoggerFactory;
 
 /** The real clock and threads of one state machine. Tasks submitted after closing are dropped. */
@@ -30,7 +30,8 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("event"), new ThreadPoolExecutor.DiscardPolicy());
-  private final Map<Lane, ThreadPoolExecutor> executorsByLane = new EnumMap<>(Lane.class);
+  private final Map<ExecutorKind, ThreadPoolExecutor> executorsByKind =
+      new EnumMap<>(ExecutorKind.class);
 
   /** An exception that escapes on the event thread halts the process. */
   public EventThread(int concurrentThreadCount) {
@@ -40,15 +41,17 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   /**
    * Creates the threads on demand.
    *
-   * @param concurrentThreadCount the number of operations of the concurrent lane that run at once
+   * @param concurrentThreadCount the number of operations of the concurrent executor that run at
+   *     once
    * @param failureHandler receives the exceptions that escape on the event thread
    */
   public EventThread(int concurrentThreadCount, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    executorsByLane.put(Lane.COMPUTE, createExecutor("compute", 1));
-    executorsByLane.put(Lane.LOG, createExecutor("log", 1));
-    executorsByLane.put(Lane.CONCURRENT, createExecutor("background", concurrentThreadCount));
+    executorsByKind.put(ExecutorKind.COMPUTE, createExecutor("compute", 1));
+    executorsByKind.put(ExecutorKind.LOG, createExecutor("log", 1));
+    executorsByKind.put(
+        ExecutorKind.CONCURRENT, createExecutor("background", concurrentThreadCount));
   }
 
   /** Runs the tasks in submission order, one event at a time, on another thread. Thread-safe. */
@@ -100,10 +103,13 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public <T> void submitWork(
-      Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    // Events never block, so a serial lane runs its own completions and saves a thread switch.
-    Executor completions = lane == Lane.CONCURRENT ? this : this::executeOnCaller;
-    requireNonNull(executorsByLane.get(lane))
+      ExecutorKind executorKind,
+      Callable<T> work,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
+    // Events never block, so a serial executor runs its own completions and saves a thread switch.
+    Executor completions = executorKind == ExecutorKind.CONCURRENT ? this : this::executeOnCaller;
+    requireNonNull(executorsByKind.get(executorKind))
         .execute(
             () -> {
               try {
@@ -121,9 +127,9 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
     try {
       executor.shutdown();
       executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS);
-      executorsByLane.values().forEach(ThreadPoolExecutor::shutdownNow);
-      for (ThreadPoolExecutor laneExecutor : executorsByLane.values()) {
-        laneExecutor.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS);
+      executorsByKind.values().forEach(ThreadPoolExecutor::shutdownNow);
+      for (ThreadPoolExecutor workExecutor : executorsByKind.values()) {
+        workExecutor.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -142,7 +148,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
-    ThreadPoolExecutor laneExecutor =
+    ThreadPoolExecutor workExecutor =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
@@ -151,8 +157,8 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
             new LinkedBlockingQueue<>(),
             createThreadFactory(name),
             new ThreadPoolExecutor.DiscardPolicy());
-    laneExecutor.allowCoreThreadTimeOut(true);
-    return laneExecutor;
+    workExecutor.allowCoreThreadTimeOut(true);
+    return workExecutor;
   }
 
   private static ThreadFactory createThreadFactory(String name) {

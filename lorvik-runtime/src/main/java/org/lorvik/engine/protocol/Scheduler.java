@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 /** The clock and threads of one state machine. Callbacks run later, on its single event thread. */
 public interface Scheduler {
   /** Where background work runs. */
-  enum Lane {
+  enum ExecutorKind {
     /** One operation at a time, in submission order. */
     COMPUTE,
     /** One operation at a time, in submission order. */
@@ -34,5 +34,8 @@ public interface Scheduler {
 
   /** Runs {@code work}, which returns a non-null value, and then exactly one of the callbacks. */
   <T> void submitWork(
-      Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+      ExecutorKind executorKind,
+      Callable<T> work,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure);
 }

@@ -45,7 +45,7 @@ final class CheckpointUploader {
     long startMillis = job.channel.scheduler.getMonotonicMillis();
     double pacingMillis = attemptCount == 1 ? (double) request.getPacingMs() : 0;
     job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () ->
             ShardSnapshot.writeFile(
                 snapshots,

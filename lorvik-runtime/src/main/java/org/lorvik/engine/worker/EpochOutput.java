@@ -14,7 +14,7 @@ import org.lorvik.engine.shard.OutputStager;
 
 /**
  * One worker's part of the output in one epoch: a round that sends each row to its file's writer,
- * and the writes. Those run outside the compute lane, so that a recovery never waits for them.
+ * and the writes. Those run outside the compute executor, so that a recovery never waits for them.
  */
 final class EpochOutput {
   private final WorkerJob job;
@@ -112,7 +112,7 @@ final class EpochOutput {
     }
     isAccessingStorage = true;
     job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         work,
         result -> {
           isAccessingStorage = false;

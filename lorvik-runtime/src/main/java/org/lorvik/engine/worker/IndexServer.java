@@ -8,8 +8,8 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.protocol.Frame;
 
 /**
- * Answers the requests of one epoch's {@link IndexClient}s, in batches on the compute lane. It is
- * not a step, because this worker's own superstep may be waiting for the requester.
+ * Answers the requests of one epoch's {@link IndexClient}s, in batches on the compute executor. It
+ * is not a step, because this worker's own superstep may be waiting for the requester.
  */
 final class IndexServer {
   private final WorkerJob job;

@@ -44,10 +44,13 @@ final class JobChannel {
 
   /** Like {@link Scheduler#submitWork}. The callbacks also run after the job has ended. */
   <T> void submitWork(
-      Scheduler.Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+      Scheduler.ExecutorKind executorKind,
+      Callable<T> work,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
     pendingWorkCount++;
     scheduler.submitWork(
-        lane,
+        executorKind,
         work,
         result -> {
           onSuccess.accept(result);

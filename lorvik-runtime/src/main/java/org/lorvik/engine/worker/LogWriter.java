@@ -34,7 +34,7 @@ final class LogWriter implements LogSink {
   private final LogSpace space;
   private final LongSupplier budgetBytes;
   private final Runnable onBatchDone;
-  // Filled by the compute lane.
+  // Filled by the compute executor.
   private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
   private final Map<LogSegment, Long> segmentSizes = new HashMap<>();
   private final Set<LogSegment> unwrittenSegments = new HashSet<>();
@@ -81,7 +81,7 @@ final class LogWriter implements LogSink {
     return pendingBatchCount > MAX_PENDING_BATCH_COUNT;
   }
 
-  /** Starts the requests that the compute lane has made. */
+  /** Starts the requests that the compute executor has made. */
   void submitRequests() {
     long previousBytes = usedBytes;
     boolean hasRelease = false;
@@ -118,7 +118,7 @@ final class LogWriter implements LogSink {
     nextBatch = new ArrayList<>();
     pendingBatchCount++;
     channel.submitWork(
-        Scheduler.Lane.LOG,
+        Scheduler.ExecutorKind.LOG,
         () -> runBatch(batch),
         failedSegments -> {
           pendingBatchCount--;

@@ -24,7 +24,7 @@ final class OverdraftReporter {
     this.job = job;
   }
 
-  /** Takes effect on the compute lane, so that the previous epoch's work is not reported. */
+  /** Takes effect on the compute executor, so that the previous epoch's work is not reported. */
   void startEpoch(WorkerEpoch epoch) {
     AtomicBoolean isReported = new AtomicBoolean();
     MemoryOverdraft next =
@@ -41,7 +41,7 @@ final class OverdraftReporter {
     job.runCleanup(() -> MemoryOverdraft.setEnabled(next));
   }
 
-  /** Disables the overdraft once the work that is on the compute lane has ended. */
+  /** Disables the overdraft once the work that is on the compute executor has ended. */
   void disableOverdraft() {
     openEpoch = null;
     if (overdraft != null) {

@@ -42,7 +42,7 @@ final class PeerCopyHolder {
     job.logWriter.setRestoreSuperstep(
         committedSupersteps.isEmpty() ? -1 : committedSupersteps.getLast());
     job.channel.submitWork(
-        Scheduler.Lane.LOG,
+        Scheduler.ExecutorKind.LOG,
         () -> {
           job.peerBlocks.removeCheckpoints(
               superstep -> superstep <= lastSuperstep && !committedSupersteps.contains(superstep));
@@ -67,7 +67,7 @@ final class PeerCopyHolder {
     }
     transfer.receivedBlocks.set(key.blockIndex());
     job.channel.submitWork(
-        Scheduler.Lane.LOG,
+        Scheduler.ExecutorKind.LOG,
         () -> {
           try (NativeBuffer content = frame.payload()) {
             job.peerBlocks.writeBlock(key, content.getSegment());
@@ -86,7 +86,7 @@ final class PeerCopyHolder {
     BlockKey key = PeerFrames.getKey(request);
     long reader = request.senderIncarnation();
     job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> job.peerBlocks.readBlock(key, job.resources.pool()),
         content -> frames.sendFrame(reader, Frame.Kind.BLOCK_CONTENT, key, 0, content),
         throwable -> {

@@ -49,7 +49,7 @@ final class PeerCopySender {
                 .takePeerSnapshot(newSuperstep, baseSuperstep, job.resources.pool()),
         snapshot ->
             job.channel.submitWork(
-                Scheduler.Lane.CONCURRENT,
+                Scheduler.ExecutorKind.CONCURRENT,
                 () -> sendSnapshot(snapshot, newSuperstep),
                 this::awaitAnswers,
                 throwable -> {

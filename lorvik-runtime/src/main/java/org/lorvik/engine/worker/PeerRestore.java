@@ -131,7 +131,7 @@ final class PeerRestore {
     if (readers.stream().allMatch(PeerCopyReader::hasAllAnswers)) {
       readersByCopy.clear();
       job.channel.submitWork(
-          Scheduler.Lane.CONCURRENT,
+          Scheduler.ExecutorKind.CONCURRENT,
           () -> new PeerStates(checkpoint.getSuperstep(), readers, job.resources.pool()),
           this::acceptStates,
           this::reportFailure);

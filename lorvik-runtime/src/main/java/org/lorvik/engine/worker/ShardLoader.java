@@ -23,7 +23,7 @@ import org.lorvik.engine.shard.ShardLoad;
  * <p>A <i>speculative</i> load starts while a worker is only suspected. It reads no state, and
  * becomes an adoption if the next epoch assigns its range to this worker.
  *
- * <p>A failure is ignored here. The compute lane repeats that step, with retries and reports.
+ * <p>A failure is ignored here. The compute executor repeats that step, with retries and reports.
  */
 final class ShardLoader {
   // Several times the delay from a suspicion to the epoch that follows an eviction.
@@ -218,7 +218,7 @@ final class ShardLoader {
           job.advanceEpoch();
         };
     job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           step.run();
           return true;
@@ -229,7 +229,7 @@ final class ShardLoader {
 
   private void freeIfUnused(Adoption adoption) {
     if (adoption.isObsolete.get() && !adoption.isRunning()) {
-      // A step of an ended epoch may still use the load on the compute lane.
+      // A step of an ended epoch may still use the load on the compute executor.
       job.runCleanup(adoption::freeMemory);
     }
   }

@@ -118,7 +118,7 @@ final class ShardPreloader {
     }
     preload.load = load;
     job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           load.preloadShard(ownRanges);
           return true;

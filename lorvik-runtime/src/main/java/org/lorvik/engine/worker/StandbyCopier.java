@@ -93,7 +93,7 @@ final class StandbyCopier {
           onEnd.run();
         };
     job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           planCopies(graph, preload);
           boolean hasMore = true;
@@ -124,7 +124,7 @@ final class StandbyCopier {
     Configure current = configuration;
     long startMillis = job.channel.scheduler.getMonotonicMillis();
     job.channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           if (needsPlan) {
             planCopies(graph, current);

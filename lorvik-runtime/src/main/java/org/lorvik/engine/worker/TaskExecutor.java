@@ -60,7 +60,7 @@ final class TaskExecutor {
       if (oldNumber < chainNumber) {
         chainNumbers.remove(oldNumber);
         channel.submitWork(
-            Scheduler.Lane.CONCURRENT,
+            Scheduler.ExecutorKind.CONCURRENT,
             () -> deleteDirectory(getJobDirectory() + "/" + oldNumber),
             _ -> {},
             WorkerJob::rethrowFailure);
@@ -90,7 +90,7 @@ final class TaskExecutor {
     deleteFilesBefore(task.getStage().getChainNumber());
     chainNumbers.add(task.getStage().getChainNumber());
     channel.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> runTask(task),
         result -> sendResult(task, result),
         throwable ->

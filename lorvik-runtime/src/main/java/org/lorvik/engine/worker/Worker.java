@@ -235,7 +235,7 @@ public final class Worker implements WorkerEvents {
 
   private void readNonce(String location) {
     scheduler.submitWork(
-        Scheduler.Lane.CONCURRENT,
+        Scheduler.ExecutorKind.CONCURRENT,
         () -> ByteString.copyFrom(resources.storage().readFile(location)),
         content -> {
           if (!content.equals(nonce)) {

@@ -38,7 +38,7 @@ final class WorkerJob {
   final SubscriptionTable subscriptions = new SubscriptionTable();
   final RetainedParts retainedParts = new RetainedParts();
   final ShardLoader loader = new ShardLoader(this);
-  // Used on the compute lane, except for its thread-safe methods.
+  // Used on the compute executor, except for its thread-safe methods.
   final ShardSet shards;
   double lastBusyMillis;
   private final ShardPreloader preloader = new ShardPreloader(this);
@@ -141,10 +141,10 @@ final class WorkerJob {
     }
   }
 
-  /** Runs {@code work} on the compute lane, and then the log requests that it made. */
+  /** Runs {@code work} on the compute executor, and then the log requests that it made. */
   <T> void runOnShards(Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
     channel.submitWork(
-        Scheduler.Lane.COMPUTE,
+        Scheduler.ExecutorKind.COMPUTE,
         work,
         result -> {
           logWriter.submitRequests();
@@ -193,7 +193,7 @@ final class WorkerJob {
     channel.closeChannel(
         () ->
             channel.scheduler.submitWork(
-                Scheduler.Lane.LOG,
+                Scheduler.ExecutorKind.LOG,
                 () -> {
                   standbyCopies.close();
                   peerBlocks.close();
@@ -224,7 +224,7 @@ final class WorkerJob {
   /** Takes tens of milliseconds, so the job's end does not wait for it. */
   private void releaseFreePages() {
     channel.scheduler.submitWork(
-        Scheduler.Lane.LOG,
+        Scheduler.ExecutorKind.LOG,
         () -> {
           NativeAllocator.releaseFreePages();
           return true;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.lorvik.engine.protocol.Scheduler.Lane;
+import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 
 @Timeout(60)
 class EventThreadTest {
@@ -21,7 +21,8 @@ class EventThreadTest {
 
   @ParameterizedTest
   @EnumSource(names = {"COMPUTE", "LOG"})
-  void serialLaneCompletesInOrderAndNeverBesideAnotherEvent(Lane lane) throws Exception {
+  void serialExecutorCompletesInOrderAndNeverBesideAnotherEvent(ExecutorKind executorKind)
+      throws Exception {
     Semaphore exclusion = new Semaphore(1);
     Runnable checkExclusion =
         () -> {
@@ -33,7 +34,7 @@ class EventThreadTest {
     for (int index = 0; index < 1000; index++) {
       int value = index;
       eventThread.submitWork(
-          lane,
+          executorKind,
           () -> value,
           result -> {
             checkExclusion.run();
@@ -61,10 +62,10 @@ class EventThreadTest {
   }
 
   @Test
-  void concurrentLaneOverlapsOperations() throws Exception {
+  void concurrentExecutorOverlapsOperations() throws Exception {
     CyclicBarrier barrier = new CyclicBarrier(3);
     for (int index = 0; index < 3; index++) {
-      eventThread.submitWork(Lane.CONCURRENT, barrier::await, events::add, events::add);
+      eventThread.submitWork(ExecutorKind.CONCURRENT, barrier::await, events::add, events::add);
     }
     assertThat(new Object[] {events.take(), events.take(), events.take()})
         .containsExactlyInAnyOrder(0, 1, 2);
@@ -74,7 +75,7 @@ class EventThreadTest {
   void routesWorkFailureToCallbackAndCallbackFailureToHandler() throws Exception {
     Error workFailure = new StackOverflowError();
     eventThread.submitWork(
-        Lane.COMPUTE,
+        ExecutorKind.COMPUTE,
         () -> {
           throw workFailure;
         },

@@ -96,9 +96,9 @@ final class FaultInjector {
         queue.scheduleEvent(duration, () -> restartWorker(worker, duration));
         endTime = Math.max(endTime, queue.getTime() + 2 * duration);
       }
-      case SLOW_LANE ->
+      case SLOW_EXECUTOR ->
           (directions == 1 ? member.process : worker.process)
-              .slowLane(queue.drawElement(List.of(Scheduler.Lane.values())), duration);
+              .slowExecutor(queue.drawElement(List.of(Scheduler.ExecutorKind.values())), duration);
       case FILL_LOG_DISK -> {
         for (WorkerNode each : directions == 1 ? List.of(worker) : cluster.workers) {
           each.disk.fullDiskFaultCount++;

@@ -19,8 +19,8 @@ final class SimulatedProcess implements Scheduler {
   private final long clockOffset;
   private final Queue<Runnable> suspendedActions = new ArrayDeque<>();
   private final Map<Long, Runnable> pendingActions = new LinkedHashMap<>();
-  private final long[] laneEndTimes = new long[Lane.values().length];
-  private final long[] slowLaneEndTimes = new long[Lane.values().length];
+  private final long[] executorEndTimes = new long[ExecutorKind.values().length];
+  private final long[] slowExecutorEndTimes = new long[ExecutorKind.values().length];
   private long pendingActionId;
   private long actionCount;
   private boolean isWorking;
@@ -90,11 +90,11 @@ final class SimulatedProcess implements Scheduler {
     return isAlive && queue.getTime() < starvationEndTime;
   }
 
-  void slowLane(Lane lane, long duration) {
-    slowLaneEndTimes[lane.ordinal()] = queue.getTime() + duration;
+  void slowExecutor(ExecutorKind executorKind, long duration) {
+    slowExecutorEndTimes[executorKind.ordinal()] = queue.getTime() + duration;
   }
 
-  /** Lets the next work on the compute lane allocate only {@code bytes} of native memory. */
+  /** Lets the next work on the compute executor allocate only {@code bytes} of native memory. */
   void limitNextComputation(long bytes) {
     allowedBytes = bytes;
   }
@@ -149,13 +149,21 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public <T> void submitWork(
-      Lane lane, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+      ExecutorKind executorKind,
+      Callable<T> work,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
     long now = queue.getTime();
-    long startTime = (lane == Lane.CONCURRENT ? now : Math.max(now, laneEndTimes[lane.ordinal()]));
+    long startTime =
+        (executorKind == ExecutorKind.CONCURRENT
+            ? now
+            : Math.max(now, executorEndTimes[executorKind.ordinal()]));
     long maxDuration =
-        now < slowLaneEndTimes[lane.ordinal()] ? 3 * EventQueue.SECOND : maxWorkDuration;
+        now < slowExecutorEndTimes[executorKind.ordinal()]
+            ? 3 * EventQueue.SECOND
+            : maxWorkDuration;
     long endTime = startTime + queue.drawDuration(maxDuration / 30, maxDuration);
-    laneEndTimes[lane.ordinal()] = endTime;
+    executorEndTimes[executorKind.ordinal()] = endTime;
     long submissionEpoch = epoch;
     Runnable[] callback = new Runnable[1];
     addPendingAction(
@@ -164,7 +172,7 @@ final class SimulatedProcess implements Scheduler {
           workEpoch = submissionEpoch;
           isWorking = true;
           MemoryOverdraft.setEnabled(overdraft);
-          if (lane == Lane.COMPUTE && allowedBytes > 0) {
+          if (executorKind == ExecutorKind.COMPUTE && allowedBytes > 0) {
             NativeAllocator.setLimitBytes(NativeAllocator.getAllocatedBytes() + allowedBytes);
             allowedBytes = 0;
           }

@@ -201,7 +201,7 @@ class PeerCheckpointTest {
   /** A short output could end the job before the checkpoint commits. */
   private static void interruptLongOutput(Cluster cluster) {
     for (WorkerNode worker : cluster.workers) {
-      worker.process.slowLane(Scheduler.Lane.COMPUTE, 150 * EventQueue.SECOND);
+      worker.process.slowExecutor(Scheduler.ExecutorKind.COMPUTE, 150 * EventQueue.SECOND);
     }
     killWorkers(cluster, 3);
   }

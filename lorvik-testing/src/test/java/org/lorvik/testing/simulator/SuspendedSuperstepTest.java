@@ -77,7 +77,7 @@ class SuspendedSuperstepTest {
     } else {
       // Otherwise the survivor would finish its superstep while it loads the adopted shard.
       cluster.workers.forEach(
-          worker -> worker.process.slowLane(Scheduler.Lane.COMPUTE, 30 * SECOND));
+          worker -> worker.process.slowExecutor(Scheduler.ExecutorKind.COMPUTE, 30 * SECOND));
       cluster.queue.scheduleEvent(
           10 * MILLISECOND, () -> killWorkerInSuperstep(cluster, workerIndex, superstep));
     }
