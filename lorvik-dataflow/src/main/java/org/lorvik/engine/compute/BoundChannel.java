@@ -47,7 +47,7 @@ public record BoundChannel(
   public Reducer getReducer() {
     Reducer reducer = spec.reducer();
     if (reducer == null) {
-      throw spec.describeMisuse("has no combiner");
+      throw spec.createException("has no combiner");
     }
     return reducer;
   }
@@ -55,7 +55,7 @@ public record BoundChannel(
   /** Returns the layout key of a channel that has a direction. */
   public LayoutKey getLayoutKey() {
     if (layoutKey == null) {
-      throw spec.describeMisuse("has no direction");
+      throw spec.createException("has no direction");
     }
     return layoutKey;
   }

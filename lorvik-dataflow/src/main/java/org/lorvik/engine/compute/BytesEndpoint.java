@@ -45,7 +45,7 @@ final class BytesEndpoint implements BytesMessages {
   void sendToNeighbors(
       ChannelWriter writer, PartitionTopology topology, int vertex, ByteBuffer value) {
     if (directions.length == 0) {
-      throw spec.describeMisuse("has no direction");
+      throw spec.createException("has no direction");
     }
     for (EdgeDirection direction : directions) {
       Adjacency edges = topology.getEdges(direction, false);

@@ -66,7 +66,7 @@ abstract sealed class ChannelReader implements AutoCloseable
   }
 
   final IllegalArgumentException rejectRead(String problem) {
-    return channel.spec().describeMisuse(problem);
+    return channel.spec().createException(problem);
   }
 
   /** Called once in a dense superstep. Returns whether {@link #readInput} reads the values. */

@@ -96,7 +96,7 @@ final class ChannelWriter {
   /** On a mode channel, the absent bits start a partial unless they are repeated. */
   private int getCopyCount(long bits) {
     if (channel.spec().isLabel()) {
-      throw channel.spec().describeMisuse("sends its label property, so use setValue instead");
+      throw channel.spec().createException("sends its label property, so use setValue instead");
     }
     return bits == absentBits && channel.spec().isMode() ? 2 : 1;
   }

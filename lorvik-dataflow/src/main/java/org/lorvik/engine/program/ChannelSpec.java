@@ -57,10 +57,10 @@ public record ChannelSpec(
             null,
             NO_PROPERTY);
     if (options.edgeFunction() != null && (!isDouble || combiner == null)) {
-      throw channel.describeMisuse("has an edge function, so it needs doubles and a combiner");
+      throw channel.createException("has an edge function, so it needs doubles and a combiner");
     }
     if (options.mostFrequent() && (isDouble || combiner != null || options.direction() == null)) {
-      throw channel.describeMisuse(
+      throw channel.createException(
           "delivers the most frequent value, so it needs longs, a direction and no combiner");
     }
     return channel;
@@ -70,7 +70,7 @@ public record ChannelSpec(
   static ChannelSpec forBytes(String name, ChannelOptions options) {
     ChannelSpec channel = forNumbers(name, ChannelOptions.toVertices(), false);
     if (options.combiner() != null || options.edgeFunction() != null || options.mostFrequent()) {
-      throw channel.describeMisuse(
+      throw channel.createException(
           "carries bytes, so it cannot have a combiner, an edge function or a most frequent value");
     }
     return channel;
@@ -94,7 +94,7 @@ public record ChannelSpec(
         || reducer == Reducer.DOUBLE_SUM
         || reducer == Reducer.LONG_SUM
         || alwaysDense) {
-      throw describeMisuse(
+      throw createException(
           "is monotone, so it needs a direction and a MIN or MAX combiner, and cannot be always"
               + " dense");
     }
@@ -103,7 +103,7 @@ public record ChannelSpec(
   }
 
   /** Returns an exception whose message is the channel's name followed by {@code problem}. */
-  public IllegalArgumentException describeMisuse(String problem) {
+  public IllegalArgumentException createException(String problem) {
     return new IllegalArgumentException("channel '" + name + "' " + problem);
   }
 

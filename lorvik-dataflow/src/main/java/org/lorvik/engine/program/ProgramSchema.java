@@ -262,7 +262,7 @@ public final class ProgramSchema implements Schema {
   private int addChannel(ChannelSpec channel) {
     checkOpen(channel.name());
     if (channels.size() == MAX_CHANNEL_COUNT) {
-      throw channel.describeMisuse("exceeds the limit of " + MAX_CHANNEL_COUNT + " channels");
+      throw channel.createException("exceeds the limit of " + MAX_CHANNEL_COUNT + " channels");
     }
     ChannelSpec.Monotone monotone = channel.monotone();
     for (ChannelSpec other : channels) {
