@@ -50,7 +50,7 @@ final class EpochBarrier {
   private AttachedBundles bundles = new AttachedBundles();
   private boolean isSynced;
   private boolean isRecovering;
-  private boolean isHeld;
+  private boolean isBlocked;
   private boolean isHandoverRunning;
   private boolean isWritingOutput;
   private long loadedNanos;
@@ -100,16 +100,16 @@ final class EpochBarrier {
     boolean needsStorage =
         !isSynced
             || isWritingOutput
-            || isHeld
+            || isBlocked
             || !blockedOwners.isEmpty()
             || !loadingOwners.isEmpty();
     if (storageErrors.isEmpty() || !needsStorage) {
-      return isHeld && checkpoints.isOverdue()
+      return isBlocked && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
           : records.getReadError();
     }
     String error = storageErrors.values().iterator().next();
-    return (isHeld ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
+    return (isBlocked ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
@@ -280,10 +280,10 @@ final class EpochBarrier {
         checkpoints.observeSuperstep(records.getLastRecord());
       }
       // Every shard waits at the same superstep, which is the only time to take a checkpoint.
-      isHeld = !checkpoints.passBarrier(minSuperstep);
+      isBlocked = !checkpoints.passBarrier(minSuperstep);
       isHandoverRunning =
-          isHeld && moves.advanceRound.awaitHandover(moves.getPreparedMove(), minSuperstep);
-      if (isHeld) {
+          isBlocked && moves.advanceRound.awaitHandover(moves.getPreparedMove(), minSuperstep);
+      if (isBlocked) {
         return;
       }
       checkpoints.leaveBarrier(minSuperstep);
@@ -307,7 +307,7 @@ final class EpochBarrier {
     if (previous != null) {
       boolean isSparse = previous.getDenseChannels() == 0;
       run.setPrevious(previous)
-          .setSilentShards(
+          .setEmptyOutboxShards(
               progress.selectShards(
                   shard ->
                       bundles.hasSource(shard.getId())

@@ -101,7 +101,7 @@ final class AdvanceSubscriptions implements AutoCloseable {
   }
 
   private void reportIfComplete() {
-    if (!isReported && subscriberIds != null && receiver.hasWholeInput(round)) {
+    if (!isReported && subscriberIds != null && receiver.hasCompleteInput(round)) {
       isReported = true;
       job.channel.sendMessage(
           WorkerMessage.newBuilder().setEpoch(epoch).setMovePrepared(round.number()));

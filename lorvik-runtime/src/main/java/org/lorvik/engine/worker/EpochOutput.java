@@ -53,7 +53,7 @@ final class EpochOutput {
     if (current == null) {
       return;
     }
-    if (!hasAllRows && receiver.hasWholeInput(round)) {
+    if (!hasAllRows && receiver.hasCompleteInput(round)) {
       hasAllRows = true;
       receiver.takeInput(round).forEach(part -> current.addRows(requireNonNull(part.payload())));
     }

@@ -103,7 +103,7 @@ final class EpochReceiver implements AutoCloseable {
     }
   }
 
-  boolean hasWholeInput(Round round) {
+  boolean hasCompleteInput(Round round) {
     return ownInputs.isComplete(round.number(), round.senderCount());
   }
 

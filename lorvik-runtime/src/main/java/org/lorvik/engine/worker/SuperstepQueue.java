@@ -72,7 +72,7 @@ final class SuperstepQueue {
     if (first.isDelivered() && first.getOwnTargets().isEmpty()) {
       runs.remove();
       advanceSupersteps();
-    } else if (first.isDelivered() && first.hasWholeInput(receiver) && job.loader.isIdle()) {
+    } else if (first.isDelivered() && first.hasCompleteInput(receiver) && job.loader.isIdle()) {
       runs.remove();
       continueComputation(first, first.prepareCompute(receiver));
     } else {

@@ -30,7 +30,7 @@ final class SuperstepRun {
   /** What follows from a command's bit sets, and takes time in proportion to the shard count. */
   private record Participants(
       ByteString targetBits,
-      ByteString silentBits,
+      ByteString emptyOutboxBits,
       List<ShardAssignment> targets,
       List<ShardAssignment> ownTargets,
       List<ShardAssignment> ownSenders,
@@ -64,7 +64,7 @@ final class SuperstepRun {
         lastRun != null
                 && lastRun.previous != null
                 && lastRun.participants.targetBits().equals(command.getTargetShards())
-                && lastRun.participants.silentBits().equals(command.getSilentShards())
+                && lastRun.participants.emptyOutboxBits().equals(command.getEmptyOutboxShards())
             ? lastRun.participants
             : selectParticipants(peers, command);
     this.round = participants.round().withNumber(superstep);
@@ -77,10 +77,12 @@ final class SuperstepRun {
   private static Participants selectParticipants(EpochPeers peers, RunSuperstep command) {
     List<ShardAssignment> targets = peers.selectShards(command.getTargetShards(), true);
     List<ShardAssignment> senders =
-        command.hasPrevious() ? peers.selectShards(command.getSilentShards(), false) : List.of();
+        command.hasPrevious()
+            ? peers.selectShards(command.getEmptyOutboxShards(), false)
+            : List.of();
     return new Participants(
         command.getTargetShards(),
-        command.getSilentShards(),
+        command.getEmptyOutboxShards(),
         targets,
         peers.selectOwnShards(targets),
         peers.selectOwnShards(senders),
@@ -136,8 +138,8 @@ final class SuperstepRun {
     };
   }
 
-  boolean hasWholeInput(EpochReceiver receiver) {
-    return receiver.hasWholeInput(round);
+  boolean hasCompleteInput(EpochReceiver receiver) {
+    return receiver.hasCompleteInput(round);
   }
 
   /**

@@ -199,7 +199,7 @@ final class WorkerEpoch {
       }
       return;
     }
-    if (loadedReports != null && receiver.hasWholeInput(subscriptionRound)) {
+    if (loadedReports != null && receiver.hasCompleteInput(subscriptionRound)) {
       List<BundleEntry> entries = receiver.takeInput(subscriptionRound);
       entries.removeIf(job.retainedParts::readListing);
       job.subscriptions.addSubscriptions(entries);

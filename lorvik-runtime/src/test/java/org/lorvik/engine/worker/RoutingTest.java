@@ -104,7 +104,7 @@ class RoutingTest {
       assertThat(workers.get(worker).isFromOwner(frame)).isTrue();
       List<ShardAssignment> ownTargets = workers.get(worker).selectOwnShards(targets);
       if (receivers.get(worker).addFrame(frame)
-          && receivers.get(worker).hasWholeInput(rounds.get(worker))) {
+          && receivers.get(worker).hasCompleteInput(rounds.get(worker))) {
         assertThat(waitingTargets.removeAll(ownTargets)).isTrue();
         List<BundleEntry> input = receivers.get(worker).takeInput(rounds.get(worker));
         ownTargets.forEach(target -> checkInput(input, senders, target, maxPartBytes));
