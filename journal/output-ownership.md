@@ -27,7 +27,7 @@ can tell a released claim from one that a user deleted.
 | Operation | `file:` and `hdfs:` | `s3:` |
 |---|---|---|
 | A leader creates a claim | Not fenced. It lists, and withdraws at once from a used output; from an empty one when its replica shows that the job went on, for up to 600 s. Sweeps delete it too. An empty directory may remain. | The same |
-| A worker writes a staged file | Fails, because the parent is missing | Reads the marker before and after, and deletes its own object. An object without a marker is no claim. |
+| A worker writes a staged file | Fails, because the parent is missing | Its multipart upload was aborted, or began after the marker's deletion and is never completed |
 | A leader publishes a file or `_SUCCESS` | The rename's source is missing | The upload was completed or aborted |
 | A leader or a sweep releases a claim | Unique name | Unique name |
 | A leader aborts uploads in an output | None exist | Only the job's file names, by id, and only if its marker exists after the listing |
@@ -36,10 +36,13 @@ can tell a released claim from one that a user deleted.
 | A worker writes a checkpoint, run or private layout | The name has the job, and the epoch or attempt; only committed names are read | The same |
 | Deletion of checkpoints, runs or a job directory | Only names that a committed command made obsolete, which are never reused | The same |
 | A leader writes the nonce | Always the same content | The same |
-| A leader deletes an unused jar | Not fenced: a job that uploaded the same jar again fails with a missing file | The same |
+| A leader deletes an unused jar | The name has the term of its upload. A later term reuses it only while a retained job names it. | The same |
 
 ## Wrong guesses
 
+- Reading the marker before and after a `PUT` seemed enough on S3. If the worker dies between the two, or the server runs its request late, the object stays in a completed output; a test that repeats the recorded requests showed that. Now every staged file is a multipart upload: start it, read the marker, complete it. The deletion removes the marker, aborts the uploads, and only then lists the objects. That is five requests per small file instead of three.
+- SeaweedFS 4.18 then refused to copy such an object under the condition of its own ETag. A copy in one request needs no condition.
+- A jar named only by its hash looked idempotent, but its deletion is not. A random name per upload would make a repeated submission differ from its job, so the name has the term.
 - One listing seemed enough for a claim. A listing reads names and then their status, so it can miss both the claim and the files of a job that ends in between. A claimant lists twice.
 - An idempotent move accepts an existing target. After a user deletes a live claim, that target may be another job's, so the leader reads its marker after the moves.
 - Deleting uncommitted files beside an output looked like cleanup. It broke other writers' open files, on every backend.
