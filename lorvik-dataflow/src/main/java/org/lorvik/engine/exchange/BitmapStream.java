@@ -20,15 +20,15 @@ import org.lorvik.engine.proto.ShardAssignment;
 
 /**
  * A bitmap of vertices that one shard sends with one value on a monotone channel: its senders as
- * FRONTIER parts for every shard, or the vertices that they reach as TARGETS parts for their
+ * FRONTIER chunks for every shard, or the vertices that they reach as TARGETS chunks for their
  * owners. Each thread marks them in a bitmap of its own, which needs no atomic operation.
  *
- * <p>A part has the value and a range of words. The log has such a part for every range.
+ * <p>A chunk has the value and a range of words. The log has such a chunk for every range.
  */
-final class BitmapStream implements PartStream, AutoCloseable {
+final class BitmapStream implements ChunkStream, AutoCloseable {
   private final ExchangeContext context;
   private final int channel;
-  private final Part.Type type;
+  private final Chunk.Type type;
   private final int baseWord;
   private final int bitmapWordCount;
   private final ScratchBuffer storage = new ScratchBuffer();
@@ -42,19 +42,19 @@ final class BitmapStream implements PartStream, AutoCloseable {
    * #allocateBitmaps} first.
    */
   BitmapStream(
-      ExchangeContext context, int channel, Part.Type type, long startIndex, long endIndex) {
+      ExchangeContext context, int channel, Chunk.Type type, long startIndex, long endIndex) {
     this.context = context;
     this.channel = channel;
     this.type = type;
     this.baseWord = Math.toIntExact(startIndex / Long.SIZE);
     this.bitmapWordCount = Math.toIntExact(Math.ceilDiv(endIndex, Long.SIZE)) - baseWord;
     this.isBitmapUsed =
-        new boolean[type == Part.Type.FRONTIER ? 1 : context.executor.getThreadCount()];
+        new boolean[type == Chunk.Type.FRONTIER ? 1 : context.executor.getThreadCount()];
   }
 
-  /** Offers one partition's share of {@code parts}, merging consecutive ones with equal values. */
-  static void offerParts(
-      List<Part> parts,
+  /** Offers one partition's share of {@code chunks}, merging consecutive ones with equal values. */
+  static void offerChunks(
+      List<Chunk> chunks,
       PartitionTopology topology,
       MonotoneChannel channel,
       MonotoneReader reader,
@@ -63,26 +63,26 @@ final class BitmapStream implements PartStream, AutoCloseable {
     int firstWord = (int) (firstIndex >>> 6);
     int wordCount = topology.getVertexCount() / Long.SIZE + 2;
     long words = scratch.reserveLongs(wordCount);
-    for (int index = 0; index < parts.size(); ) {
+    for (int index = 0; index < chunks.size(); ) {
       NativeMemory.fillLongs(words, wordCount, 0);
-      long value = getLong(parts.get(index).data(), 0);
-      for (; index < parts.size() && getLong(parts.get(index).data(), 0) == value; index++) {
-        mergePart(parts.get(index), words, firstWord, wordCount);
+      long value = getLong(chunks.get(index).data(), 0);
+      for (; index < chunks.size() && getLong(chunks.get(index).data(), 0) == value; index++) {
+        mergeChunk(chunks.get(index), words, firstWord, wordCount);
       }
       reader.offerBitmap(words, (int) firstIndex & (Long.SIZE - 1), channel.toRank(value));
     }
   }
 
   /**
-   * Adds the bits of {@code part} to {@code words}, which has {@code wordCount} from {@code
+   * Adds the bits of {@code chunk} to {@code words}, which has {@code wordCount} from {@code
    * firstWord}.
    */
-  static void mergePart(Part part, long words, int firstWord, int wordCount) {
-    int start = Math.max(firstWord, part.offset());
+  static void mergeChunk(Chunk chunk, long words, int firstWord, int wordCount) {
+    int start = Math.max(firstWord, chunk.offset());
     mergeWords(
-        part.data() + (1L + start - part.offset()) * Long.BYTES,
+        chunk.data() + (1L + start - chunk.offset()) * Long.BYTES,
         words + (long) (start - firstWord) * Long.BYTES,
-        Math.min(firstWord + wordCount, part.offset() + part.count()) - start);
+        Math.min(firstWord + wordCount, chunk.offset() + chunk.count()) - start);
   }
 
   /**
@@ -114,51 +114,53 @@ final class BitmapStream implements PartStream, AutoCloseable {
         mergeWords(getAddress(index), union, bitmapWordCount);
       }
     }
-    for (int start = 0; segment != null && start < bitmapWordCount; start += Part.MAX_VALUE_COUNT) {
-      segment.addChunk(
-          type.getChunkKey(start, channel),
+    for (int start = 0;
+        segment != null && start < bitmapWordCount;
+        start += Chunk.MAX_VALUE_COUNT) {
+      segment.addEntry(
+          type.getEntryKey(start, channel),
           buildPayload(baseWord + start, baseWord + bitmapWordCount));
     }
   }
 
   @Override
   public void restoreMessages(LogSegment segment) {
-    if (!segment.hasChunk(type.getChunkKey(0, channel))) {
+    if (!segment.hasEntry(type.getEntryKey(0, channel))) {
       return;
     }
     union = getAddress(0);
     context.executor.runLoop(
-        Math.ceilDiv(bitmapWordCount, Part.MAX_VALUE_COUNT),
+        Math.ceilDiv(bitmapWordCount, Chunk.MAX_VALUE_COUNT),
         (threadIndex, index) -> {
-          int start = index * Part.MAX_VALUE_COUNT;
+          int start = index * Chunk.MAX_VALUE_COUNT;
           long data =
-              Part.HEADER_BYTES
-                  + segment.readChunk(
-                      type.getChunkKey(start, channel), context.scratches[threadIndex]);
+              Chunk.HEADER_BYTES
+                  + segment.readEntry(
+                      type.getEntryKey(start, channel), context.scratches[threadIndex]);
           value = getLong(data, 0);
           NativeMemory.copyBytes(
               data + Long.BYTES,
               union + (long) start * Long.BYTES,
-              (long) Math.min(Part.MAX_VALUE_COUNT, bitmapWordCount - start) * Long.BYTES);
+              (long) Math.min(Chunk.MAX_VALUE_COUNT, bitmapWordCount - start) * Long.BYTES);
         });
   }
 
   @Override
-  public void planParts(ShardAssignment target, List<Part.Builder> parts) {
+  public void planChunks(ShardAssignment target, List<Chunk.Builder> chunks) {
     if (union == 0) {
       return;
     }
     long[] firstIndexes = context.getFirstKeys(KeySpace.INDEX);
     PartitionRange range = PartitionRange.of(target);
-    boolean isBroadcast = type == Part.Type.FRONTIER;
+    boolean isBroadcast = type == Chunk.Type.FRONTIER;
     int startWord = isBroadcast ? baseWord : (int) (firstIndexes[range.first()] / Long.SIZE);
     int endWord =
         isBroadcast
             ? baseWord + bitmapWordCount
             : (int) Math.ceilDiv(firstIndexes[range.end()], Long.SIZE);
-    for (int word = startWord; word < endWord; word += Part.MAX_VALUE_COUNT) {
+    for (int word = startWord; word < endWord; word += Chunk.MAX_VALUE_COUNT) {
       int firstWord = word;
-      parts.add(() -> buildPayload(firstWord, endWord));
+      chunks.add(() -> buildPayload(firstWord, endWord));
     }
   }
 
@@ -174,11 +176,11 @@ final class BitmapStream implements PartStream, AutoCloseable {
   }
 
   private NativeBuffer buildPayload(int firstWord, int endWord) {
-    int count = Math.min(Part.MAX_VALUE_COUNT, endWord - firstWord);
+    int count = Math.min(Chunk.MAX_VALUE_COUNT, endWord - firstWord);
     NativeBuffer payload =
-        Part.createPayload(
+        Chunk.createPayload(
             context.pool, type, channel, firstWord, count, (1L + count) * Long.BYTES);
-    long data = payload.getAddress() + Part.HEADER_BYTES;
+    long data = payload.getAddress() + Chunk.HEADER_BYTES;
     setLong(data, 0, value);
     NativeMemory.copyBytes(
         union + (long) (firstWord - baseWord) * Long.BYTES,

@@ -27,7 +27,7 @@ public record Delivery(
   /** The {@code denseChannels} of a program whose export vectors are always dense. */
   public static final long ALL_CHANNELS = -1;
 
-  private static final Comparator<Part> SLOT_ORDER = Comparator.comparingInt(Part::offset);
+  private static final Comparator<Chunk> SLOT_ORDER = Comparator.comparingInt(Chunk::offset);
 
   /** Creates a delivery whose targets have nothing of it yet. */
   public Delivery(
@@ -40,21 +40,21 @@ public record Delivery(
   }
 
   /** Returns the slots that {@code target} still needs on one channel, in slot order. */
-  List<Part> getSubscription(ShardAssignment target, int channel) {
+  List<Chunk> getSubscription(ShardAssignment target, int channel) {
     List<NativeBuffer> payloads = subscriptions.getOrDefault(target.getId(), List.of());
-    List<Part> parts = new ArrayList<>(payloads.size());
+    List<Chunk> chunks = new ArrayList<>(payloads.size());
     for (NativeBuffer payload : payloads) {
-      Part part = Part.parsePayload(payload);
-      if (part.channel() == channel) {
-        parts.add(part);
+      Chunk chunk = Chunk.parsePayload(payload);
+      if (chunk.channel() == channel) {
+        chunks.add(chunk);
       }
     }
-    parts.sort(SLOT_ORDER);
+    chunks.sort(SLOT_ORDER);
     List<InboxRange> ranges = retainedRanges.get(target.getId());
     return ranges == null
-        ? parts
+        ? chunks
         : InboxRange.subtractRanges(
-            parts,
+            chunks,
             ranges.stream()
                 .filter(range -> range.channel() == channel)
                 .sorted(Comparator.comparingInt(InboxRange::offset))

@@ -53,11 +53,11 @@ final class DenseExchange implements AutoCloseable {
     }
   }
 
-  /** Stages this channel's slot values among {@code parts}. */
-  void receiveParts(List<Part> parts) {
-    inbox.receiveParts(
-        parts.stream()
-            .filter(part -> part.channel() == channel.index() && part.type().hasSlotValues())
+  /** Stages this channel's slot values among {@code chunks}. */
+  void receiveChunks(List<Chunk> chunks) {
+    inbox.receiveChunks(
+        chunks.stream()
+            .filter(chunk -> chunk.channel() == channel.index() && chunk.type().hasSlotValues())
             .toList());
   }
 
@@ -70,9 +70,9 @@ final class DenseExchange implements AutoCloseable {
   private List<Subscriber> findSubscribers(Delivery delivery, TransferBatch batch) {
     List<Subscriber> subscribers = new ArrayList<>();
     for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
-      List<Part> parts = delivery.getSubscription(target, channel.index());
-      if (!parts.isEmpty()) {
-        subscribers.add(new Subscriber(target, parts, delivery.isOnSameHost().test(target)));
+      List<Chunk> chunks = delivery.getSubscription(target, channel.index());
+      if (!chunks.isEmpty()) {
+        subscribers.add(new Subscriber(target, chunks, delivery.isOnSameHost().test(target)));
       }
     }
     return subscribers;

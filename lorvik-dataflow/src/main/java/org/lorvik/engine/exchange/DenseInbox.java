@@ -116,10 +116,10 @@ final class DenseInbox implements AutoCloseable {
   }
 
   /**
-   * Returns the parts that tell {@code source} which of its slots to send. None spans two blocks.
+   * Returns the chunks that tell {@code source} which of its slots to send. None spans two blocks.
    */
-  List<Part.Builder> planSubscription(ShardAssignment source) {
-    List<Part.Builder> parts = new ArrayList<>();
+  List<Chunk.Builder> planSubscription(ShardAssignment source) {
+    List<Chunk.Builder> chunks = new ArrayList<>();
     PartitionRange range = PartitionRange.of(source);
     int end = findEntry(firstSlots[range.end()]);
     for (int start = findEntry(firstSlots[range.first()]); start < end; ) {
@@ -127,37 +127,37 @@ final class DenseInbox implements AutoCloseable {
       int count = Math.min(getBlockLength() - offset % getBlockLength(), end - offset);
       start += count;
       long size = (long) count * Integer.BYTES;
-      parts.add(
+      chunks.add(
           () -> {
             NativeBuffer payload =
-                Part.createPayload(
-                    context.pool, Part.Type.SLOTS, channel.index(), offset, count, size);
+                Chunk.createPayload(
+                    context.pool, Chunk.Type.SLOTS, channel.index(), offset, count, size);
             NativeMemory.copyBytes(
                 slots + (long) offset * Integer.BYTES,
-                payload.getAddress() + Part.HEADER_BYTES,
+                payload.getAddress() + Chunk.HEADER_BYTES,
                 size);
             return payload;
           });
     }
-    return parts;
+    return chunks;
   }
 
-  /** Stages a superstep's parts with slot values, which cover the whole inbox. */
-  void receiveParts(List<Part> parts) {
-    if (!hasValues && parts.stream().anyMatch(part -> part.type().hasDifferences())) {
+  /** Stages a superstep's chunks with slot values, which cover the whole inbox. */
+  void receiveChunks(List<Chunk> chunks) {
+    if (!hasValues && chunks.stream().anyMatch(chunk -> chunk.type().hasDifferences())) {
       throw new IllegalStateException(
           "channel '" + channel.spec().name() + "' received differences before any values");
     }
-    long valueCount = parts.stream().mapToLong(Part::count).sum();
-    if (!parts.isEmpty() && valueCount != firstWindowEntries[getWindowCount()]) {
+    long valueCount = chunks.stream().mapToLong(Chunk::count).sum();
+    if (!chunks.isEmpty() && valueCount != firstWindowEntries[getWindowCount()]) {
       throw new IllegalStateException(
           "channel '%s' received %d values, expected %d"
               .formatted(channel.spec().name(), valueCount, firstWindowEntries[getWindowCount()]));
     }
     boolean hadValues = hasValues;
-    hasValues = !parts.isEmpty();
-    List<List<Part>> blocks =
-        List.copyOf(parts.stream().collect(Collectors.groupingBy(this::getBlock)).values());
+    hasValues = !chunks.isEmpty();
+    List<List<Chunk>> blocks =
+        List.copyOf(chunks.stream().collect(Collectors.groupingBy(this::getBlock)).values());
     context.executor.runLoop(
         blocks.size(),
         (threadIndex, index) -> receiveBlock(threadIndex, blocks.get(index), hadValues));
@@ -187,25 +187,25 @@ final class DenseInbox implements AutoCloseable {
     return modeImports == null ? ImportStage.BLOCK_LENGTH : ModeImports.BLOCK_LENGTH;
   }
 
-  private int getBlock(Part part) {
-    return part.offset() / getBlockLength();
+  private int getBlock(Chunk chunk) {
+    return chunk.offset() / getBlockLength();
   }
 
-  private void receiveBlock(int threadIndex, List<Part> parts, boolean hadValues) {
-    int block = getBlock(parts.getFirst());
+  private void receiveBlock(int threadIndex, List<Chunk> chunks, boolean hadValues) {
+    int block = getBlock(chunks.getFirst());
     if (modeImports != null) {
-      modeImports.receiveBlock(block, parts, hadValues, context.scratches[threadIndex]);
+      modeImports.receiveBlock(block, chunks, hadValues, context.scratches[threadIndex]);
       return;
     }
     ImportStage target = Objects.requireNonNull(stage);
     BitSet isWholeValue = new BitSet();
-    for (Part part : parts) {
-      int offset = part.offset() % ImportStage.BLOCK_LENGTH;
-      isWholeValue.set(offset, offset + part.count(), part.type() != Part.Type.DIFFERENCES);
+    for (Chunk chunk : chunks) {
+      int offset = chunk.offset() % ImportStage.BLOCK_LENGTH;
+      isWholeValue.set(offset, offset + chunk.count(), chunk.type() != Chunk.Type.DIFFERENCES);
     }
-    long values = joinParts(threadIndex, parts);
+    long values = joinChunks(threadIndex, chunks);
     boolean needsDifferences =
-        parts.stream().anyMatch(part -> part.type() == Part.Type.DIFFERENCES);
+        chunks.stream().anyMatch(chunk -> chunk.type() == Chunk.Type.DIFFERENCES);
     if (needsDifferences && !isWholeValue.isEmpty()) {
       long staged = context.secondScratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
       CompilationBarrier.runSeparately(
@@ -215,22 +215,22 @@ final class DenseInbox implements AutoCloseable {
         () -> target.expandBlock(block, values, needsDifferences ? -1 : 0));
   }
 
-  /** Returns the address of a block's values, without a copy if one plain part holds them all. */
-  private long joinParts(int threadIndex, List<Part> parts) {
-    if (parts.size() == 1 && parts.getFirst().type() == Part.Type.PLAIN_VALUES) {
-      return parts.getFirst().data();
+  /** Returns the address of a block's values, without a copy if one plain chunk holds them all. */
+  private long joinChunks(int threadIndex, List<Chunk> chunks) {
+    if (chunks.size() == 1 && chunks.getFirst().type() == Chunk.Type.PLAIN_VALUES) {
+      return chunks.getFirst().data();
     }
     long values = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
-    for (Part part : parts) {
-      long target = values + (long) (part.offset() % ImportStage.BLOCK_LENGTH) * Long.BYTES;
-      if (part.type() == Part.Type.PLAIN_VALUES) {
-        NativeMemory.copyBytes(part.data(), target, (long) part.count() * Long.BYTES);
+    for (Chunk chunk : chunks) {
+      long target = values + (long) (chunk.offset() % ImportStage.BLOCK_LENGTH) * Long.BYTES;
+      if (chunk.type() == Chunk.Type.PLAIN_VALUES) {
+        NativeMemory.copyBytes(chunk.data(), target, (long) chunk.count() * Long.BYTES);
       } else {
         CompilationBarrier.runSeparately(
-            () -> DifferenceCodec.decodeValues(part.data(), part.count(), target));
+            () -> DifferenceCodec.decodeValues(chunk.data(), chunk.count(), target));
       }
       if (!channel.spec().alwaysDense()) {
-        DifferenceCodec.swapWithZero(target, part.count(), channel.spec().getAbsentBits());
+        DifferenceCodec.swapWithZero(target, chunk.count(), channel.spec().getAbsentBits());
       }
     }
     return values;

@@ -25,7 +25,7 @@ final class ExportVector implements AutoCloseable {
 
   // More ranges balance the threads better, but each ends one frame per subscriber early.
   private static final int MAX_RANGES_PER_THREAD = 4;
-  private static final int MIN_MEAN_PART_LENGTH = Part.MAX_VALUE_COUNT / 2;
+  private static final int MIN_MEAN_CHUNK_LENGTH = Chunk.MAX_VALUE_COUNT / 2;
 
   /** Sends ranges of partitions. */
   interface PartitionSource {
@@ -73,15 +73,15 @@ final class ExportVector implements AutoCloseable {
     export.finishExport();
   }
 
-  /** Sends the values in {@code segment}. It reads only the chunks with a subscribed slot. */
+  /** Sends the values in {@code segment}. It reads only the entries with a subscribed slot. */
   void replaySegment(LogSegment segment, List<Subscriber> subscribers, TransferBatch batch) {
-    int firstChunk = 0;
-    while (firstChunk < partitionOffsets.length - 2 && getSlotCount(firstChunk) == 0) {
-      firstChunk++;
+    int firstEntry = 0;
+    while (firstEntry < partitionOffsets.length - 2 && getSlotCount(firstEntry) == 0) {
+      firstEntry++;
     }
-    Part.Type type =
-        segment.hasChunk(Part.Type.VALUES.getChunkKey(firstChunk, channel.index()))
-            ? Part.Type.VALUES
+    Chunk.Type type =
+        segment.hasEntry(Chunk.Type.VALUES.getEntryKey(firstEntry, channel.index()))
+            ? Chunk.Type.VALUES
             : getDifferenceType();
     sendPartitions(
         subscribers,
@@ -96,9 +96,9 @@ final class ExportVector implements AutoCloseable {
           public void sendPartition(int threadIndex, int index, RangeSender sender)
               throws IOException {
             if (sender.needsSlotBelow(type, getFirstSlot(index + 1))) {
-              long key = type.getChunkKey(index, channel.index());
-              long column = segment.readChunk(key, context.scratches[threadIndex]);
-              if (type == Part.Type.CHANGES) {
+              long key = type.getEntryKey(index, channel.index());
+              long column = segment.readEntry(key, context.scratches[threadIndex]);
+              if (type == Chunk.Type.CHANGES) {
                 column =
                     ChangeCodec.decodeColumn(
                             column, getSlotCount(index), context.secondScratches[threadIndex])
@@ -139,16 +139,16 @@ final class ExportVector implements AutoCloseable {
     }
     long valueCount = 0;
     for (Subscriber subscriber : subscribers) {
-      for (Part part : subscriber.parts()) {
-        valueCount += part.count();
+      for (Chunk chunk : subscriber.chunks()) {
+        valueCount += chunk.count();
       }
     }
-    long partCount = valueCount / Math.max(1, subscribers.size()) / MIN_MEAN_PART_LENGTH;
-    return threadCount * Math.clamp(partCount / threadCount, 1, MAX_RANGES_PER_THREAD);
+    long chunkCount = valueCount / Math.max(1, subscribers.size()) / MIN_MEAN_CHUNK_LENGTH;
+    return threadCount * Math.clamp(chunkCount / threadCount, 1, MAX_RANGES_PER_THREAD);
   }
 
-  private Part.Type getDifferenceType() {
-    return channel.spec().sendsChanges() ? Part.Type.CHANGES : Part.Type.DIFFERENCES;
+  private Chunk.Type getDifferenceType() {
+    return channel.spec().sendsChanges() ? Chunk.Type.CHANGES : Chunk.Type.DIFFERENCES;
   }
 
   private long getLatestValues(int partitionIndex) {
@@ -168,8 +168,8 @@ final class ExportVector implements AutoCloseable {
     private final ExportRequest request;
     private final List<Subscriber> subscribers;
     private final TransferBatch batch;
-    private final Part.Type sentType;
-    private final Part.Type loggedType;
+    private final Chunk.Type sentType;
+    private final Chunk.Type loggedType;
 
     private Export(ExportRequest request, List<Subscriber> subscribers, TransferBatch batch) {
       this.request = request;
@@ -178,8 +178,8 @@ final class ExportVector implements AutoCloseable {
       boolean hasPrevious =
           channel.spec().alwaysDense() && request.superstep() - 1 == encodedSuperstep;
       this.sentType =
-          hasPrevious && !request.sendsWholeValues() ? getDifferenceType() : Part.Type.VALUES;
-      this.loggedType = request.logsWholeValues() ? Part.Type.VALUES : sentType;
+          hasPrevious && !request.sendsWholeValues() ? getDifferenceType() : Chunk.Type.VALUES;
+      this.loggedType = request.logsWholeValues() ? Chunk.Type.VALUES : sentType;
     }
 
     boolean hasValue(int partitionIndex) {
@@ -194,12 +194,12 @@ final class ExportVector implements AutoCloseable {
     @Override
     public RangeSender openRange(int start, int end) {
       // Whole values are always packed, so that the code of a replay is compiled before a crash.
-      boolean allowsPlainValues = sentType == Part.Type.DIFFERENCES;
+      boolean allowsPlainValues = sentType == Chunk.Type.DIFFERENCES;
       return new RangeSender(
           context,
           subscribers,
           subscriber ->
-              allowsPlainValues && subscriber.isOnSameHost() ? Part.Type.PLAIN_VALUES : sentType,
+              allowsPlainValues && subscriber.isOnSameHost() ? Chunk.Type.PLAIN_VALUES : sentType,
           batch,
           getFirstSlot(start),
           getFirstSlot(end));
@@ -211,7 +211,7 @@ final class ExportVector implements AutoCloseable {
       if (count == 0) {
         return;
       }
-      if (sentType == Part.Type.CHANGES) {
+      if (sentType == Chunk.Type.CHANGES) {
         CompilationBarrier.runSeparately(() -> sendChanges(threadIndex, index, sender));
       } else {
         sendValues(threadIndex, index, sender);
@@ -221,7 +221,7 @@ final class ExportVector implements AutoCloseable {
         packPartition(threadIndex, index, loggedType, latest, latest, sender);
       }
       sender.appendPartition(
-          threadIndex, Part.Type.PLAIN_VALUES, getFirstSlot(index), count, latest);
+          threadIndex, Chunk.Type.PLAIN_VALUES, getFirstSlot(index), count, latest);
     }
 
     /** Logs and sends the packed slots where they are needed, and updates the latest values. */
@@ -252,12 +252,12 @@ final class ExportVector implements AutoCloseable {
     private void packPartition(
         int threadIndex,
         int index,
-        Part.Type type,
+        Chunk.Type type,
         long values,
         long previous,
         RangeSender sender) {
       int count = getSlotCount(index);
-      long previousMask = type == Part.Type.DIFFERENCES ? -1 : 0;
+      long previousMask = type == Chunk.Type.DIFFERENCES ? -1 : 0;
       try (NativeBuffer column =
           context.pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count))) {
         CompilationBarrier.runSeparately(
@@ -268,8 +268,8 @@ final class ExportVector implements AutoCloseable {
         LogSegment segment = request.segment();
         if (segment != null && type == loggedType) {
           // A smaller copy waits for the disk, and the next partition reuses this buffer.
-          segment.addChunk(
-              type.getChunkKey(index, channel.index()), context.pool.copyBuffer(column));
+          segment.addEntry(
+              type.getEntryKey(index, channel.index()), context.pool.copyBuffer(column));
         }
         sender.appendPartition(threadIndex, type, getFirstSlot(index), count, column.getAddress());
       }
@@ -287,8 +287,8 @@ final class ExportVector implements AutoCloseable {
           ChangeCodec changes = new ChangeCodec(list.getAddress());
           CompilationBarrier.runSeparately(() -> changes.appendColumn(column));
           list.truncateSize(changes.finishList());
-          segment.addChunk(
-              sentType.getChunkKey(index, channel.index()), context.pool.copyBuffer(list));
+          segment.addEntry(
+              sentType.getEntryKey(index, channel.index()), context.pool.copyBuffer(list));
         }
       }
       sender.appendPartition(threadIndex, sentType, getFirstSlot(index), count, column.address());

@@ -23,16 +23,16 @@ final class FrontierBitmap {
   private final long rank;
   private final long words;
 
-  /** Merges the received parts, of which there is at least one. */
+  /** Merges the received chunks, of which there is at least one. */
   FrontierBitmap(
-      ExchangeContext context, MonotoneChannel channel, List<Part> parts, ScratchBuffer storage) {
+      ExchangeContext context, MonotoneChannel channel, List<Chunk> chunks, ScratchBuffer storage) {
     this.channel = channel;
-    this.rank = channel.toRank(getLong(parts.getFirst().data(), 0));
+    this.rank = channel.toRank(getLong(chunks.getFirst().data(), 0));
 
     this.words = clearBitmap(context, storage);
 
-    for (Part part : parts) {
-      BitmapStream.mergePart(part, words, 0, getWordCount(context));
+    for (Chunk chunk : chunks) {
+      BitmapStream.mergeChunk(chunk, words, 0, getWordCount(context));
     }
   }
 

@@ -22,7 +22,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * of one more partition.
  */
 final class ImportStage implements AutoCloseable {
-  static final int BLOCK_LENGTH = Part.MAX_VALUE_COUNT;
+  static final int BLOCK_LENGTH = Chunk.MAX_VALUE_COUNT;
 
   private final int[][] runStarts;
   private final ScratchBuffer storage = new ScratchBuffer();

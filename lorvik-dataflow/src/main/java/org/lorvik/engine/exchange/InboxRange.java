@@ -9,18 +9,18 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 
-/** The entries of a shard's inbox that one part fills for the superstep {@code round}. */
+/** The entries of a shard's inbox that one chunk fills for the superstep {@code round}. */
 public record InboxRange(int round, int channel, int offset, int count) {
   /** The most ranges in one payload. */
-  public static final int MAX_ENCODED_COUNT = Part.MAX_VALUE_COUNT / 2;
+  public static final int MAX_ENCODED_COUNT = Chunk.MAX_VALUE_COUNT / 2;
 
   private static final int ENCODED_BYTES = 4 * Integer.BYTES;
 
   /** Returns the range that {@code payload} fills, or null if it holds no slot values. */
   public static @Nullable InboxRange findFilledRange(int round, NativeBuffer payload) {
-    Part part = Part.parsePayload(payload);
-    return part.type().hasSlotValues()
-        ? new InboxRange(round, part.channel(), part.offset(), part.count())
+    Chunk chunk = Chunk.parsePayload(payload);
+    return chunk.type().hasSlotValues()
+        ? new InboxRange(round, chunk.channel(), chunk.offset(), chunk.count())
         : null;
   }
 
@@ -28,8 +28,8 @@ public record InboxRange(int round, int channel, int offset, int count) {
   public static NativeBuffer encodeRanges(List<InboxRange> ranges, BufferPool pool) {
     long size = (long) ranges.size() * ENCODED_BYTES;
     NativeBuffer payload =
-        Part.createPayload(pool, Part.Type.RETAINED_RANGES, 0, 0, ranges.size(), size);
-    long target = payload.getAddress() + Part.HEADER_BYTES;
+        Chunk.createPayload(pool, Chunk.Type.RETAINED_RANGES, 0, 0, ranges.size(), size);
+    long target = payload.getAddress() + Chunk.HEADER_BYTES;
     for (InboxRange range : ranges) {
       setInt(target, 0, range.round);
       setInt(target, 1, range.channel);
@@ -42,10 +42,12 @@ public record InboxRange(int round, int channel, int offset, int count) {
 
   /** Reverses {@link #encodeRanges}, and returns an empty list for any other payload. */
   public static List<InboxRange> decodeRanges(NativeBuffer payload) {
-    Part part = Part.parsePayload(payload);
+    Chunk chunk = Chunk.parsePayload(payload);
     List<InboxRange> ranges = new ArrayList<>();
-    for (int index = 0; part.type() == Part.Type.RETAINED_RANGES && index < part.count(); index++) {
-      long source = part.data() + (long) index * ENCODED_BYTES;
+    for (int index = 0;
+        chunk.type() == Chunk.Type.RETAINED_RANGES && index < chunk.count();
+        index++) {
+      long source = chunk.data() + (long) index * ENCODED_BYTES;
       ranges.add(
           new InboxRange(
               getInt(source, 0), getInt(source, 1), getInt(source, 2), getInt(source, 3)));
@@ -54,28 +56,28 @@ public record InboxRange(int round, int channel, int offset, int count) {
   }
 
   /**
-   * Returns the parts of a subscription without the slots of {@code ranges}. Both lists ascend, and
-   * each range lies within one part.
+   * Returns the chunks of a subscription without the slots of {@code ranges}. Both lists ascend,
+   * and each range lies within one chunk.
    */
-  static List<Part> subtractRanges(List<Part> subscription, List<InboxRange> ranges) {
-    List<Part> remainder = new ArrayList<>();
+  static List<Chunk> subtractRanges(List<Chunk> subscription, List<InboxRange> ranges) {
+    List<Chunk> remainder = new ArrayList<>();
     int next = 0;
-    for (Part part : subscription) {
-      int start = part.offset();
-      int end = start + part.count();
+    for (Chunk chunk : subscription) {
+      int start = chunk.offset();
+      int end = start + chunk.count();
       for (; next < ranges.size() && ranges.get(next).offset < end; next++) {
-        addSlots(part, start, ranges.get(next).offset, remainder);
+        addSlots(chunk, start, ranges.get(next).offset, remainder);
         start = ranges.get(next).offset + ranges.get(next).count;
       }
-      addSlots(part, start, end, remainder);
+      addSlots(chunk, start, end, remainder);
     }
     return remainder;
   }
 
-  private static void addSlots(Part part, int start, int end, List<Part> parts) {
+  private static void addSlots(Chunk chunk, int start, int end, List<Chunk> chunks) {
     if (start < end) {
-      long slots = part.data() + (long) (start - part.offset()) * Integer.BYTES;
-      parts.add(new Part(part.type(), part.channel(), start, end - start, slots));
+      long slots = chunk.data() + (long) (start - chunk.offset()) * Integer.BYTES;
+      chunks.add(new Chunk(chunk.type(), chunk.channel(), start, end - start, slots));
     }
   }
 }

@@ -59,7 +59,7 @@ public final class IndexLookup {
     return requests.size();
   }
 
-  /** Sends each request with its index as the part index. */
+  /** Sends each request with its index as the chunk index. */
   public void sendRequests(int sourceShard, PayloadSink sink) {
     context.executor.runLoop(
         requests.size(),

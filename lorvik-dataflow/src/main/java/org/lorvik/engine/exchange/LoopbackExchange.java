@@ -45,20 +45,20 @@ public final class LoopbackExchange implements PayloadSink, AutoCloseable {
         this);
     subscription.addAll(payloads);
     payloads.clear();
-    List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
+    List<Chunk> chunks = subscription.stream().map(Chunk::parsePayload).toList();
     long[] entryCounts = new long[context.channels.size()];
-    parts.forEach(part -> entryCounts[part.channel()] += part.count());
+    chunks.forEach(chunk -> entryCounts[chunk.channel()] += chunk.count());
     PartitionRange range = PartitionRange.of(shard);
-    for (Part part : parts) {
+    for (Chunk chunk : chunks) {
       long[] firstSlots =
-          context.graph.getFirstSlots(context.channels.get(part.channel()).getLayoutKey());
+          context.graph.getFirstSlots(context.channels.get(chunk.channel()).getLayoutKey());
       long slotCount = firstSlots[range.end()] - firstSlots[range.first()];
       if (slotCount == 0) {
         return false;
       }
-      for (int index = 0; index < part.count(); index++) {
-        long offset = slotCount * (part.offset() + index) / entryCounts[part.channel()];
-        NativeMemory.setInt(part.data(), index, (int) (firstSlots[range.first()] + offset));
+      for (int index = 0; index < chunk.count(); index++) {
+        long offset = slotCount * (chunk.offset() + index) / entryCounts[chunk.channel()];
+        NativeMemory.setInt(chunk.data(), index, (int) (firstSlots[range.first()] + offset));
       }
     }
     return true;
@@ -82,7 +82,7 @@ public final class LoopbackExchange implements PayloadSink, AutoCloseable {
 
   @Override
   public synchronized void sendPayload(
-      int sourceShard, ShardAssignment target, int partIndex, NativeBuffer payload) {
+      int sourceShard, ShardAssignment target, int chunkIndex, NativeBuffer payload) {
     payloads.add(payload);
   }
 

@@ -15,22 +15,22 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
- * One shard's outgoing messages of one channel and part type, as numbered lists. Each list is
- * sorted by key, so any run of target partitions gets one slice of it, and is one chunk of the log.
+ * One shard's outgoing messages of one channel and chunk type, as numbered lists. Each list is
+ * sorted by key, so any run of target partitions gets one slice of it, and is one entry of the log.
  */
-final class MessageStream implements PartStream {
-  // The packed form of this many messages fits in a part, even if no value shrinks.
-  private static final int MAX_PART_COUNT = Part.MAX_VALUE_COUNT / 2;
+final class MessageStream implements ChunkStream {
+  // The packed form of this many messages fits in a chunk, even if no value shrinks.
+  private static final int MAX_CHUNK_COUNT = Chunk.MAX_VALUE_COUNT / 2;
 
   private final ExchangeContext context;
   private final int channel;
-  private final Part.Type type;
+  private final Chunk.Type type;
   private final MessageList[] ownLists;
   // Each is null, an own list or an outbox's.
   private final @Nullable MessageList[] lists;
   private volatile boolean hasMessages;
 
-  MessageStream(ExchangeContext context, int channel, Part.Type type, int listCount) {
+  MessageStream(ExchangeContext context, int channel, Chunk.Type type, int listCount) {
     this.context = context;
     this.channel = channel;
     this.type = type;
@@ -58,7 +58,7 @@ final class MessageStream implements PartStream {
     lists[listIndex] = list;
     hasMessages = true;
     if (segment != null) {
-      segment.addChunk(type.getChunkKey(listIndex, channel), packList(list));
+      segment.addEntry(type.getEntryKey(listIndex, channel), packList(list));
     }
   }
 
@@ -66,7 +66,7 @@ final class MessageStream implements PartStream {
   public void restoreMessages(LogSegment segment) {
     int[] loggedIndexes =
         IntStream.range(0, lists.length)
-            .filter(index -> segment.hasChunk(type.getChunkKey(index, channel)))
+            .filter(index -> segment.hasEntry(type.getEntryKey(index, channel)))
             .toArray();
     context.executor.runLoop(
         loggedIndexes.length,
@@ -74,20 +74,20 @@ final class MessageStream implements PartStream {
           int index = loggedIndexes[position];
           MessageList list = getOwnList(index);
           list.decodeMessages(
-              segment.readChunk(type.getChunkKey(index, channel), context.scratches[threadIndex]));
+              segment.readEntry(type.getEntryKey(index, channel), context.scratches[threadIndex]));
           addList(index, list, null);
         });
   }
 
-  /** Adds the parts for {@code target}, in list order. Every target gets the whole frontier. */
+  /** Adds the chunks for {@code target}, in list order. Every target gets the whole frontier. */
   @Override
-  public void planParts(ShardAssignment target, List<Part.Builder> parts) {
+  public void planChunks(ShardAssignment target, List<Chunk.Builder> chunks) {
     if (!hasMessages) {
       return;
     }
-    boolean isBroadcast = type == Part.Type.FRONTIER;
+    boolean isBroadcast = type == Chunk.Type.FRONTIER;
     long[] firstKeys =
-        context.getFirstKeys(type == Part.Type.ID_MESSAGES ? KeySpace.ID : KeySpace.INDEX);
+        context.getFirstKeys(type == Chunk.Type.ID_MESSAGES ? KeySpace.ID : KeySpace.INDEX);
     List<MessageRun> runs = new ArrayList<>();
     for (MessageList list : lists) {
       if (list != null) {
@@ -95,8 +95,8 @@ final class MessageStream implements PartStream {
             isBroadcast ? list.getRun(0, list.getCount()) : selectRun(list, firstKeys, target));
       }
     }
-    for (List<MessageRun> group : MessageRun.groupRuns(runs, MAX_PART_COUNT)) {
-      parts.add(planPart(group, (int) MessageRun.sumCounts(group)));
+    for (List<MessageRun> group : MessageRun.groupRuns(runs, MAX_CHUNK_COUNT)) {
+      chunks.add(planChunk(group, (int) MessageRun.sumCounts(group)));
     }
   }
 
@@ -122,12 +122,12 @@ final class MessageStream implements PartStream {
   }
 
   private NativeBuffer packList(MessageList list) {
-    NativeBuffer chunk = context.pool.acquireBuffer(list.getMaxEncodedSize());
-    chunk.truncateSize(list.encodeMessages(chunk.getAddress()));
-    return context.pool.shrinkBuffer(chunk);
+    NativeBuffer entry = context.pool.acquireBuffer(list.getMaxEncodedSize());
+    entry.truncateSize(list.encodeMessages(entry.getAddress()));
+    return context.pool.shrinkBuffer(entry);
   }
 
-  private Part.Builder planPart(List<MessageRun> runs, int count) {
+  private Chunk.Builder planChunk(List<MessageRun> runs, int count) {
     return () -> {
       MessageList list = new MessageList(context.pool);
       try {
@@ -136,9 +136,9 @@ final class MessageStream implements PartStream {
         list.setCount(0);
         runs.forEach(list::addRun);
         NativeBuffer payload =
-            Part.createPayload(context.pool, type, channel, 0, count, list.getMaxEncodedSize());
+            Chunk.createPayload(context.pool, type, channel, 0, count, list.getMaxEncodedSize());
         payload.truncateSize(
-            Part.HEADER_BYTES + list.encodeMessages(payload.getAddress() + Part.HEADER_BYTES));
+            Chunk.HEADER_BYTES + list.encodeMessages(payload.getAddress() + Chunk.HEADER_BYTES));
         return context.pool.shrinkBuffer(payload);
       } finally {
         list.clearMessages();

@@ -21,7 +21,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * journal/label-propagation-changes.md.
  */
 final class ModeImports implements AutoCloseable {
-  static final int BLOCK_LENGTH = Part.MAX_CHANGE_COUNT;
+  static final int BLOCK_LENGTH = Chunk.MAX_CHANGE_COUNT;
 
   private final ImportRuns runs;
   private final ImportHistory history;
@@ -41,26 +41,26 @@ final class ModeImports implements AutoCloseable {
   }
 
   /**
-   * Applies the {@code parts} that cover one block.
+   * Applies the {@code chunks} that cover one block.
    *
    * @param hadValues whether the block has the values of the previous superstep
    */
-  void receiveBlock(int block, List<Part> parts, boolean hadValues, ScratchBuffer scratch) {
+  void receiveBlock(int block, List<Chunk> chunks, boolean hadValues, ScratchBuffer scratch) {
     long differences = scratch.reserveBytes((Long.BYTES + Integer.BYTES + 1L) * BLOCK_LENGTH);
     long offsets = differences + (long) BLOCK_LENGTH * Long.BYTES;
     long blockValues = getBlockValues(block);
     int count = 0;
-    for (Part part : parts.stream().sorted(Comparator.comparingInt(Part::offset)).toList()) {
-      int firstOffset = part.offset() % BLOCK_LENGTH;
-      long partOffsets = offsets + (long) count * Integer.BYTES;
-      long partDifferences = differences + (long) count * Long.BYTES;
-      if (part.type() == Part.Type.CHANGES) {
-        count += ChangeCodec.decodeList(part.data(), firstOffset, partOffsets, partDifferences);
+    for (Chunk chunk : chunks.stream().sorted(Comparator.comparingInt(Chunk::offset)).toList()) {
+      int firstOffset = chunk.offset() % BLOCK_LENGTH;
+      long chunkOffsets = offsets + (long) count * Integer.BYTES;
+      long chunkDifferences = differences + (long) count * Long.BYTES;
+      if (chunk.type() == Chunk.Type.CHANGES) {
+        count += ChangeCodec.decodeList(chunk.data(), firstOffset, chunkOffsets, chunkDifferences);
       } else {
         CompilationBarrier.runSeparately(
-            () -> DifferenceCodec.decodeValues(part.data(), part.count(), partDifferences));
+            () -> DifferenceCodec.decodeValues(chunk.data(), chunk.count(), chunkDifferences));
         count +=
-            selectChanges(blockValues, firstOffset, part.count(), partOffsets, partDifferences);
+            selectChanges(blockValues, firstOffset, chunk.count(), chunkOffsets, chunkDifferences);
       }
     }
     ImportHistory.Changes changes = new ImportHistory.Changes(offsets, differences, count);

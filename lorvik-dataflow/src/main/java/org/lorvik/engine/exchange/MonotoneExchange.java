@@ -40,9 +40,9 @@ final class MonotoneExchange implements AutoCloseable {
   private static final int MAX_MARKED_VERTICES_PER_EDGE = 512;
   // Placement does not count the table's remote part, so it must fit in the unplanned memory.
   private static final int MIN_MEMORY_PER_TABLE = 12;
-  // Each slice costs a list and a log chunk, and draining it needs 16 bytes per vertex.
+  // Each slice costs a list and a log entry, and draining it needs 16 bytes per vertex.
   private static final int SLICE_LENGTH = 1 << 18;
-  // Partitions that share a list and a log chunk, since each alone has too few senders.
+  // Partitions that share a list and a log entry, since each alone has too few senders.
   private static final int MAX_GROUP_LENGTH = 8;
   private static final int MIN_GROUPS_PER_THREAD = 8;
 
@@ -106,10 +106,10 @@ final class MonotoneExchange implements AutoCloseable {
             : List.of();
     this.candidates =
         new MessageStream(
-            context, channelIndex, Part.Type.CANDIDATES, coversGraph ? slices.size() : groupCount);
+            context, channelIndex, Chunk.Type.CANDIDATES, coversGraph ? slices.size() : groupCount);
     this.frontier =
-        new BitmapStream(context, channelIndex, Part.Type.FRONTIER, firstIndex, endIndex);
-    this.targets = new BitmapStream(context, channelIndex, Part.Type.TARGETS, 0, vertexCount);
+        new BitmapStream(context, channelIndex, Chunk.Type.FRONTIER, firstIndex, endIndex);
+    this.targets = new BitmapStream(context, channelIndex, Chunk.Type.TARGETS, 0, vertexCount);
     this.table =
         coversGraph
             ? new CandidateTable(channel, 0, (int) vertexCount, true)
@@ -132,7 +132,7 @@ final class MonotoneExchange implements AutoCloseable {
     }
   }
 
-  List<PartStream> getStreams() {
+  List<ChunkStream> getStreams() {
     return List.of(candidates, frontier, targets);
   }
 
@@ -171,10 +171,10 @@ final class MonotoneExchange implements AutoCloseable {
     }
   }
 
-  /** Starts a superstep, given its input by part type. */
-  void receiveParts(Function<Part.Type, List<Part>> parts) {
+  /** Starts a superstep, given its input by chunk type. */
+  void receiveChunks(Function<Chunk.Type, List<Chunk>> chunks) {
     hasUnconsumedEncoding = false;
-    inbox.receiveParts(parts);
+    inbox.receiveChunks(chunks);
   }
 
   /** Returns the source of a partition's messages, or null if it has none. */

@@ -24,7 +24,7 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
   private final PartitionRange range;
   private final ScratchBuffer frontierStorage = new ScratchBuffer();
   // Valid during a superstep.
-  private List<Part> receivedTargets = List.of();
+  private List<Chunk> receivedTargets = List.of();
   private @Nullable FrontierBitmap receivedFrontier;
 
   /** The caller owns {@code table}, which also has the candidates that the shard sends itself. */
@@ -44,24 +44,24 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
     FrontierBitmap.clearBitmap(context, frontierStorage);
   }
 
-  /** Takes a superstep's input by part type. Its payloads must stay open during the superstep. */
-  void receiveParts(Function<Part.Type, List<Part>> parts) {
-    List<Part> candidateParts = parts.apply(Part.Type.CANDIDATES);
-    List<Part> frontierParts = parts.apply(Part.Type.FRONTIER);
-    receivedTargets = parts.apply(Part.Type.TARGETS);
+  /** Takes a superstep's input by chunk type. Its payloads must stay open during the superstep. */
+  void receiveChunks(Function<Chunk.Type, List<Chunk>> chunks) {
+    List<Chunk> candidateChunks = chunks.apply(Chunk.Type.CANDIDATES);
+    List<Chunk> frontierChunks = chunks.apply(Chunk.Type.FRONTIER);
+    receivedTargets = chunks.apply(Chunk.Type.TARGETS);
     receivedFrontier =
-        frontierParts.isEmpty()
+        frontierChunks.isEmpty()
             ? null
-            : new FrontierBitmap(context, channel, frontierParts, frontierStorage);
+            : new FrontierBitmap(context, channel, frontierChunks, frontierStorage);
     context.executor.runShortLoop(
-        candidateParts.size(),
+        candidateChunks.size(),
         (threadIndex, index) -> {
           CandidateBatch batch =
               new CandidateBatch(
                   channel, table, /* otherMessages= */ null, context.scratches[threadIndex]);
           batch.addMessages(
               MessageList.decodeRun(
-                  candidateParts.get(index).data(), context.secondScratches[threadIndex]));
+                  candidateChunks.get(index).data(), context.secondScratches[threadIndex]));
           batch.flushCandidates();
         });
   }
@@ -98,7 +98,7 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
     if (!receivedTargets.isEmpty()) {
       CompilationBarrier.runSeparately(
           () ->
-              BitmapStream.offerParts(
+              BitmapStream.offerChunks(
                   receivedTargets, partition.getTopology(), channel, reader, scratch));
     }
     long start = partition.getTopology().getFirstVertexIndex();

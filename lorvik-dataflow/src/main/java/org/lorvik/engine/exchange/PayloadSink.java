@@ -3,12 +3,12 @@ package org.lorvik.engine.exchange;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** Takes ownership of the parts of outgoing transfers. Called from any compute thread. */
+/** Takes ownership of the chunks of outgoing transfers. Called from any compute thread. */
 @FunctionalInterface
 public interface PayloadSink {
-  void sendPayload(int sourceShard, ShardAssignment target, int partIndex, NativeBuffer payload);
+  void sendPayload(int sourceShard, ShardAssignment target, int chunkIndex, NativeBuffer payload);
 
-  /** Returns whether the sink discards all further parts, so that they need not be built. */
+  /** Returns whether the sink discards all further chunks, so that they need not be built. */
   default boolean isAbandoned() {
     return false;
   }

@@ -15,7 +15,7 @@ final class RangeSender implements AutoCloseable {
   RangeSender(
       ExchangeContext context,
       List<Subscriber> subscribers,
-      Function<Subscriber, Part.Type> getType,
+      Function<Subscriber, Chunk.Type> getType,
       TransferBatch batch,
       int startSlot,
       int endSlot) {
@@ -31,7 +31,7 @@ final class RangeSender implements AutoCloseable {
   }
 
   /** Returns whether a subscriber still needs a slot below {@code slot} as {@code type}. */
-  boolean needsSlotBelow(Part.Type type, int slot) {
+  boolean needsSlotBelow(Chunk.Type type, int slot) {
     if (batch.isAbandoned()) {
       return false;
     }
@@ -44,13 +44,13 @@ final class RangeSender implements AutoCloseable {
   }
 
   /** Appends the {@code count} slots at {@code source} for the subscribers of {@code type}. */
-  void appendPartition(int threadIndex, Part.Type type, int firstSlot, int count, long source) {
+  void appendPartition(int threadIndex, Chunk.Type type, int firstSlot, int count, long source) {
     if (!needsSlotBelow(type, firstSlot + count)) {
       return;
     }
     long columnIndex =
         context.secondScratches[threadIndex].reserveBytes(DifferenceCodec.getIndexSize(count));
-    if (type == Part.Type.VALUES || type == Part.Type.DIFFERENCES) {
+    if (type == Chunk.Type.VALUES || type == Chunk.Type.DIFFERENCES) {
       CompilationBarrier.runSeparately(
           () -> DifferenceCodec.buildIndex(source, count, columnIndex));
     }

@@ -78,7 +78,7 @@ public final class ShardExchange implements AutoCloseable {
               .flatMap(dense -> dense.inbox.planSubscription(source).stream())
               .toList());
     }
-    batch.sendParts();
+    batch.sendChunks();
   }
 
   /** Sends the current outboxes, and returns the number of bytes for other workers. */
@@ -125,12 +125,12 @@ public final class ShardExchange implements AutoCloseable {
    * and removes the payloads with slot values, so that the next delivery reuses their buffers.
    */
   public void receivePayloads(List<NativeBuffer> payloads) {
-    List<Part> parts = payloads.stream().map(Part::parsePayload).toList();
-    denseExchanges.values().forEach(dense -> dense.receiveParts(parts));
-    sparseExchanges.forEach(sparse -> sparse.receiveParts(parts));
+    List<Chunk> chunks = payloads.stream().map(Chunk::parsePayload).toList();
+    denseExchanges.values().forEach(dense -> dense.receiveChunks(chunks));
+    sparseExchanges.forEach(sparse -> sparse.receiveChunks(chunks));
     payloads.removeIf(
         payload -> {
-          boolean hasSlotValues = Part.parsePayload(payload).type().hasSlotValues();
+          boolean hasSlotValues = Chunk.parsePayload(payload).type().hasSlotValues();
           if (hasSlotValues) {
             payload.close();
           }
@@ -193,15 +193,15 @@ public final class ShardExchange implements AutoCloseable {
   }
 
   private long sendMessages(Delivery delivery, TransferBatch batch) {
-    List<Part.Builder> parts = new ArrayList<>();
+    List<Chunk.Builder> chunks = new ArrayList<>();
     for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
       for (SparseExchange sparse : sparseExchanges) {
-        sparse.planParts(target, parts);
+        sparse.planChunks(target, chunks);
       }
-      batch.addTransfer(target, parts);
-      parts.clear();
+      batch.addTransfer(target, chunks);
+      chunks.clear();
     }
-    long remoteBytes = batch.sendParts();
+    long remoteBytes = batch.sendChunks();
     sparseExchanges.forEach(SparseExchange::clearOutgoingMessages);
     return remoteBytes;
   }

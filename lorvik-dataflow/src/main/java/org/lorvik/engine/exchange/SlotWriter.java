@@ -20,10 +20,10 @@ final class SlotWriter implements AutoCloseable {
   private static final int FIRST_SEARCH_LENGTH = 16;
 
   private final Subscriber subscriber;
-  private final Part.Type type;
+  private final Chunk.Type type;
   private final TransferBatch batch;
   private final int endSlot;
-  private int nextPartIndex;
+  private int nextChunkIndex;
   private @Nullable NativeBuffer payload;
   private @Nullable ChangeCodec changes;
 
@@ -37,15 +37,15 @@ final class SlotWriter implements AutoCloseable {
 
   /** Creates a writer of the subscribed slots in {@code [startSlot, endSlot)}. */
   SlotWriter(
-      Subscriber subscriber, Part.Type type, TransferBatch batch, int startSlot, int endSlot) {
+      Subscriber subscriber, Chunk.Type type, TransferBatch batch, int startSlot, int endSlot) {
     this.subscriber = subscriber;
     this.type = type;
     this.batch = batch;
     this.endSlot = endSlot;
-    selectNextPart(startSlot);
+    selectNextChunk(startSlot);
   }
 
-  Part.Type getType() {
+  Chunk.Type getType() {
     return type;
   }
 
@@ -64,14 +64,14 @@ final class SlotWriter implements AutoCloseable {
     while (needsSlotBelow(nextSlot)) {
       NativeBuffer current = payload;
       if (current == null) {
-        current = Part.createPayload(pool, type, channel, offset, count, getCapacity());
+        current = Chunk.createPayload(pool, type, channel, offset, count, getCapacity());
         changes =
-            type == Part.Type.CHANGES
-                ? new ChangeCodec(current.getAddress() + Part.HEADER_BYTES)
+            type == Chunk.Type.CHANGES
+                ? new ChangeCodec(current.getAddress() + Chunk.HEADER_BYTES)
                 : null;
         payload = current;
       }
-      long target = current.getAddress() + Part.HEADER_BYTES;
+      long target = current.getAddress() + Chunk.HEADER_BYTES;
       int end = findEnd(nextSlot);
       ChangeCodec list = changes;
       if (list != null) {
@@ -91,7 +91,7 @@ final class SlotWriter implements AutoCloseable {
       writtenCount = end;
       if (end == count) {
         sendPayload(current, pool);
-        selectNextPart(firstSlot);
+        selectNextChunk(firstSlot);
       }
     }
   }
@@ -112,7 +112,7 @@ final class SlotWriter implements AutoCloseable {
   }
 
   private boolean isPlain() {
-    return type == Part.Type.PLAIN_VALUES;
+    return type == Chunk.Type.PLAIN_VALUES;
   }
 
   private static void copyPlainValues(
@@ -134,29 +134,29 @@ final class SlotWriter implements AutoCloseable {
 
   private void sendPayload(NativeBuffer current, BufferPool pool) {
     if (changes != null) {
-      current.truncateSize(Part.HEADER_BYTES + changes.finishList());
+      current.truncateSize(Chunk.HEADER_BYTES + changes.finishList());
     } else if (!isPlain()) {
-      DifferenceCodec.finishColumn(current.getAddress() + Part.HEADER_BYTES, count);
-      current.truncateSize((long) Part.HEADER_BYTES + size);
+      DifferenceCodec.finishColumn(current.getAddress() + Chunk.HEADER_BYTES, count);
+      current.truncateSize((long) Chunk.HEADER_BYTES + size);
     }
     payload = null;
-    batch.sendUnorderedPart(
+    batch.sendUnorderedChunk(
         subscriber.shard(), changes == null ? current : pool.shrinkBuffer(current));
   }
 
-  /** Moves to the next part of the subscription that has a slot at or above {@code startSlot}. */
-  private void selectNextPart(int startSlot) {
+  /** Moves to the next chunk of the subscription that has a slot at or above {@code startSlot}. */
+  private void selectNextChunk(int startSlot) {
     count = 0;
     writtenCount = 0;
-    while (nextPartIndex < subscriber.parts().size()) {
-      Part part = subscriber.parts().get(nextPartIndex++);
-      if (getInt(part.data(), part.count() - 1) - startSlot >= 0) {
-        int start = DenseInbox.findSlot(part.data(), 0, part.count(), startSlot);
-        count = DenseInbox.findSlot(part.data(), start, part.count(), endSlot) - start;
-        slots = part.data() + (long) start * Integer.BYTES;
+    while (nextChunkIndex < subscriber.chunks().size()) {
+      Chunk chunk = subscriber.chunks().get(nextChunkIndex++);
+      if (getInt(chunk.data(), chunk.count() - 1) - startSlot >= 0) {
+        int start = DenseInbox.findSlot(chunk.data(), 0, chunk.count(), startSlot);
+        count = DenseInbox.findSlot(chunk.data(), start, chunk.count(), endSlot) - start;
+        slots = chunk.data() + (long) start * Integer.BYTES;
         size = DifferenceCodec.getDataOffset(count);
-        channel = part.channel();
-        offset = part.offset() + start;
+        channel = chunk.channel();
+        offset = chunk.offset() + start;
         return;
       }
     }

@@ -29,7 +29,7 @@ final class SparseExchange implements AutoCloseable {
   // messages.
   private final MessageStream indexStream;
   private final MessageStream idStream;
-  private final List<PartStream> streams = new ArrayList<>();
+  private final List<ChunkStream> streams = new ArrayList<>();
   private final SparseInbox indexInbox;
   private final SparseInbox idInbox;
   // Messages within a partition are neither sorted, sent nor logged.
@@ -41,9 +41,9 @@ final class SparseExchange implements AutoCloseable {
     this.channel = channel;
     this.combiner = channel.spec().reducer() == null ? null : channel.getReducer()::combineBits;
     this.indexStream =
-        new MessageStream(context, channel.index(), Part.Type.INDEX_MESSAGES, 2 * partitionCount);
+        new MessageStream(context, channel.index(), Chunk.Type.INDEX_MESSAGES, 2 * partitionCount);
     this.idStream =
-        new MessageStream(context, channel.index(), Part.Type.ID_MESSAGES, partitionCount);
+        new MessageStream(context, channel.index(), Chunk.Type.ID_MESSAGES, partitionCount);
     this.indexInbox = new SparseInbox(context, KeySpace.INDEX, shard);
     this.idInbox = new SparseInbox(context, KeySpace.ID, shard);
     this.localLists = MessageStream.createLists(context, partitionCount);
@@ -87,20 +87,20 @@ final class SparseExchange implements AutoCloseable {
     streams.forEach(stream -> stream.restoreMessages(segment));
   }
 
-  void planParts(ShardAssignment target, List<Part.Builder> parts) {
-    streams.forEach(stream -> stream.planParts(target, parts));
+  void planChunks(ShardAssignment target, List<Chunk.Builder> chunks) {
+    streams.forEach(stream -> stream.planChunks(target, chunks));
   }
 
   void clearOutgoingMessages() {
-    streams.forEach(PartStream::clearMessages);
+    streams.forEach(ChunkStream::clearMessages);
   }
 
-  /** Distributes this channel's share of {@code parts}, which are in source partition order. */
-  void receiveParts(List<Part> parts) {
-    indexInbox.receiveParts(selectParts(parts, Part.Type.INDEX_MESSAGES));
-    idInbox.receiveParts(selectParts(parts, Part.Type.ID_MESSAGES));
+  /** Distributes this channel's share of {@code chunks}, which are in source partition order. */
+  void receiveChunks(List<Chunk> chunks) {
+    indexInbox.receiveChunks(selectChunks(chunks, Chunk.Type.INDEX_MESSAGES));
+    idInbox.receiveChunks(selectChunks(chunks, Chunk.Type.ID_MESSAGES));
     if (monotone != null) {
-      monotone.receiveParts(type -> selectParts(parts, type));
+      monotone.receiveChunks(type -> selectChunks(chunks, type));
     }
   }
 
@@ -191,11 +191,11 @@ final class SparseExchange implements AutoCloseable {
     return Arrays.copyOf(indexes, count);
   }
 
-  private List<Part> selectParts(List<Part> parts, Part.Type type) {
-    List<Part> selected = new ArrayList<>();
-    for (Part part : parts) {
-      if (part.channel() == channel.index() && part.type() == type) {
-        selected.add(part);
+  private List<Chunk> selectChunks(List<Chunk> chunks, Chunk.Type type) {
+    List<Chunk> selected = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      if (chunk.channel() == channel.index() && chunk.type() == type) {
+        selected.add(chunk);
       }
     }
     return selected;

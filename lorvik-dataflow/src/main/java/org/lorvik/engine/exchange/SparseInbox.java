@@ -29,15 +29,15 @@ final class SparseInbox {
     this.lists = MessageStream.createLists(context, shard.getPartitionCount());
   }
 
-  /** Distributes the messages with a parallel counting sort, which keeps the parts' order. */
-  void receiveParts(List<Part> parts) {
-    hasMessages = !parts.isEmpty();
+  /** Distributes the messages with a parallel counting sort, which keeps the chunks' order. */
+  void receiveChunks(List<Chunk> chunks) {
+    hasMessages = !chunks.isEmpty();
     if (!hasMessages) {
       return;
     }
-    int groupCount = Math.min(parts.size(), context.executor.getThreadCount());
+    int groupCount = Math.min(chunks.size(), context.executor.getThreadCount());
     int[][] positions = new int[groupCount][lists.length];
-    scanParts(parts, positions, false);
+    scanChunks(chunks, positions, false);
     for (int partitionIndex = 0; partitionIndex < lists.length; partitionIndex++) {
       long total = 0;
       for (int[] groupPositions : positions) {
@@ -47,7 +47,7 @@ final class SparseInbox {
       }
       lists[partitionIndex].setCount(total);
     }
-    scanParts(parts, positions, true);
+    scanChunks(chunks, positions, true);
   }
 
   void markReceivers(BitSet partitionIndexes) {
@@ -78,18 +78,18 @@ final class SparseInbox {
     lists[partitionIndex].clearMessages();
   }
 
-  private void scanParts(List<Part> parts, int[][] positions, boolean copiesMessages) {
+  private void scanChunks(List<Chunk> chunks, int[][] positions, boolean copiesMessages) {
     context.executor.runLoop(
         positions.length,
         (threadIndex, group) -> {
-          int start = (int) ((long) parts.size() * group / positions.length);
-          int end = (int) ((long) parts.size() * (group + 1) / positions.length);
-          for (Part part : parts.subList(start, end)) {
+          int start = (int) ((long) chunks.size() * group / positions.length);
+          int end = (int) ((long) chunks.size() * (group + 1) / positions.length);
+          for (Chunk chunk : chunks.subList(start, end)) {
             ScratchBuffer scratch = context.scratches[threadIndex];
             MessageRun run =
                 copiesMessages
-                    ? MessageList.decodeRun(part.data(), scratch)
-                    : MessageList.decodeKeys(part.data(), scratch);
+                    ? MessageList.decodeRun(chunk.data(), scratch)
+                    : MessageList.decodeKeys(chunk.data(), scratch);
             CompilationBarrier.runSeparately(() -> scanRun(run, positions[group], copiesMessages));
           }
         });

@@ -6,6 +6,6 @@ import org.lorvik.engine.proto.ShardAssignment;
 /**
  * A target of one channel's export slots in one delivery.
  *
- * @param parts its subscription, in slot order
+ * @param chunks its subscription, in slot order
  */
-record Subscriber(ShardAssignment shard, List<Part> parts, boolean isOnSameHost) {}
+record Subscriber(ShardAssignment shard, List<Chunk> chunks, boolean isOnSameHost) {}

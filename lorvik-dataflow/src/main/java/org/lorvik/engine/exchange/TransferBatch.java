@@ -8,15 +8,17 @@ import java.util.concurrent.atomic.LongAdder;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** One shard's outgoing transfers. Unordered parts are sent at once, and the others in parallel. */
+/**
+ * One shard's outgoing transfers. Unordered chunks are sent at once, and the others in parallel.
+ */
 final class TransferBatch {
-  private record PlannedPart(ShardAssignment target, Part.Builder builder) {}
+  private record PlannedChunk(ShardAssignment target, Chunk.Builder builder) {}
 
   private final ExchangeContext context;
   private final ShardAssignment source;
   private final PayloadSink sink;
-  private final List<PlannedPart> parts = new ArrayList<>();
-  private final AtomicInteger nextPartIndex = new AtomicInteger();
+  private final List<PlannedChunk> chunks = new ArrayList<>();
+  private final AtomicInteger nextChunkIndex = new AtomicInteger();
   private final LongAdder remoteBytes = new LongAdder();
 
   TransferBatch(ExchangeContext context, ShardAssignment source, PayloadSink sink) {
@@ -43,37 +45,37 @@ final class TransferBatch {
     return sink.isAbandoned();
   }
 
-  /** Sends a part that the receiver may read in any order. Thread-safe. */
-  void sendUnorderedPart(ShardAssignment target, NativeBuffer payload) {
-    sendPart(target, nextPartIndex.getAndIncrement(), payload);
+  /** Sends a chunk that the receiver may read in any order. Thread-safe. */
+  void sendUnorderedChunk(ShardAssignment target, NativeBuffer payload) {
+    sendChunk(target, nextChunkIndex.getAndIncrement(), payload);
   }
 
-  /** Adds parts that the receiver reads in this order. */
-  void addTransfer(ShardAssignment target, List<Part.Builder> builders) {
-    for (Part.Builder builder : builders) {
-      parts.add(new PlannedPart(target, builder));
+  /** Adds chunks that the receiver reads in this order. */
+  void addTransfer(ShardAssignment target, List<Chunk.Builder> builders) {
+    for (Chunk.Builder builder : builders) {
+      chunks.add(new PlannedChunk(target, builder));
     }
   }
 
-  /** Sends the added parts, and returns the whole batch's number of bytes for other workers. */
-  long sendParts() {
-    int firstIndex = nextPartIndex.get();
+  /** Sends the added chunks, and returns the whole batch's number of bytes for other workers. */
+  long sendChunks() {
+    int firstIndex = nextChunkIndex.get();
     context.executor.runShortLoop(
-        parts.size(),
+        chunks.size(),
         (_, index) -> {
           if (isAbandoned()) {
             return;
           }
-          PlannedPart part = parts.get(index);
-          sendPart(part.target(), firstIndex + index, part.builder().buildPayload());
+          PlannedChunk chunk = chunks.get(index);
+          sendChunk(chunk.target(), firstIndex + index, chunk.builder().buildPayload());
         });
     return remoteBytes.sum();
   }
 
-  private void sendPart(ShardAssignment target, int partIndex, NativeBuffer payload) {
+  private void sendChunk(ShardAssignment target, int chunkIndex, NativeBuffer payload) {
     if (target.getIncarnation() != source.getIncarnation()) {
       remoteBytes.add(payload.getSize());
     }
-    sink.sendPayload(source.getId(), target, partIndex, payload);
+    sink.sendPayload(source.getId(), target, chunkIndex, payload);
   }
 }

@@ -1,4 +1,4 @@
-/** Encodes outboxes as frames and log chunks, and turns received frames into partitions' input. */
+/** Encodes outboxes as frames and log entries, and turns received frames into partitions' input. */
 @NullMarked
 package org.lorvik.engine.exchange;
 

@@ -15,10 +15,10 @@ import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.storage.CorruptFileException;
 
 /**
- * One shard's outboxes of one superstep, as independently readable chunks. Thread-safe.
+ * One shard's outboxes of one superstep, as independently readable entries. Thread-safe.
  *
- * <p>A chunk stays in memory until it is on disk, so a failed write loses nothing. Its extent has a
- * header (magic number, version, shard, superstep) and then the chunks. Their offsets and CRC32C
+ * <p>An entry stays in memory until it is on disk, so a failed write loses nothing. Its extent has
+ * a header (magic number, version, shard, superstep) and then the entries. Their offsets and CRC32C
  * values stay in memory, because only the process that wrote a log reads it.
  */
 public final class LogSegment {
@@ -26,12 +26,12 @@ public final class LogSegment {
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 16;
 
-  // Writes of this size cost the kernel less than one write per chunk.
+  // Writes of this size cost the kernel less than one write per entry.
   private static final int BLOCK_BYTES = 256 << 10;
 
   private final int shard;
   private final int superstep;
-  private final Map<Long, Chunk> chunks = new ConcurrentSkipListMap<>();
+  private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
   private volatile LogSpace.@Nullable Extent extent;
 
   LogSegment(int shard, int superstep) {
@@ -39,44 +39,44 @@ public final class LogSegment {
     this.superstep = superstep;
   }
 
-  /** Adds a chunk and takes ownership of {@code content}. */
-  public void addChunk(long key, NativeBuffer content) {
-    chunks.put(key, new Chunk(content));
+  /** Adds an entry and takes ownership of {@code content}. */
+  public void addEntry(long key, NativeBuffer content) {
+    entries.put(key, new Entry(content));
   }
 
-  public boolean hasChunk(long key) {
-    return chunks.containsKey(key);
+  public boolean hasEntry(long key) {
+    return entries.containsKey(key);
   }
 
-  /** Reads an existing chunk into {@code scratch}, and returns its address. */
-  public long readChunk(long key, ScratchBuffer scratch) throws IOException {
-    Chunk chunk = Objects.requireNonNull(chunks.get(key));
-    long address = scratch.reserveBytes(chunk.size);
-    MemorySegment destination = NativeMemory.getSegment(address, chunk.size);
-    synchronized (chunk) {
-      if (chunk.content != null) {
-        destination.copyFrom(chunk.content.getSegment());
+  /** Reads an existing entry into {@code scratch}, and returns its address. */
+  public long readEntry(long key, ScratchBuffer scratch) throws IOException {
+    Entry entry = Objects.requireNonNull(entries.get(key));
+    long address = scratch.reserveBytes(entry.size);
+    MemorySegment destination = NativeMemory.getSegment(address, entry.size);
+    synchronized (entry) {
+      if (entry.content != null) {
+        destination.copyFrom(entry.content.getSegment());
         return address;
       }
     }
     LogSpace.Extent source = Objects.requireNonNull(extent);
-    source.readBytes(chunk.offset, destination);
-    if (NativeMemory.computeChecksum(destination) != chunk.checksum) {
+    source.readBytes(entry.offset, destination);
+    if (NativeMemory.computeChecksum(destination) != entry.checksum) {
       throw new CorruptFileException(
-          source.getFileNames(chunk.offset, chunk.size),
+          source.getFileNames(entry.offset, entry.size),
           "wrong checksum in the log of superstep " + superstep);
     }
     return address;
   }
 
-  /** Returns the number of bytes in the chunks. */
+  /** Returns the number of bytes in the entries. */
   public long getSize() {
-    return chunks.values().stream().mapToLong(chunk -> chunk.size).sum();
+    return entries.values().stream().mapToLong(entry -> entry.size).sum();
   }
 
-  /** Writes the chunks and frees their memory. Called once, after the last chunk was added. */
+  /** Writes the entries and frees their memory. Called once, after the last entry was added. */
   public void writeToDisk(LogSpace space) throws IOException {
-    if (chunks.isEmpty()) {
+    if (entries.isEmpty()) {
       return;
     }
     long size = HEADER_BYTES + getSize();
@@ -86,52 +86,52 @@ public final class LogSegment {
 
       MemorySegment block = arena.allocate(Math.min(BLOCK_BYTES, size));
       block.asByteBuffer().putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
-      writeChunks(target, block);
+      writeEntries(target, block);
     }
   }
 
   /** Frees the memory and the file, after the last read and the write have returned. */
   public void releaseSegment() {
-    chunks.values().forEach(Chunk::freeContent);
+    entries.values().forEach(Entry::freeContent);
     LogSpace.Extent usedExtent = extent;
     if (usedExtent != null) {
       usedExtent.releaseExtent();
     }
   }
 
-  /** Writes the header, which {@code block} starts with, and the chunks. */
-  private void writeChunks(LogSpace.Extent target, MemorySegment block) throws IOException {
-    List<Chunk> copiedChunks = new ArrayList<>();
+  /** Writes the header, which {@code block} starts with, and the entries. */
+  private void writeEntries(LogSpace.Extent target, MemorySegment block) throws IOException {
+    List<Entry> copiedEntries = new ArrayList<>();
     long writtenOffset = 0;
     long offset = HEADER_BYTES;
-    for (Chunk chunk : chunks.values()) {
-      MemorySegment content = Objects.requireNonNull(chunk.content).getSegment();
-      chunk.offset = offset;
-      for (long end = offset + chunk.size; offset < end; ) {
+    for (Entry entry : entries.values()) {
+      MemorySegment content = Objects.requireNonNull(entry.content).getSegment();
+      entry.offset = offset;
+      for (long end = offset + entry.size; offset < end; ) {
         long size = Math.min(end - offset, BLOCK_BYTES - offset % BLOCK_BYTES);
-        MemorySegment.copy(content, offset - chunk.offset, block, offset - writtenOffset, size);
+        MemorySegment.copy(content, offset - entry.offset, block, offset - writtenOffset, size);
         offset += size;
         if (offset % BLOCK_BYTES == 0) {
           target.writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
           writtenOffset = offset;
-          copiedChunks.forEach(Chunk::freeContent);
-          copiedChunks.clear();
+          copiedEntries.forEach(Entry::freeContent);
+          copiedEntries.clear();
         }
       }
-      chunk.checksum = NativeMemory.computeChecksum(content);
-      copiedChunks.add(chunk);
+      entry.checksum = NativeMemory.computeChecksum(content);
+      copiedEntries.add(entry);
     }
     target.writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
-    copiedChunks.forEach(Chunk::freeContent);
+    copiedEntries.forEach(Entry::freeContent);
   }
 
-  private static final class Chunk {
+  private static final class Entry {
     final long size;
     @Nullable NativeBuffer content;
     long offset;
     int checksum;
 
-    Chunk(NativeBuffer content) {
+    Entry(NativeBuffer content) {
       this.size = content.getSize();
       this.content = content;
     }

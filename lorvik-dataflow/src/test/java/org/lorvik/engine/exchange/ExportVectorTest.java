@@ -73,12 +73,12 @@ class ExportVectorTest {
                   .setFirstPartition(source * SOURCE_PARTITION_COUNT)
                   .setPartitionCount(SOURCE_PARTITION_COUNT)
                   .build();
-          Part.Type type =
-              superstep == 0 || random.nextInt(3) == 0 ? Part.Type.VALUES : Part.Type.DIFFERENCES;
+          Chunk.Type type =
+              superstep == 0 || random.nextInt(3) == 0 ? Chunk.Type.VALUES : Chunk.Type.DIFFERENCES;
           LogSegment segment = logValues(graph.getFirstSlots(key), shard, type, values, previous);
           payloads.addAll(SlotSpaces.replaySegment(context, shard, segment, inbox));
         }
-        inbox.receiveParts(payloads.stream().map(Part::parsePayload).toList());
+        inbox.receiveChunks(payloads.stream().map(Chunk::parsePayload).toList());
         payloads.forEach(NativeBuffer::close);
         for (int target = 0; target < imports.length; target++) {
           try (NativeBuffer actual = NativeBuffer.allocateLongs(imports[target].length, 0)) {
@@ -97,7 +97,7 @@ class ExportVectorTest {
   private LogSegment logValues(
       long[] firstSlots,
       ShardAssignment shard,
-      Part.Type type,
+      Chunk.Type type,
       NativeBuffer values,
       NativeBuffer previous) {
     LogSegment segment = new MessageLog(0).addSegment(0);
@@ -106,14 +106,14 @@ class ExportVectorTest {
       int count = (int) (firstSlots[partition + 1] - firstSlots[partition]);
       if (count > 0) {
         long offset = firstSlots[partition] * Long.BYTES;
-        NativeBuffer chunk = pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count));
+        NativeBuffer entry = pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count));
         DifferenceCodec.encodeValues(
             values.getAddress() + offset,
             count,
             previous.getAddress() + offset,
-            type == Part.Type.VALUES ? 0 : -1,
-            chunk.getAddress());
-        segment.addChunk(type.getChunkKey(index, 0), chunk);
+            type == Chunk.Type.VALUES ? 0 : -1,
+            entry.getAddress());
+        segment.addEntry(type.getEntryKey(index, 0), entry);
       }
     }
     return segment;

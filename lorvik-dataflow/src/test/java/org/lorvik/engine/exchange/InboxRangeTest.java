@@ -34,11 +34,11 @@ class InboxRangeTest {
   @Property(tries = 300, seed = "2")
   void leavesExactlyTheSlotsOutsideTheRanges(@ForAll long seed) {
     Random random = new Random(seed);
-    List<Part> subscription = new ArrayList<>();
+    List<Chunk> subscription = new ArrayList<>();
     List<InboxRange> ranges = new ArrayList<>();
     List<Integer> expectedOffsets = new ArrayList<>();
     int offset = random.nextInt(5);
-    for (int partCount = random.nextInt(5); partCount > 0; partCount--) {
+    for (int chunkCount = random.nextInt(5); chunkCount > 0; chunkCount--) {
       int start = offset;
       for (int pieceCount = 1 + random.nextInt(4); pieceCount > 0; pieceCount--) {
         int count = 1 + random.nextInt(3);
@@ -50,15 +50,17 @@ class InboxRangeTest {
         offset += count;
       }
       subscription.add(
-          new Part(Part.Type.SLOTS, 0, start, offset - start, (long) start * Integer.BYTES));
+          new Chunk(Chunk.Type.SLOTS, 0, start, offset - start, (long) start * Integer.BYTES));
     }
 
-    List<Part> remainder = InboxRange.subtractRanges(subscription, ranges);
+    List<Chunk> remainder = InboxRange.subtractRanges(subscription, ranges);
 
     assertThat(remainder)
-        .allMatch(part -> part.count() > 0 && part.data() == (long) part.offset() * Integer.BYTES)
+        .allMatch(
+            chunk -> chunk.count() > 0 && chunk.data() == (long) chunk.offset() * Integer.BYTES)
         .flatMap(
-            part -> IntStream.range(part.offset(), part.offset() + part.count()).boxed().toList())
+            chunk ->
+                IntStream.range(chunk.offset(), chunk.offset() + chunk.count()).boxed().toList())
         .isEqualTo(expectedOffsets);
   }
 }

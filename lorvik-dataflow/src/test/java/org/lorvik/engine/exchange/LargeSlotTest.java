@@ -73,7 +73,7 @@ class LargeSlotTest {
       for (int source : sources) {
         payloads.addAll(replaySource(context, inbox, source, firstSlots[source]));
       }
-      inbox.receiveParts(payloads.stream().map(Part::parsePayload).toList());
+      inbox.receiveChunks(payloads.stream().map(Chunk::parsePayload).toList());
       payloads.forEach(NativeBuffer::close);
 
       for (int target = 0; target < imports.length; target++) {
@@ -91,16 +91,16 @@ class LargeSlotTest {
   private List<NativeBuffer> replaySource(
       ExchangeContext context, DenseInbox inbox, int partition, long firstSlot) {
     BoundChannel channel = context.channels.getFirst();
-    NativeBuffer chunk = pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(SOURCE_SLOT_COUNT));
+    NativeBuffer entry = pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(SOURCE_SLOT_COUNT));
     try (NativeBuffer values = NativeBuffer.allocateLongs(SOURCE_SLOT_COUNT, 0)) {
       for (int index = 0; index < SOURCE_SLOT_COUNT; index++) {
         NativeMemory.setLong(values.getAddress(), index, firstSlot + index);
       }
       DifferenceCodec.encodeValues(
-          values.getAddress(), SOURCE_SLOT_COUNT, values.getAddress(), 0, chunk.getAddress());
+          values.getAddress(), SOURCE_SLOT_COUNT, values.getAddress(), 0, entry.getAddress());
     }
     LogSegment segment = new MessageLog(0).addSegment(0);
-    segment.addChunk(Part.Type.VALUES.getChunkKey(0, channel.index()), chunk);
+    segment.addEntry(Chunk.Type.VALUES.getEntryKey(0, channel.index()), entry);
 
     ShardAssignment shard =
         ShardAssignment.newBuilder().setFirstPartition(partition).setPartitionCount(1).build();

@@ -65,12 +65,12 @@ class ModeImportsTest {
     }
   }
 
-  /** Sends each block as random parts, some with whole values. */
+  /** Sends each block as random chunks, some with whole values. */
   private static void sendValues(
       ModeImports inbox, long[] values, long[] previous, boolean hadValues, Random random) {
     for (int start = 0, block = 0; start < values.length; block++) {
       int blockEnd = Math.min(values.length, start + ModeImports.BLOCK_LENGTH);
-      List<Part> parts = new ArrayList<>();
+      List<Chunk> chunks = new ArrayList<>();
       try (var payloads = NativeBuffer.allocate(32L * (blockEnd - start));
           var scratch = new ScratchBuffer()) {
         for (long data = payloads.getAddress(); start < blockEnd; ) {
@@ -82,8 +82,8 @@ class ModeImportsTest {
             NativeMemory.setLong(column, index, (isWhole ? values : previous)[start + index]);
             changeColumn.updateValue(column, index, values[start + index]);
           }
-          parts.add(
-              new Part(isWhole ? Part.Type.VALUES : Part.Type.CHANGES, 0, start, count, data));
+          chunks.add(
+              new Chunk(isWhole ? Chunk.Type.VALUES : Chunk.Type.CHANGES, 0, start, count, data));
           if (isWhole) {
             data += DifferenceCodec.encodeValues(column, count, column, 0, data);
           } else {
@@ -93,8 +93,8 @@ class ModeImportsTest {
           }
           start += count;
         }
-        Collections.shuffle(parts, random);
-        inbox.receiveBlock(block, parts, hadValues, scratch);
+        Collections.shuffle(chunks, random);
+        inbox.receiveBlock(block, chunks, hadValues, scratch);
       }
     }
   }

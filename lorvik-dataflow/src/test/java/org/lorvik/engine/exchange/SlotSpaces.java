@@ -48,13 +48,13 @@ final class SlotSpaces {
   static List<NativeBuffer> replaySegment(
       ExchangeContext context, ShardAssignment source, LogSegment segment, DenseInbox inbox) {
     List<NativeBuffer> subscription =
-        inbox.planSubscription(source).stream().map(Part.Builder::buildPayload).toList();
-    List<Part> parts = subscription.stream().map(Part::parsePayload).toList();
+        inbox.planSubscription(source).stream().map(Chunk.Builder::buildPayload).toList();
+    List<Chunk> chunks = subscription.stream().map(Chunk::parsePayload).toList();
     try (ExportVector vector = new ExportVector(context, context.channels.getFirst(), source)) {
       List<NativeBuffer> payloads = Collections.synchronizedList(new ArrayList<>());
       vector.replaySegment(
           segment,
-          List.of(new Subscriber(source, parts, false)),
+          List.of(new Subscriber(source, chunks, false)),
           new TransferBatch(context, source, (_, _, _, payload) -> payloads.add(payload)));
       return payloads;
     } finally {

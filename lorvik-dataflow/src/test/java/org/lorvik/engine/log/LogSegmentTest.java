@@ -28,15 +28,15 @@ class LogSegmentTest {
   @TempDir Path directory;
 
   @Test
-  void readsChunksFromMemoryAndFromAReusedFile() throws IOException {
+  void readsEntriesFromMemoryAndFromAReusedFile() throws IOException {
     LogDisk disk = new FileLogDisk(directory);
     Random random = new Random(1);
     for (int round = 0; round < 50; round++) {
       LogSegment segment = new LogSegment(0, round);
-      List<byte[]> chunks = addChunks(segment, random, 2 << round % 20);
-      checkChunks(segment, chunks);
+      List<byte[]> entries = addEntries(segment, random, 2 << round % 20);
+      checkEntries(segment, entries);
       segment.writeToDisk(new LogSpace(disk, Long.MAX_VALUE));
-      checkChunks(segment, chunks);
+      checkEntries(segment, entries);
       segment.releaseSegment();
     }
     assertThat(directory.toFile().list()).hasSize(1);
@@ -52,11 +52,11 @@ class LogSegmentTest {
     LinkedHashMap<LogSegment, List<byte[]>> liveSegments = new LinkedHashMap<>();
     for (int superstep = 1; superstep <= 2000; superstep++) {
       LogSegment segment = new LogSegment(0, superstep);
-      liveSegments.put(segment, addChunks(segment, random, 1000));
+      liveSegments.put(segment, addEntries(segment, random, 1000));
       segment.writeToDisk(space);
       while (superstep % 500 == 0 && liveSegments.size() > 3) {
         Map.Entry<LogSegment, List<byte[]>> oldest = liveSegments.pollFirstEntry();
-        checkChunks(oldest.getKey(), oldest.getValue());
+        checkEntries(oldest.getKey(), oldest.getValue());
         oldest.getKey().releaseSegment();
       }
     }
@@ -76,13 +76,13 @@ class LogSegmentTest {
       Map<LogSegment, List<byte[]>> segments = new LinkedHashMap<>();
       for (int superstep = 0; superstep < 8; superstep++) {
         LogSegment segment = new LogSegment(0, superstep);
-        segments.put(segment, addChunks(segment, random, 2 << 20));
+        segments.put(segment, addEntries(segment, random, 2 << 20));
         segment.writeToDisk(space);
       }
 
       assertThat(readFirstSuperstep()).isNotZero();
       for (Map.Entry<LogSegment, List<byte[]>> entry : segments.entrySet()) {
-        checkChunks(entry.getKey(), entry.getValue());
+        checkEntries(entry.getKey(), entry.getValue());
         entry.getKey().releaseSegment();
       }
     }
@@ -109,7 +109,7 @@ class LogSegmentTest {
     for (int round = 0; round < 100; round++) {
       LogDisk disk = new FileLogDisk(directory);
       LogSegment segment = new LogSegment(0, round);
-      List<byte[]> chunks = addChunks(segment, random, 500);
+      List<byte[]> entries = addEntries(segment, random, 500);
       segment.writeToDisk(new LogSpace(disk, Long.MAX_VALUE));
       Path file = directory.resolve("segment-0");
       byte[] content = Files.readAllBytes(file);
@@ -117,7 +117,7 @@ class LogSegmentTest {
       content[offset] ^= 1;
       Files.write(file, random.nextBoolean() ? content : Arrays.copyOf(content, offset));
 
-      assertThatThrownBy(() -> checkChunks(segment, chunks))
+      assertThatThrownBy(() -> checkEntries(segment, entries))
           .isInstanceOf(IOException.class)
           .hasMessageContaining(file.toString());
       segment.releaseSegment();
@@ -126,16 +126,16 @@ class LogSegmentTest {
   }
 
   @Test
-  void keepsChunksThatTheDiskRefuses() throws IOException {
+  void keepsEntriesThatTheDiskRefuses() throws IOException {
     LogDisk disk = new FileLogDisk(directory.resolve("log"));
     Files.delete(directory.resolve("log"));
     Files.createFile(directory.resolve("log"));
     LogSegment segment = new LogSegment(0, 0);
-    List<byte[]> chunks = addChunks(segment, new Random(3), 500);
+    List<byte[]> entries = addEntries(segment, new Random(3), 500);
 
     assertThatThrownBy(() -> segment.writeToDisk(new LogSpace(disk, Long.MAX_VALUE)))
         .isInstanceOf(IOException.class);
-    checkChunks(segment, chunks);
+    checkEntries(segment, entries);
     segment.releaseSegment();
   }
 
@@ -147,29 +147,29 @@ class LogSegmentTest {
 
   private static void writeWholeFile(LogSpace space, int superstep) throws IOException {
     LogSegment segment = new LogSegment(0, superstep);
-    segment.addChunk(0, NativeBuffer.allocate(FILE_BYTES - HEADER_BYTES));
+    segment.addEntry(0, NativeBuffer.allocate(FILE_BYTES - HEADER_BYTES));
     segment.writeToDisk(space);
   }
 
-  private static List<byte[]> addChunks(LogSegment segment, Random random, int sizeBound) {
-    List<byte[]> chunks = new ArrayList<>();
+  private static List<byte[]> addEntries(LogSegment segment, Random random, int sizeBound) {
+    List<byte[]> entries = new ArrayList<>();
     for (int count = random.nextInt(1, 6); count > 0; count--) {
       byte[] content = new byte[random.nextInt(1, sizeBound)];
       random.nextBytes(content);
       NativeBuffer buffer = NativeBuffer.allocate(content.length);
       buffer.getSegment().copyFrom(MemorySegment.ofArray(content));
-      segment.addChunk(chunks.size(), buffer);
-      chunks.add(content);
+      segment.addEntry(entries.size(), buffer);
+      entries.add(content);
     }
-    return chunks;
+    return entries;
   }
 
-  private static void checkChunks(LogSegment segment, List<byte[]> chunks) throws IOException {
+  private static void checkEntries(LogSegment segment, List<byte[]> entries) throws IOException {
     try (ScratchBuffer scratch = new ScratchBuffer()) {
-      for (int key = 0; key < chunks.size(); key++) {
+      for (int key = 0; key < entries.size(); key++) {
         MemorySegment content =
-            NativeMemory.getSegment(segment.readChunk(key, scratch), chunks.get(key).length);
-        assertThat(content.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(chunks.get(key));
+            NativeMemory.getSegment(segment.readEntry(key, scratch), entries.get(key).length);
+        assertThat(content.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(entries.get(key));
       }
     }
   }

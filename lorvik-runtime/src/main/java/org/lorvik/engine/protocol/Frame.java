@@ -8,11 +8,11 @@ import org.lorvik.engine.memory.NativeBuffer;
  * @param senderIncarnation with {@code receiverIncarnation}, {@code jobNumber} and {@code epoch},
  *     the fencing token. A relay checks it, and forwards with its own.
  * @param round the superstep that consumes the messages, or {@link #SUBSCRIPTION_ROUND}
- * @param sourceShard the part's source, or a shard that identifies the bundle in its round
- * @param targetShard the part's target, or -1 for a bundle
- * @param partIndex the part's index among those of its two shards, or the frame's in its bundle
+ * @param sourceShard the chunk's source, or a shard that identifies the bundle in its round
+ * @param targetShard the chunk's target, or -1 for a bundle
+ * @param chunkIndex the chunk's index among those of its two shards, or the frame's in its bundle
  * @param shardCount in a bundle's last frame, the number of source shards for which the bundle
- *     lists every part; otherwise 0
+ *     lists every chunk; otherwise 0
  */
 public record Frame(
     Kind kind,
@@ -23,7 +23,7 @@ public record Frame(
     int round,
     int sourceShard,
     int targetShard,
-    int partIndex,
+    int chunkIndex,
     int shardCount,
     NativeBuffer payload) {
 
@@ -38,9 +38,9 @@ public record Frame(
 
   /** What the payload holds. */
   public enum Kind {
-    /** One part, without a copy. */
-    PART,
-    /** Small parts for the receiver's shards, and an announcement of each {@link #PART} frame. */
+    /** One chunk, without a copy. */
+    CHUNK,
+    /** Small chunks for the receiver's shards, and an announcement of each {@link #CHUNK} frame. */
     BUNDLE,
     /** The same for the workers that the receiver is the relay of. */
     RELAY_BUNDLE,
@@ -69,7 +69,7 @@ public record Frame(
         round,
         sourceShard,
         targetShard,
-        partIndex,
+        chunkIndex,
         shardCount,
         newPayload);
   }

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 
 /**
- * One part in a bundle: four int32 (source shard, target shard, part index, size) and its bytes.
+ * One chunk in a bundle: four int32 (source shard, target shard, chunk index, size) and its bytes.
  *
- * @param payload null, with a size of -1, if the part travels in a frame of its own
+ * @param payload null, with a size of -1, if the chunk travels in a frame of its own
  */
 record BundleEntry(
-    int sourceShard, int targetShard, int partIndex, @Nullable NativeBuffer payload) {
+    int sourceShard, int targetShard, int chunkIndex, @Nullable NativeBuffer payload) {
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
 
   /** Adds each entry of a frame's payload to {@code entries}, as a slice that the caller closes. */
@@ -40,7 +40,7 @@ record BundleEntry(
       NativeBuffer payload = entry.payload;
       setInt(header, 0, entry.sourceShard);
       setInt(header, 1, entry.targetShard);
-      setInt(header, 2, entry.partIndex);
+      setInt(header, 2, entry.chunkIndex);
       setInt(header, 3, payload == null ? -1 : (int) payload.getSize());
       if (payload != null) {
         copyBytes(payload.getAddress(), header + HEADER_BYTES, payload.getSize());

@@ -55,7 +55,7 @@ final class EpochOutput {
     }
     if (!hasAllRows && receiver.hasCompleteInput(round)) {
       hasAllRows = true;
-      receiver.takeInput(round).forEach(part -> current.addRows(requireNonNull(part.payload())));
+      receiver.takeInput(round).forEach(chunk -> current.addRows(requireNonNull(chunk.payload())));
     }
     if (isAccessingStorage) {
       return;

@@ -20,12 +20,12 @@ import org.lorvik.engine.protocol.Frame;
 /** The placement of one epoch, and the routing of frames in it. Thread-safe. */
 final class EpochPeers {
   // Below this size, a frame's fixed cost exceeds that of a second hop (journal/routing.md).
-  private static final int MIN_DIRECT_PART_BYTES = 16 << 10;
+  private static final int MIN_DIRECT_CHUNK_BYTES = 16 << 10;
   private static final int MIN_GRID_WORKER_COUNT = 48;
 
   private final JobChannel channel;
   private final long epoch;
-  private final int minDirectPartBytes;
+  private final int minDirectChunkBytes;
   private final List<ShardAssignment> shards;
   private final List<ShardAssignment> ownShards;
   private final BitSet shardIds = new BitSet();
@@ -64,8 +64,8 @@ final class EpochPeers {
         routing == Routing.GRID
             || (routing == Routing.AUTO && owners.size() >= MIN_GRID_WORKER_COUNT);
     this.grid = usesGrid ? new RoutingGrid(lowestShardIds, ownIndex) : null;
-    this.minDirectPartBytes =
-        routing == Routing.GRID ? Frame.MAX_PAYLOAD_BYTES / 2 : MIN_DIRECT_PART_BYTES;
+    this.minDirectChunkBytes =
+        routing == Routing.GRID ? Frame.MAX_PAYLOAD_BYTES / 2 : MIN_DIRECT_CHUNK_BYTES;
   }
 
   /** Returns every shard in partition order. */
@@ -166,8 +166,8 @@ final class EpochPeers {
     return grid != null;
   }
 
-  boolean shouldBundle(long partBytes) {
-    return partBytes < minDirectPartBytes;
+  boolean shouldBundle(long chunkBytes) {
+    return chunkBytes < minDirectChunkBytes;
   }
 
   /** Returns the worker that gets this worker's bundle for the owner {@code targetIndex}. */
@@ -200,7 +200,7 @@ final class EpochPeers {
       int round,
       int sourceShard,
       int targetShard,
-      int partIndex,
+      int chunkIndex,
       int shardCount,
       NativeBuffer payload) {
     WorkerInfo peer = owners.get(ownerIndex);
@@ -215,7 +215,7 @@ final class EpochPeers {
             round,
             sourceShard,
             targetShard,
-            partIndex,
+            chunkIndex,
             shardCount,
             payload));
   }

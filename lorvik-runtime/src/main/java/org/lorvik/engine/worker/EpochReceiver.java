@@ -108,7 +108,7 @@ final class EpochReceiver implements AutoCloseable {
   }
 
   /**
-   * Removes a round's parts, and returns them in source partition order. The caller closes their
+   * Removes a round's chunks, and returns them in source partition order. The caller closes their
    * payloads, none of which is null.
    */
   List<BundleEntry> takeInput(Round round) {
@@ -116,7 +116,7 @@ final class EpochReceiver implements AutoCloseable {
     entries.removeIf(entry -> entry.payload() == null);
     entries.sort(
         Comparator.comparingLong(
-            entry -> (long) peers.getShardIndex(entry.sourceShard()) << 32 | entry.partIndex()));
+            entry -> (long) peers.getShardIndex(entry.sourceShard()) << 32 | entry.chunkIndex()));
     return entries;
   }
 

@@ -78,7 +78,7 @@ final class IndexClient {
   void receiveResponse(Frame frame) {
     PendingLookup pending = pendingLookups.get(frame.round());
     if (pending == null
-        || pending.responses.putIfAbsent(frame.partIndex(), frame.payload()) != null) {
+        || pending.responses.putIfAbsent(frame.chunkIndex(), frame.payload()) != null) {
       frame.payload().close();
     } else {
       finishIfComplete(frame.round());

@@ -86,7 +86,7 @@ final class IndexServer {
         request.round(),
         /* sourceShard= */ request.targetShard(),
         /* targetShard= */ request.sourceShard(),
-        request.partIndex(),
+        request.chunkIndex(),
         0,
         request.payload());
   }

@@ -6,7 +6,7 @@ import org.lorvik.engine.protocol.Frame;
 
 /**
  * Sends one epoch's frames about peer checkpoints. Their round is the checkpoint's superstep, their
- * target shard the copy's id, and their part index the block's index.
+ * target shard the copy's id, and their chunk index the block's index.
  */
 final class PeerFrames {
   private final EpochPeers peers;
@@ -16,7 +16,7 @@ final class PeerFrames {
   }
 
   static BlockKey getKey(Frame frame) {
-    return new BlockKey(frame.round(), frame.targetShard(), frame.partIndex());
+    return new BlockKey(frame.round(), frame.targetShard(), frame.chunkIndex());
   }
 
   /** Sends a frame without a payload. */

@@ -9,35 +9,35 @@ import org.lorvik.engine.protocol.Frame;
 
 /** Collects the frames of one round, which arrive in any order and possibly more than once. */
 final class RoundInput implements AutoCloseable {
-  private record FrameKey(int sourceShard, int targetShard, int partIndex) {}
+  private record FrameKey(int sourceShard, int targetShard, int chunkIndex) {}
 
   private final Set<FrameKey> receivedFrames = new HashSet<>();
   private List<BundleEntry> entries = new ArrayList<>();
   private int coveredShardCount;
   // Either is negative while frames have overtaken their announcement.
   private int missingBundleFrameCount;
-  private int missingPartCount;
+  private int missingChunkCount;
 
   /** Takes the frame's payload. */
   void addFrame(Frame frame) {
     if (!receivedFrames.add(
-        new FrameKey(frame.sourceShard(), frame.targetShard(), frame.partIndex()))) {
+        new FrameKey(frame.sourceShard(), frame.targetShard(), frame.chunkIndex()))) {
       frame.payload().close();
-    } else if (frame.kind() == Frame.Kind.PART) {
-      missingPartCount--;
+    } else if (frame.kind() == Frame.Kind.CHUNK) {
+      missingChunkCount--;
       entries.add(
           new BundleEntry(
-              frame.sourceShard(), frame.targetShard(), frame.partIndex(), frame.payload()));
+              frame.sourceShard(), frame.targetShard(), frame.chunkIndex(), frame.payload()));
     } else {
       addBundleFrame(frame);
     }
   }
 
-  /** Returns whether every part of {@code senderCount} shards has arrived. */
+  /** Returns whether every chunk of {@code senderCount} shards has arrived. */
   boolean isComplete(int senderCount) {
     return coveredShardCount == senderCount
         && missingBundleFrameCount == 0
-        && missingPartCount == 0;
+        && missingChunkCount == 0;
   }
 
   /** Removes the entries. The caller closes their payloads. */
@@ -54,11 +54,11 @@ final class RoundInput implements AutoCloseable {
 
   private void addBundleFrame(Frame frame) {
     coveredShardCount += frame.shardCount();
-    missingBundleFrameCount += frame.shardCount() > 0 ? frame.partIndex() : -1;
+    missingBundleFrameCount += frame.shardCount() > 0 ? frame.chunkIndex() : -1;
     addBundle(frame.payload(), /* isRelayed= */ frame.kind() != Frame.Kind.BUNDLE);
   }
 
-  /** Takes {@code bundle}. A relay forwards its announcements, and never sees their parts. */
+  /** Takes {@code bundle}. A relay forwards its announcements, and never sees their chunks. */
   void addBundle(NativeBuffer bundle, boolean isRelayed) {
     int start = entries.size();
     try (bundle) {
@@ -66,7 +66,7 @@ final class RoundInput implements AutoCloseable {
     }
     if (!isRelayed) {
       for (int index = start; index < entries.size(); index++) {
-        missingPartCount += entries.get(index).payload() == null ? 1 : 0;
+        missingChunkCount += entries.get(index).payload() == null ? 1 : 0;
       }
     }
   }

@@ -15,9 +15,9 @@ import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.protocol.Frame;
 
-/** Sends large parts at once, and collects the small ones in one bundle per next hop. */
+/** Sends large chunks at once, and collects the small ones in one bundle per next hop. */
 final class RoundOutput implements PayloadSink, AutoCloseable {
-  // The size of a large part's buffer, so that both reuse the same ones.
+  // The size of a large chunk's buffer, so that both reuse the same ones.
   private static final int MAX_FRAME_BYTES = 256 << 10;
   // The leader forwards the bytes of all workers, so beyond this size frames cost less.
   private static final int MAX_ATTACHED_BYTES = 8 << 10;
@@ -35,20 +35,20 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
 
   @Override
   public void sendPayload(
-      int sourceShard, ShardAssignment target, int partIndex, NativeBuffer payload) {
+      int sourceShard, ShardAssignment target, int chunkIndex, NativeBuffer payload) {
     int owner = peers.getOwnerIndex(target.getId());
     boolean isBundled = !peers.isOwn(target) && peers.shouldBundle(payload.getSize());
     addEntry(
         peers.getFirstHop(owner),
-        new BundleEntry(sourceShard, target.getId(), partIndex, isBundled ? payload : null));
+        new BundleEntry(sourceShard, target.getId(), chunkIndex, isBundled ? payload : null));
     if (!isBundled) {
       peers.sendFrame(
           owner,
-          Frame.Kind.PART,
+          Frame.Kind.CHUNK,
           round.number(),
           sourceShard,
           target.getId(),
-          partIndex,
+          chunkIndex,
           0,
           payload);
     }
@@ -59,9 +59,9 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
     return peers.hasEpochEnded();
   }
 
-  /** Sends the bundles, once {@code sourceShards} have passed all their parts to this sink. */
+  /** Sends the bundles, once {@code sourceShards} have passed all their chunks to this sink. */
   void sendBundles(List<ShardAssignment> sourceShards) {
-    // Parts may have been skipped, and a bundle would tell a receiver that none is missing.
+    // Chunks may have been skipped, and a bundle would tell a receiver that none is missing.
     if (!sourceShards.isEmpty() && !isAbandoned()) {
       sendBundles(
           peers.usesGrid() ? Frame.Kind.RELAY_BUNDLE : Frame.Kind.BUNDLE,

@@ -59,7 +59,7 @@ final class StateHandover implements AutoCloseable {
                 && frame.receiverIncarnation() == job.channel.incarnation,
         frame -> {
           states.addChunk(
-              frame.targetShard(), frame.partIndex(), frame.shardCount(), frame.payload());
+              frame.targetShard(), frame.chunkIndex(), frame.shardCount(), frame.payload());
           reportIfComplete();
         });
   }
@@ -105,7 +105,7 @@ final class StateHandover implements AutoCloseable {
       job.channel.network.sendFrame(
           owner,
           new Frame(
-              Frame.Kind.PART,
+              Frame.Kind.CHUNK,
               job.channel.jobNumber,
               epoch,
               job.channel.incarnation,

@@ -21,16 +21,16 @@ final class SubscriptionTable {
   private final Map<Integer, BitSet> acknowledgedBySubscriber = new HashMap<>();
 
   /** Stores a whole subscription round, and frees the subscriptions that it repeats. */
-  void addSubscriptions(List<BundleEntry> parts) {
+  void addSubscriptions(List<BundleEntry> chunks) {
     Map<Integer, Map<Integer, List<NativeBuffer>>> addedByExporter = new HashMap<>();
-    for (BundleEntry part : parts) {
-      NativeBuffer payload = Objects.requireNonNull(part.payload());
-      if (getSubscriptions(part.targetShard()).containsKey(part.sourceShard())) {
+    for (BundleEntry chunk : chunks) {
+      NativeBuffer payload = Objects.requireNonNull(chunk.payload());
+      if (getSubscriptions(chunk.targetShard()).containsKey(chunk.sourceShard())) {
         payload.close();
       } else {
         addedByExporter
-            .computeIfAbsent(part.targetShard(), id -> new HashMap<>(getSubscriptions(id)))
-            .computeIfAbsent(part.sourceShard(), _ -> new ArrayList<>(1))
+            .computeIfAbsent(chunk.targetShard(), id -> new HashMap<>(getSubscriptions(id)))
+            .computeIfAbsent(chunk.sourceShard(), _ -> new ArrayList<>(1))
             .add(payload);
       }
     }

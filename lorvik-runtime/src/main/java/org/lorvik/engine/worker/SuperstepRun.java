@@ -151,11 +151,11 @@ final class SuperstepRun {
     for (ShardAssignment target : getOwnTargets()) {
       inputs.put(target.getId(), new ArrayList<>());
     }
-    List<BundleEntry> parts = receiver.takeInput(round);
+    List<BundleEntry> chunks = receiver.takeInput(round);
     // The order of slot values does not matter.
-    parts.addAll(job.retainedParts.takeParts(superstep));
-    for (BundleEntry part : parts) {
-      requireNonNull(inputs.get(part.targetShard())).add(requireNonNull(part.payload()));
+    chunks.addAll(job.retainedChunks.takeChunks(superstep));
+    for (BundleEntry chunk : chunks) {
+      requireNonNull(inputs.get(chunk.targetShard())).add(requireNonNull(chunk.payload()));
     }
     Map<Integer, Delivery> nextDeliveries = new HashMap<>();
     boolean canDeliverEarly =
@@ -245,7 +245,7 @@ final class SuperstepRun {
         denseChannels,
         targets,
         job.subscriptions.getSubscriptions(source.getId()),
-        job.retainedParts.getListedRanges(source.getId(), roundNumber),
+        job.retainedChunks.getListedRanges(source.getId(), roundNumber),
         peers::isOnSameHost,
         output);
   }

@@ -97,7 +97,7 @@ final class WorkerEpoch {
     isConfigured = true;
     Map<Integer, ShardLoad> loads = job.loader.getLoadsByShardId();
     Consumer<PayloadSink> sendListing =
-        job.retainedParts.prepareListing(peers, job.resources.pool());
+        job.retainedChunks.prepareListing(peers, job.resources.pool());
     receiver.relayRound(subscriptionRound);
     Map<Integer, List<ShardAssignment>> missingExporters =
         job.subscriptions.listMissingExporters(peers);
@@ -144,7 +144,7 @@ final class WorkerEpoch {
       case BLOCK_CONTENT, BLOCK_MISSING -> restore.receiveAnswer(frame);
       case INDEX_REQUEST -> indexServer.receiveRequest(frame);
       case INDEX_RESPONSE -> indexClient.receiveResponse(frame);
-      case PART, BUNDLE, RELAY_BUNDLE -> {
+      case CHUNK, BUNDLE, RELAY_BUNDLE -> {
         if (receiver.addFrame(frame)) {
           advanceCommands();
         }
@@ -177,7 +177,7 @@ final class WorkerEpoch {
     indexClient.dropLookups();
     indexServer.dropRequests();
     supersteps.closeQueue();
-    receiver.drainInputs(job.retainedParts::addParts);
+    receiver.drainInputs(job.retainedChunks::addChunks);
     receiver.close();
     restore.freeBuffers();
   }
@@ -201,7 +201,7 @@ final class WorkerEpoch {
     }
     if (loadedReports != null && receiver.hasCompleteInput(subscriptionRound)) {
       List<BundleEntry> entries = receiver.takeInput(subscriptionRound);
-      entries.removeIf(job.retainedParts::readListing);
+      entries.removeIf(job.retainedChunks::readListing);
       job.subscriptions.addSubscriptions(entries);
       job.move.freeStates();
       isLoadAnnounced = !job.loader.isIdle();

@@ -36,7 +36,7 @@ final class WorkerJob {
   private final StandbyCopies standbyCopies;
   final StandbyCopier standbyCopier;
   final SubscriptionTable subscriptions = new SubscriptionTable();
-  final RetainedParts retainedParts = new RetainedParts();
+  final RetainedChunks retainedChunks = new RetainedChunks();
   final ShardLoader loader = new ShardLoader(this);
   // Used on the compute executor, except for its thread-safe methods.
   final ShardSet shards;
@@ -315,7 +315,7 @@ final class WorkerJob {
   }
 
   private void retainSubscriptions(BitSet shardIds) {
-    retainedParts.retainShards(shardIds);
+    retainedChunks.retainShards(shardIds);
     // A delivery of the previous epoch may still be reading them.
     List<NativeBuffer> unused = subscriptions.retainShards(shardIds);
     runCleanup(() -> unused.forEach(NativeBuffer::close));

@@ -28,6 +28,6 @@ class FrameGateTest {
 
   private static Frame createFrame(long epoch, int round) {
     return new Frame(
-        Frame.Kind.PART, 1, epoch, 1, 2, round, 0, 0, 0, 0, NativeBuffer.createEmpty());
+        Frame.Kind.CHUNK, 1, epoch, 1, 2, round, 0, 0, 0, 0, NativeBuffer.createEmpty());
   }
 }

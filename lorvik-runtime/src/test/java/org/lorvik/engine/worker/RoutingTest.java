@@ -62,7 +62,7 @@ class RoutingTest {
   private final FrameQueue network = new FrameQueue();
 
   @Property(tries = 150, seed = "1")
-  void deliversEveryPartOnceWithReorderedAndRepeatedFrames(
+  void deliversEveryChunkOnceWithReorderedAndRepeatedFrames(
       @ForAll @IntRange(min = 1, max = 70) int workerCount,
       @ForAll @IntRange(max = 2) int routingNumber,
       @ForAll long seed) {
@@ -71,8 +71,8 @@ class RoutingTest {
     Configure configuration = drawPlacement(workerCount, routingNumber, random);
     List<ShardAssignment> senders = drawSubset(configuration.getShardsList(), random);
     List<ShardAssignment> targets = drawSubset(configuration.getShardsList(), random);
-    // Large enough for direct parts and for bundles of several frames, within a few MiB in all.
-    int maxPartBytes = Math.min(240_000, 8_000_000 / (1 + senders.size() * targets.size()));
+    // Large enough for direct chunks and for bundles of several frames, within a few MiB in all.
+    int maxChunkBytes = Math.min(240_000, 8_000_000 / (1 + senders.size() * targets.size()));
     List<EpochPeers> workers = new ArrayList<>();
     List<EpochReceiver> receivers = new ArrayList<>();
     List<Round> rounds = new ArrayList<>();
@@ -89,9 +89,9 @@ class RoutingTest {
       int worker = (int) sender.getIncarnation();
       try (RoundOutput output = new RoundOutput(workers.get(worker), pool, rounds.get(worker))) {
         for (ShardAssignment target : targets) {
-          List<byte[]> parts = createParts(sender, target, maxPartBytes);
-          for (int index = 0; index < parts.size(); index++) {
-            output.sendPayload(sender.getId(), target, index, createPayload(parts.get(index)));
+          List<byte[]> chunks = createChunks(sender, target, maxChunkBytes);
+          for (int index = 0; index < chunks.size(); index++) {
+            output.sendPayload(sender.getId(), target, index, createPayload(chunks.get(index)));
           }
         }
         output.sendBundles(List.of(sender));
@@ -107,7 +107,7 @@ class RoutingTest {
           && receivers.get(worker).hasCompleteInput(rounds.get(worker))) {
         assertThat(waitingTargets.removeAll(ownTargets)).isTrue();
         List<BundleEntry> input = receivers.get(worker).takeInput(rounds.get(worker));
-        ownTargets.forEach(target -> checkInput(input, senders, target, maxPartBytes));
+        ownTargets.forEach(target -> checkInput(input, senders, target, maxChunkBytes));
         BundleEntry.closeEntries(input);
       }
     }
@@ -178,29 +178,29 @@ class RoutingTest {
     return shards.stream().filter(_ -> random.nextDouble() < fraction).toList();
   }
 
-  private static List<byte[]> createParts(
-      ShardAssignment source, ShardAssignment target, int maxPartBytes) {
+  private static List<byte[]> createChunks(
+      ShardAssignment source, ShardAssignment target, int maxChunkBytes) {
     Random random = new Random(source.getId() * 1_000_003L + target.getId());
-    List<byte[]> parts = new ArrayList<>();
+    List<byte[]> chunks = new ArrayList<>();
     for (int count = random.nextInt(3); count > 0; count--) {
-      parts.add(new byte[random.nextInt(maxPartBytes)]);
-      random.nextBytes(parts.getLast());
+      chunks.add(new byte[random.nextInt(maxChunkBytes)]);
+      random.nextBytes(chunks.getLast());
     }
-    return parts;
+    return chunks;
   }
 
   private static void checkInput(
       List<BundleEntry> input,
       List<ShardAssignment> senders,
       ShardAssignment target,
-      int maxPartBytes) {
+      int maxChunkBytes) {
     assertThat(
             input.stream()
                 .filter(entry -> entry.targetShard() == target.getId())
                 .map(entry -> Arrays.hashCode(readBytes(requireNonNull(entry.payload())))))
         .isEqualTo(
             senders.stream()
-                .flatMap(sender -> createParts(sender, target, maxPartBytes).stream())
+                .flatMap(sender -> createChunks(sender, target, maxChunkBytes).stream())
                 .map(Arrays::hashCode)
                 .toList());
   }

@@ -24,7 +24,7 @@ final class FrameHeader {
         .writeInt(frame.round())
         .writeInt(frame.sourceShard())
         .writeInt(frame.targetShard())
-        .writeInt(frame.partIndex())
+        .writeInt(frame.chunkIndex())
         .writeInt(frame.shardCount());
   }
 

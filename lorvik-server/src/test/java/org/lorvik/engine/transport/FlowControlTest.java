@@ -196,6 +196,6 @@ class FlowControlTest {
 
   private static Frame createFrame(long epoch, long encodedBytes) {
     NativeBuffer payload = NativeBuffer.allocate(encodedBytes - FrameHeader.SIZE_BYTES);
-    return new Frame(Frame.Kind.PART, 1, epoch, 1, 1, 0, 0, 0, 0, 0, payload);
+    return new Frame(Frame.Kind.CHUNK, 1, epoch, 1, 1, 0, 0, 0, 0, 0, payload);
   }
 }

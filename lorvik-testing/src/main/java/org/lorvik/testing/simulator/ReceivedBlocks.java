@@ -20,7 +20,7 @@ final class ReceivedBlocks {
     if (frame.kind() == Frame.Kind.STORE_BLOCK) {
       Transfer transfer = new Transfer(frame.epoch(), frame.round(), frame.senderIncarnation());
       BitSet blocks = blocksByTransfer.computeIfAbsent(transfer, _ -> new BitSet());
-      blocks.set(frame.partIndex());
+      blocks.set(frame.chunkIndex());
       if (blocks.cardinality() == frame.shardCount()) {
         completeTransfers.add(transfer);
       }

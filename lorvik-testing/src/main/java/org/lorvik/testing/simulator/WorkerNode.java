@@ -265,8 +265,8 @@ final class WorkerNode implements WorkerNetwork {
     } else if (frame.kind() == Frame.Kind.BLOCK_MISSING
         || frame.kind() == Frame.Kind.BLOCKS_REFUSED) {
       cluster.countEvent(frame.kind().name());
-    } else if (frame.kind() == Frame.Kind.PART && frame.senderIncarnation() != incarnation) {
-      cluster.countEvent("unbundled part");
+    } else if (frame.kind() == Frame.Kind.CHUNK && frame.senderIncarnation() != incarnation) {
+      cluster.countEvent("unbundled chunk");
     }
     if (frame.epoch() < process.epoch) {
       cluster.countEvent("stale frame");

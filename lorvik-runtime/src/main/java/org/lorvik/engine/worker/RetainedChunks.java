@@ -20,19 +20,19 @@ import org.lorvik.engine.proto.ShardAssignment;
  * while both shards exist, so a receiver lists them with its subscriptions and their sender skips
  * them. An interrupted exchange thus continues (journal/recovery-path.md).
  */
-final class RetainedParts {
-  private record ReceivedPart(BundleEntry entry, NativeBuffer payload, InboxRange range) {}
+final class RetainedChunks {
+  private record ReceivedChunk(BundleEntry entry, NativeBuffer payload, InboxRange range) {}
 
   private record ShardPair(int source, int target) {}
 
   private record SourceRound(int source, int round) {}
 
-  private final List<ReceivedPart> parts = new ArrayList<>();
+  private final List<ReceivedChunk> chunks = new ArrayList<>();
   // What the targets of this worker's shards have listed in the current epoch, by target.
   private final Map<SourceRound, Map<Integer, List<InboxRange>>> listedRanges = new HashMap<>();
 
   /** Takes the input of an ending epoch's round, and frees all but its slot values. */
-  void addParts(int round, List<BundleEntry> entries) {
+  void addChunks(int round, List<BundleEntry> entries) {
     for (BundleEntry entry : entries) {
       NativeBuffer payload = entry.payload();
       if (payload != null) {
@@ -40,33 +40,33 @@ final class RetainedParts {
         if (range == null) {
           payload.close();
         } else {
-          parts.add(new ReceivedPart(entry, payload, range));
+          chunks.add(new ReceivedChunk(entry, payload, range));
         }
       }
     }
   }
 
-  /** Starts an epoch with {@code shardIds}, and frees the parts from or to any other shard. */
+  /** Starts an epoch with {@code shardIds}, and frees the chunks from or to any other shard. */
   void retainShards(BitSet shardIds) {
     listedRanges.clear();
     BundleEntry.closeEntries(
-        removeParts(
-            part ->
-                !shardIds.get(part.entry.sourceShard())
-                    || !shardIds.get(part.entry.targetShard())));
+        removeChunks(
+            chunk ->
+                !shardIds.get(chunk.entry.sourceShard())
+                    || !shardIds.get(chunk.entry.targetShard())));
   }
 
-  /** Removes the parts of {@code round}. The caller closes their payloads. */
-  List<BundleEntry> takeParts(int round) {
-    return removeParts(part -> part.range.round() == round);
+  /** Removes the chunks of {@code round}. The caller closes their payloads. */
+  List<BundleEntry> takeChunks(int round) {
+    return removeChunks(chunk -> chunk.range.round() == round);
   }
 
-  /** Returns the work that lists the parts to their senders, after the subscriptions. */
+  /** Returns the work that lists the chunks to their senders, after the subscriptions. */
   Consumer<PayloadSink> prepareListing(EpochPeers peers, BufferPool pool) {
     Map<ShardPair, List<InboxRange>> rangesByPair = new LinkedHashMap<>();
-    for (ReceivedPart part : parts) {
-      ShardPair pair = new ShardPair(part.entry.sourceShard(), part.entry.targetShard());
-      rangesByPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(part.range);
+    for (ReceivedChunk chunk : chunks) {
+      ShardPair pair = new ShardPair(chunk.entry.sourceShard(), chunk.entry.targetShard());
+      rangesByPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(chunk.range);
     }
     return sink ->
         rangesByPair.forEach(
@@ -75,7 +75,7 @@ final class RetainedParts {
               for (int start = 0; start < ranges.size(); start += InboxRange.MAX_ENCODED_COUNT) {
                 int end = Math.min(ranges.size(), start + InboxRange.MAX_ENCODED_COUNT);
                 NativeBuffer payload = InboxRange.encodeRanges(ranges.subList(start, end), pool);
-                // The subscriptions' part indexes count up from 0.
+                // The subscriptions' chunk indexes count up from 0.
                 sink.sendPayload(pair.target, source, Integer.MAX_VALUE - start, payload);
               }
             });
@@ -103,9 +103,9 @@ final class RetainedParts {
     return listedRanges.getOrDefault(new SourceRound(sourceShard, round), Map.of());
   }
 
-  private List<BundleEntry> removeParts(Predicate<ReceivedPart> isRemoved) {
+  private List<BundleEntry> removeChunks(Predicate<ReceivedChunk> isRemoved) {
     List<BundleEntry> entries = new ArrayList<>();
-    parts.removeIf(part -> isRemoved.test(part) && entries.add(part.entry));
+    chunks.removeIf(chunk -> isRemoved.test(chunk) && entries.add(chunk.entry));
     return entries;
   }
 }

@@ -12,18 +12,18 @@ import org.lorvik.engine.memory.NativeBuffer;
  * @param offset the position of the first value in the target shard's inbox
  * @param data the address after the header
  */
-record Part(Type type, int channel, int offset, int count, long data) {
+record Chunk(Type type, int channel, int offset, int count, long data) {
   static final int HEADER_BYTES = 16;
 
-  /** The most values in a part, chosen so that it fits in a 256 KiB buffer. */
+  /** The most values in a chunk, chosen so that it fits in a 256 KiB buffer. */
   static final int MAX_VALUE_COUNT = 30_720;
 
-  /** The same for a part of {@link Type#CHANGES}. */
+  /** The same for a chunk of {@link Type#CHANGES}. */
   static final int MAX_CHANGE_COUNT = 28_672;
 
   private static final Type[] TYPES = Type.values();
 
-  /** What the data holds. Also the kind of a log chunk. */
+  /** What the data holds. Also the kind of a log entry. */
   enum Type {
 
     /** The low 32 bits of each subscribed slot, ascending. */
@@ -59,8 +59,8 @@ record Part(Type type, int channel, int offset, int count, long data) {
       return this == DIFFERENCES || this == CHANGES;
     }
 
-    /** Returns the key of a log chunk of this type. */
-    long getChunkKey(int partitionIndex, int channel) {
+    /** Returns the key of a log entry of this type. */
+    long getEntryKey(int partitionIndex, int channel) {
       return ((long) partitionIndex * Long.SIZE + channel) * TYPES.length + ordinal();
     }
   }
@@ -71,9 +71,9 @@ record Part(Type type, int channel, int offset, int count, long data) {
     NativeBuffer buildPayload();
   }
 
-  static Part parsePayload(NativeBuffer payload) {
+  static Chunk parsePayload(NativeBuffer payload) {
     long address = payload.getAddress();
-    return new Part(
+    return new Chunk(
         TYPES[getInt(address, 0)],
         getInt(address, 1),
         getInt(address, 2),
