@@ -198,18 +198,18 @@ final class DenseInbox implements AutoCloseable {
       return;
     }
     ImportStage target = Objects.requireNonNull(stage);
-    BitSet isWholeValue = new BitSet();
+    BitSet isKeyframeValue = new BitSet();
     for (Chunk chunk : chunks) {
       int offset = chunk.offset() % ImportStage.BLOCK_LENGTH;
-      isWholeValue.set(offset, offset + chunk.count(), chunk.type() != Chunk.Type.DIFFERENCES);
+      isKeyframeValue.set(offset, offset + chunk.count(), chunk.type() != Chunk.Type.DIFFERENCES);
     }
     long values = joinChunks(threadIndex, chunks);
     boolean needsDifferences =
         chunks.stream().anyMatch(chunk -> chunk.type() == Chunk.Type.DIFFERENCES);
-    if (needsDifferences && !isWholeValue.isEmpty()) {
+    if (needsDifferences && !isKeyframeValue.isEmpty()) {
       long staged = context.secondScratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
       CompilationBarrier.runSeparately(
-          () -> target.subtractStagedValues(block, values, isWholeValue, staged));
+          () -> target.subtractStagedValues(block, values, isKeyframeValue, staged));
     }
     CompilationBarrier.runSeparately(
         () -> target.expandBlock(block, values, needsDifferences ? -1 : 0));

@@ -7,16 +7,16 @@ import org.lorvik.engine.log.LogSegment;
 /**
  * The first delivery of the outboxes that {@code partitions} fill in {@code superstep}.
  *
- * @param sendsWholeValues whether a target may have been restored at {@code superstep}, and so
- *     cannot add up differences
- * @param logsWholeValues whether that may be so in a later replay
+ * @param sendsKeyframe whether a target may have been restored at {@code superstep}, and so cannot
+ *     add up differences
+ * @param logsKeyframe whether that may be so in a later replay
  * @param segment an empty segment in which to log the outboxes
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ExportRequest(
     Partition[] partitions,
     int superstep,
-    boolean sendsWholeValues,
-    boolean logsWholeValues,
+    boolean sendsKeyframe,
+    boolean logsKeyframe,
     Delivery delivery,
     @Nullable LogSegment segment) {}

@@ -178,8 +178,8 @@ final class ExportVector implements AutoCloseable {
       boolean hasPrevious =
           channel.spec().alwaysDense() && request.superstep() - 1 == encodedSuperstep;
       this.sentType =
-          hasPrevious && !request.sendsWholeValues() ? getDifferenceType() : Chunk.Type.VALUES;
-      this.loggedType = request.logsWholeValues() ? Chunk.Type.VALUES : sentType;
+          hasPrevious && !request.sendsKeyframe() ? getDifferenceType() : Chunk.Type.VALUES;
+      this.loggedType = request.logsKeyframe() ? Chunk.Type.VALUES : sentType;
     }
 
     boolean hasValue(int partitionIndex) {

@@ -71,19 +71,19 @@ final class ImportStage implements AutoCloseable {
   }
 
   /**
-   * Turns the values of a block at {@code source} whose offsets are in {@code isWholeValue} into
+   * Turns the values of a block at {@code source} whose offsets are in {@code isKeyframeValue} into
    * differences.
    *
    * @param scratch space for one block
    */
-  void subtractStagedValues(int block, long source, BitSet isWholeValue, long scratch) {
+  void subtractStagedValues(int block, long source, BitSet isKeyframeValue, long scratch) {
     int end = runStarts[runStarts.length - 1][block];
     for (int index = runStarts[0][block]; index < end; index++) {
       setLong(scratch, getUnsignedShort(blockOffsets, index), getLong(values, index));
     }
-    for (int offset = isWholeValue.nextSetBit(0);
+    for (int offset = isKeyframeValue.nextSetBit(0);
         offset >= 0;
-        offset = isWholeValue.nextSetBit(offset + 1)) {
+        offset = isKeyframeValue.nextSetBit(offset + 1)) {
       setLong(source, offset, getLong(source, offset) - getLong(scratch, offset));
     }
   }

@@ -22,7 +22,7 @@ final class ShardSender implements AutoCloseable {
   private final boolean hasExportVector;
 
   private int snapshotSuperstep = -1;
-  private boolean isLastSegmentWhole;
+  private boolean isLastSegmentKeyframe;
   private long lastDenseChannels;
   private List<ShardAssignment> lastTargets = List.of();
   private long networkBytes;
@@ -80,7 +80,7 @@ final class ShardSender implements AutoCloseable {
    */
   void prepareCheckpoint(int superstep) {
     snapshotSuperstep = superstep;
-    if (log.hasSegment(superstep) && !isLastSegmentWhole) {
+    if (log.hasSegment(superstep) && !isLastSegmentKeyframe) {
       log.removeSegment(superstep, logSink::releaseSegment);
       ExportRequest request =
           createRequest(
@@ -124,7 +124,7 @@ final class ShardSender implements AutoCloseable {
 
   private void finishRequest(ExportRequest request, long sentBytes) {
     networkBytes = sentBytes;
-    isLastSegmentWhole = request.logsWholeValues() || !hasExportVector;
+    isLastSegmentKeyframe = request.logsKeyframe() || !hasExportVector;
     lastDenseChannels = request.delivery().denseChannels();
     lastTargets = request.delivery().targets();
     LogSegment segment = request.segment();

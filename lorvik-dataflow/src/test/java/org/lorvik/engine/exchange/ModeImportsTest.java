@@ -75,16 +75,17 @@ class ModeImportsTest {
           var scratch = new ScratchBuffer()) {
         for (long data = payloads.getAddress(); start < blockEnd; ) {
           int count = 1 + random.nextInt(blockEnd - start);
-          boolean isWhole = !hadValues || random.nextInt(4) == 0;
+          boolean isKeyframe = !hadValues || random.nextInt(4) == 0;
           ChangeColumn changeColumn = ChangeColumn.createEmpty(scratch, count);
           long column = changeColumn.address();
           for (int index = 0; index < count; index++) {
-            NativeMemory.setLong(column, index, (isWhole ? values : previous)[start + index]);
+            NativeMemory.setLong(column, index, (isKeyframe ? values : previous)[start + index]);
             changeColumn.updateValue(column, index, values[start + index]);
           }
           chunks.add(
-              new Chunk(isWhole ? Chunk.Type.VALUES : Chunk.Type.CHANGES, 0, start, count, data));
-          if (isWhole) {
+              new Chunk(
+                  isKeyframe ? Chunk.Type.VALUES : Chunk.Type.CHANGES, 0, start, count, data));
+          if (isKeyframe) {
             data += DifferenceCodec.encodeValues(column, count, column, 0, data);
           } else {
             ChangeCodec changes = new ChangeCodec(data);
