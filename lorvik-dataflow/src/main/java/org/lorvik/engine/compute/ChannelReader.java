@@ -27,13 +27,13 @@ abstract sealed class ChannelReader implements AutoCloseable
     int wordCount = partition.getWordCount();
     receivedBits = receivedScratch.reserveLongs(wordCount);
     fillLongs(receivedBits, wordCount, 0);
-    LongConsumer imports = input.imports();
+    LongConsumer ghosts = input.ghosts();
     readInput(
         partition,
         input,
-        imports != null && needsValues(partition, input) ? collectValues(partition, imports) : 0);
+        ghosts != null && needsValues(partition, input) ? collectValues(partition, ghosts) : 0);
     if (partition.hasHaltedVertex()) {
-      activateReceivers(partition, imports != null);
+      activateReceivers(partition, ghosts != null);
     }
   }
 
@@ -87,12 +87,12 @@ abstract sealed class ChannelReader implements AutoCloseable
     receivedScratch.close();
   }
 
-  /** Copies the own and the imported values to one array that fits in the CPU cache. */
-  final long collectValues(Partition partition, LongConsumer imports) {
+  /** Copies the own and the ghost values to one array that fits in the CPU cache. */
+  final long collectValues(Partition partition, LongConsumer ghosts) {
     PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
-    int importCount = layout.getImportCount();
-    long values = partition.getOutbox(channel.index()).copyOwnValues(gatherScratch, importCount);
-    imports.accept(values + (1L + partition.getTopology().getVertexCount()) * Long.BYTES);
+    int ghostCount = layout.getGhostCount();
+    long values = partition.getOutbox(channel.index()).copyOwnValues(gatherScratch, ghostCount);
+    ghosts.accept(values + (1L + partition.getTopology().getVertexCount()) * Long.BYTES);
     return values;
   }
 }

@@ -16,7 +16,7 @@ import org.lorvik.engine.compute.mode.ModeHistory;
 import org.lorvik.engine.compute.mode.ModeMerger;
 import org.lorvik.engine.compute.mode.RowList;
 import org.lorvik.engine.compute.mode.RowModes;
-import org.lorvik.engine.compute.mode.TrackedImports;
+import org.lorvik.engine.compute.mode.TrackedGhosts;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.CompilationBarrier;
@@ -72,9 +72,9 @@ final class ModeReader extends ChannelReader {
       messages.sortRuns(input.runs(), partition.getTopology(), this);
       forEachReceiver(partition, messageRows::addRow);
     }
-    LongConsumer imports = input.imports();
+    LongConsumer ghosts = input.ghosts();
     ModeGather gather =
-        imports == null ? null : updateRowModes(partition, imports, input.trackedImports());
+        ghosts == null ? null : updateRowModes(partition, ghosts, input.trackedGhosts());
     labelRows = channel.spec().isLabel() ? gather : null;
     if (gather != null && input.runs().isEmpty()) {
       return;
@@ -130,7 +130,7 @@ final class ModeReader extends ChannelReader {
    * Makes the rows' modes the results. The returned rows have the values of {@code messageRows}.
    */
   private ModeGather updateRowModes(
-      Partition partition, LongConsumer imports, @Nullable TrackedImports tracked) {
+      Partition partition, LongConsumer ghosts, @Nullable TrackedGhosts tracked) {
     PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
     int vertexCount = partition.getTopology().getVertexCount();
     long ownValues = partition.getOutbox(channel.index()).getValuesAddress();
@@ -152,7 +152,7 @@ final class ModeReader extends ChannelReader {
       CompilationBarrier.runSeparately(
           () -> RowModes.findLocalMajorities(rows, ownValues, vertexCount, unknownRows, modes));
     }
-    long valueCount = 1L + vertexCount + layout.getImportCount();
+    long valueCount = 1L + vertexCount + layout.getGhostCount();
     long entryCount = unknownRows.countEntries(rows) + messageRows.countEntries(rows);
     if (tracked != null && entryCount * VALUES_PER_FETCH <= valueCount) {
       ModeGather gather = rows.withValues(gatherScratch.reserveLongs(valueCount));
@@ -161,9 +161,8 @@ final class ModeReader extends ChannelReader {
       rowModes.findModes(gather, unknownRows, modes);
       return gather;
     }
-    ModeGather gather = rows.withValues(collectValues(partition, imports));
-    if (DistinctValues.areDistinct(
-        gather.values(), vertexCount, layout.getImportCount(), scratch)) {
+    ModeGather gather = rows.withValues(collectValues(partition, ghosts));
+    if (DistinctValues.areDistinct(gather.values(), vertexCount, layout.getGhostCount(), scratch)) {
       CompilationBarrier.runSeparately(() -> DistinctValues.findModes(gather, unknownRows, modes));
     } else {
       rowModes.findModes(gather, unknownRows, modes);

@@ -181,10 +181,10 @@ public final class Outbox {
     }
   }
 
-  /** Returns an array that a layout's rows index: padding, the own values, space for imports. */
-  long copyOwnValues(ScratchBuffer scratch, int importCount) {
+  /** Returns an array that a layout's rows index: padding, the own values, space for ghosts. */
+  long copyOwnValues(ScratchBuffer scratch, int ghostCount) {
     int vertexCount = topology.getVertexCount();
-    long array = scratch.reserveLongs(1L + vertexCount + importCount);
+    long array = scratch.reserveLongs(1L + vertexCount + ghostCount);
     setLong(array, 0, absentBits);
     NativeMemory.copyBytes(values, array + Long.BYTES, (long) vertexCount * Long.BYTES);
     return array;

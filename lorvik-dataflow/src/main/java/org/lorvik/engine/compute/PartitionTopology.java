@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.graph.ImportSection;
+import org.lorvik.engine.graph.GhostSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.VertexTable;
@@ -23,7 +23,7 @@ public final class PartitionTopology implements AutoCloseable {
   private final int partition;
   private final long firstVertexIndex;
   private final int vertexCount;
-  private final Map<LayoutKey, ImportSection> imports = new HashMap<>();
+  private final Map<LayoutKey, GhostSection> ghosts = new HashMap<>();
   private final Map<LayoutKey, PartitionLayout> layouts = new HashMap<>();
   // Indexed by direction and by whether the weights are loaded.
   private final @Nullable Adjacency[] edgeLists = new Adjacency[4];
@@ -31,7 +31,7 @@ public final class PartitionTopology implements AutoCloseable {
   // The caller of loadSections retries its reads.
   private ReadRetryPolicy retryPolicy = ReadRetryPolicy.NONE;
 
-  /** Loads only the imports of {@code channels}, which suffice to subscribe. */
+  /** Loads only the ghosts of {@code channels}, which suffice to subscribe. */
   public PartitionTopology(StoredGraph graph, int partition, List<BoundChannel> channels)
       throws IOException {
     this.graph = graph;
@@ -41,8 +41,8 @@ public final class PartitionTopology implements AutoCloseable {
     try {
       for (BoundChannel channel : channels) {
         LayoutKey key = channel.layoutKey();
-        if (key != null && !imports.containsKey(key)) {
-          imports.put(key, graph.loadImports(partition, key));
+        if (key != null && !ghosts.containsKey(key)) {
+          ghosts.put(key, graph.loadGhosts(partition, key));
         }
       }
     } catch (IOException | RuntimeException exception) {
@@ -53,7 +53,7 @@ public final class PartitionTopology implements AutoCloseable {
 
   /**
    * Loads the vertices, and the layouts and edge lists that {@code channels} are known to need,
-   * unless an earlier call has. Only {@link #decodeImports} may run concurrently.
+   * unless an earlier call has. Only {@link #decodeGhosts} may run concurrently.
    *
    * @param laterRetryPolicy applies to the edge lists that are read during a superstep
    */
@@ -78,8 +78,8 @@ public final class PartitionTopology implements AutoCloseable {
   }
 
   /** Returns the ascending global slots that this partition reads in a layout. */
-  public long[] decodeImports(LayoutKey key) {
-    return Objects.requireNonNull(imports.get(key)).decodeSlots();
+  public long[] decodeGhosts(LayoutKey key) {
+    return Objects.requireNonNull(ghosts.get(key)).decodeSlots();
   }
 
   public int getPartition() {
@@ -151,7 +151,7 @@ public final class PartitionTopology implements AutoCloseable {
     if (vertices != null) {
       vertices.close();
     }
-    imports.values().forEach(ImportSection::close);
+    ghosts.values().forEach(GhostSection::close);
     layouts.values().forEach(PartitionLayout::close);
     for (Adjacency edges : edgeLists) {
       if (edges != null) {

@@ -16,14 +16,14 @@ final class DenseExchange implements AutoCloseable {
 
   DenseExchange(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
     this.channel = channel;
-    long importCount =
+    long ghostCount =
         context
             .graph
             .getLayoutTable(channel.getLayoutKey())
-            .sumElementCounts(SectionKind.IMPORTS, PartitionRange.of(shard));
+            .sumElementCounts(SectionKind.GHOSTS, PartitionRange.of(shard));
     this.exportVector = new ExportVector(context, channel, shard);
     try {
-      this.inbox = new DenseInbox(context, channel, shard.getPartitionCount(), importCount);
+      this.inbox = new DenseInbox(context, channel, shard.getPartitionCount(), ghostCount);
     } catch (RuntimeException exception) {
       exportVector.close();
       throw exception;

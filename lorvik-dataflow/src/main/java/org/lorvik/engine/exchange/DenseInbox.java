@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.BoundChannel;
-import org.lorvik.engine.compute.mode.TrackedImports;
+import org.lorvik.engine.compute.mode.TrackedGhosts;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.CompilationBarrier;
@@ -36,20 +36,20 @@ final class DenseInbox implements AutoCloseable {
   private final long[] firstSlots;
   private final int windowBits;
   private final int[] firstWindowEntries;
-  private final ImportList[] importLists;
+  private final GhostList[] ghostLists;
   private final ScratchBuffer storage = new ScratchBuffer();
   // One allocation for all lists, since separate ones would leave holes between the partitions.
   private @Nullable NativeBuffer listStorage;
   private final AtomicLong usedListBytes = new AtomicLong();
 
-  // An always-dense mode channel has modeImports, and any other has a stage.
-  private @Nullable ImportStage stage;
-  private @Nullable ModeImports modeImports;
+  // An always-dense mode channel has modeGhosts, and any other has a stage.
+  private @Nullable GhostStage stage;
+  private @Nullable ModeGhosts modeGhosts;
   private long slots;
   private boolean hasValues;
 
-  /** Creates an inbox for partitions with at most {@code importCount} imports in all. */
-  DenseInbox(ExchangeContext context, BoundChannel channel, int partitionCount, long importCount) {
+  /** Creates an inbox for partitions with at most {@code ghostCount} ghosts in all. */
+  DenseInbox(ExchangeContext context, BoundChannel channel, int partitionCount, long ghostCount) {
     this.context = context;
     this.channel = channel;
     this.firstSlots = context.graph.getFirstSlots(channel.getLayoutKey());
@@ -61,23 +61,23 @@ final class DenseInbox implements AutoCloseable {
             MIN_WINDOW_BITS,
             MAX_WINDOW_BITS);
     this.firstWindowEntries = new int[(int) (slotCount >>> windowBits) + 2];
-    this.importLists = new ImportList[partitionCount];
-    this.listStorage = NativeBuffer.allocate(importCount * Integer.BYTES);
+    this.ghostLists = new GhostList[partitionCount];
+    this.listStorage = NativeBuffer.allocate(ghostCount * Integer.BYTES);
   }
 
   LayoutKey getLayoutKey() {
     return channel.getLayoutKey();
   }
 
-  /** Stores a partition's ascending import slots. Called once per partition, from any thread. */
-  void addPartition(int partitionIndex, long[] imports) {
-    long size = (long) imports.length * Integer.BYTES;
+  /** Stores a partition's ascending ghost slots. Called once per partition, from any thread. */
+  void addPartition(int partitionIndex, long[] ghosts) {
+    long size = (long) ghosts.length * Integer.BYTES;
     NativeBuffer entries =
         Objects.requireNonNull(listStorage).createSlice(usedListBytes.getAndAdd(size), size);
-    importLists[partitionIndex] = new ImportList(entries, imports, windowBits, getWindowCount());
+    ghostLists[partitionIndex] = new GhostList(entries, ghosts, windowBits, getWindowCount());
   }
 
-  /** Computes the union of the partitions' imports. */
+  /** Computes the union of the partitions' ghosts. */
   void buildIndex(ParallelExecutor executor) {
     SlotWindow[] windows = new SlotWindow[executor.getThreadCount()];
     Arrays.setAll(windows, _ -> new SlotWindow(windowBits));
@@ -94,24 +94,24 @@ final class DenseInbox implements AutoCloseable {
     executor.runLoop(
         getWindowCount(), (threadIndex, window) -> resolveWindow(window, windows[threadIndex]));
     if (channel.spec().sendsChanges()) {
-      modeImports = new ModeImports(importLists, entryCount, executor);
+      modeGhosts = new ModeGhosts(ghostLists, entryCount, executor);
     } else {
-      stage = new ImportStage(importLists, entryCount, executor);
+      stage = new GhostStage(ghostLists, entryCount, executor);
     }
-    closeImportLists();
+    closeGhostLists();
   }
 
-  /** Returns a partition's imports of the current superstep, if their changes are known. */
-  @Nullable TrackedImports trackImports(int partitionIndex) {
-    return modeImports == null ? null : modeImports.trackImports(partitionIndex);
+  /** Returns a partition's ghosts of the current superstep, if their changes are known. */
+  @Nullable TrackedGhosts trackGhosts(int partitionIndex) {
+    return modeGhosts == null ? null : modeGhosts.trackGhosts(partitionIndex);
   }
 
-  /** Writes a partition's imports of the current superstep to {@code target}. */
-  void copyImports(int partitionIndex, long target) {
-    if (modeImports != null) {
-      modeImports.copyImports(partitionIndex, target);
+  /** Writes a partition's ghosts of the current superstep to {@code target}. */
+  void copyGhosts(int partitionIndex, long target) {
+    if (modeGhosts != null) {
+      modeGhosts.copyGhosts(partitionIndex, target);
     } else {
-      Objects.requireNonNull(stage).copyImports(partitionIndex, target);
+      Objects.requireNonNull(stage).copyGhosts(partitionIndex, target);
     }
   }
 
@@ -174,17 +174,17 @@ final class DenseInbox implements AutoCloseable {
   @Override
   public void close() {
     storage.close();
-    closeImportLists();
+    closeGhostLists();
     if (stage != null) {
       stage.close();
     }
-    if (modeImports != null) {
-      modeImports.close();
+    if (modeGhosts != null) {
+      modeGhosts.close();
     }
   }
 
   private int getBlockLength() {
-    return modeImports == null ? ImportStage.BLOCK_LENGTH : ModeImports.BLOCK_LENGTH;
+    return modeGhosts == null ? GhostStage.BLOCK_LENGTH : ModeGhosts.BLOCK_LENGTH;
   }
 
   private int getBlock(Chunk chunk) {
@@ -193,21 +193,21 @@ final class DenseInbox implements AutoCloseable {
 
   private void receiveBlock(int threadIndex, List<Chunk> chunks, boolean hadValues) {
     int block = getBlock(chunks.getFirst());
-    if (modeImports != null) {
-      modeImports.receiveBlock(block, chunks, hadValues, context.scratches[threadIndex]);
+    if (modeGhosts != null) {
+      modeGhosts.receiveBlock(block, chunks, hadValues, context.scratches[threadIndex]);
       return;
     }
-    ImportStage target = Objects.requireNonNull(stage);
+    GhostStage target = Objects.requireNonNull(stage);
     BitSet isKeyframeValue = new BitSet();
     for (Chunk chunk : chunks) {
-      int offset = chunk.offset() % ImportStage.BLOCK_LENGTH;
+      int offset = chunk.offset() % GhostStage.BLOCK_LENGTH;
       isKeyframeValue.set(offset, offset + chunk.count(), chunk.type() != Chunk.Type.DIFFERENCES);
     }
     long values = joinChunks(threadIndex, chunks);
     boolean needsDifferences =
         chunks.stream().anyMatch(chunk -> chunk.type() == Chunk.Type.DIFFERENCES);
     if (needsDifferences && !isKeyframeValue.isEmpty()) {
-      long staged = context.secondScratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
+      long staged = context.secondScratches[threadIndex].reserveLongs(GhostStage.BLOCK_LENGTH);
       CompilationBarrier.runSeparately(
           () -> target.subtractStagedValues(block, values, isKeyframeValue, staged));
     }
@@ -220,9 +220,9 @@ final class DenseInbox implements AutoCloseable {
     if (chunks.size() == 1 && chunks.getFirst().type() == Chunk.Type.PLAIN_VALUES) {
       return chunks.getFirst().data();
     }
-    long values = context.scratches[threadIndex].reserveLongs(ImportStage.BLOCK_LENGTH);
+    long values = context.scratches[threadIndex].reserveLongs(GhostStage.BLOCK_LENGTH);
     for (Chunk chunk : chunks) {
-      long target = values + (long) (chunk.offset() % ImportStage.BLOCK_LENGTH) * Long.BYTES;
+      long target = values + (long) (chunk.offset() % GhostStage.BLOCK_LENGTH) * Long.BYTES;
       if (chunk.type() == Chunk.Type.PLAIN_VALUES) {
         NativeMemory.copyBytes(chunk.data(), target, (long) chunk.count() * Long.BYTES);
       } else {
@@ -236,9 +236,9 @@ final class DenseInbox implements AutoCloseable {
     return values;
   }
 
-  private void closeImportLists() {
-    Arrays.stream(importLists).filter(Objects::nonNull).forEach(ImportList::close);
-    Arrays.fill(importLists, null);
+  private void closeGhostLists() {
+    Arrays.stream(ghostLists).filter(Objects::nonNull).forEach(GhostList::close);
+    Arrays.fill(ghostLists, null);
     if (listStorage != null) {
       listStorage.close();
       listStorage = null;
@@ -251,7 +251,7 @@ final class DenseInbox implements AutoCloseable {
 
   private SlotWindow markWindow(int window, SlotWindow marks) {
     marks.clearSlots();
-    for (ImportList list : importLists) {
+    for (GhostList list : ghostLists) {
       list.markSlots(window, marks);
     }
     return marks;
@@ -260,7 +260,7 @@ final class DenseInbox implements AutoCloseable {
   private void resolveWindow(int window, SlotWindow marks) {
     if (firstWindowEntries[window] < firstWindowEntries[window + 1]) {
       markWindow(window, marks).rankSlots(window << windowBits, firstWindowEntries[window], slots);
-      for (ImportList list : importLists) {
+      for (GhostList list : ghostLists) {
         list.resolveSlots(window, marks);
       }
     }

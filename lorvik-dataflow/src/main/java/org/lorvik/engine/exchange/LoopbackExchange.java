@@ -34,7 +34,7 @@ public final class LoopbackExchange implements PayloadSink, AutoCloseable {
     this.isCancelled = isCancelled;
   }
 
-  /** Maps each import to an own slot. Returns false if a channel has imports but no own slot. */
+  /** Maps each ghost to an own slot. Returns false if a channel has ghosts but no own slot. */
   public boolean subscribeToOwnSlots() {
     exchange.sendSubscriptions(
         List.of(

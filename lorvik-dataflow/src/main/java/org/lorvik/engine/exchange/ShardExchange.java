@@ -46,14 +46,14 @@ public final class ShardExchange implements AutoCloseable {
     }
   }
 
-  /** Reads a loaded partition's imports. Called once per partition, from any thread. */
+  /** Reads a loaded partition's ghosts. Called once per partition, from any thread. */
   public void addPartition(int partitionIndex, PartitionTopology topology) {
-    // Channels with the same layout share one list of imports.
-    Map<LayoutKey, long[]> imports = new HashMap<>();
+    // Channels with the same layout share one list of ghosts.
+    Map<LayoutKey, long[]> ghosts = new HashMap<>();
     for (DenseExchange dense : denseExchanges.values()) {
       dense.inbox.addPartition(
           partitionIndex,
-          imports.computeIfAbsent(dense.inbox.getLayoutKey(), topology::decodeImports));
+          ghosts.computeIfAbsent(dense.inbox.getLayoutKey(), topology::decodeGhosts));
     }
   }
 
@@ -156,8 +156,8 @@ public final class ShardExchange implements AutoCloseable {
       SparseExchange sparse = sparseExchanges.get(channel.index());
       inputs[channel.index()] =
           new ChannelInput(
-              dense == null ? null : target -> dense.inbox.copyImports(partitionIndex, target),
-              dense == null ? null : dense.inbox.trackImports(partitionIndex),
+              dense == null ? null : target -> dense.inbox.copyGhosts(partitionIndex, target),
+              dense == null ? null : dense.inbox.trackGhosts(partitionIndex),
               sparse.collectRuns(partitionIndex, partition),
               sparse.findCandidates(partition));
     }

@@ -11,7 +11,7 @@ import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** Refuses a shard whose vertices, export slots or imports cannot be indexed by int. */
+/** Refuses a shard whose vertices, export slots or ghosts cannot be indexed by int. */
 final class ShardLimits {
   private ShardLimits() {}
 
@@ -22,7 +22,7 @@ final class ShardLimits {
       LayoutKey key = channel.layoutKey();
       if (key != null) {
         checkCount(graph.getLayoutTable(key), SectionKind.EXPORTS, "export slots", shard);
-        checkCount(graph.getLayoutTable(key), SectionKind.IMPORTS, "imports", shard);
+        checkCount(graph.getLayoutTable(key), SectionKind.GHOSTS, "ghost values", shard);
       }
     }
   }

@@ -13,7 +13,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 
 /**
  * The steps that load a new shard, which may run beside any operation of the {@link ShardSet}.
- * After {@link #readImports}, {@link #buildExchange} and {@link #readPartitions} may run
+ * After {@link #readGhosts}, {@link #buildExchange} and {@link #readPartitions} may run
  * concurrently. A repeated step does only what is missing.
  */
 public final class ShardLoad implements AutoCloseable {
@@ -22,7 +22,7 @@ public final class ShardLoad implements AutoCloseable {
   private final ShardPartitions partitions;
   private ShardAssignment assignment;
   private @Nullable ShardExchange exchange;
-  private boolean hasImports;
+  private boolean hasGhosts;
   private boolean isFinished;
 
   ShardLoad(JobContext context, ShardAssignment assignment, BooleanSupplier isCancelled) {
@@ -32,11 +32,11 @@ public final class ShardLoad implements AutoCloseable {
     this.partitions = new ShardPartitions(context, assignment);
   }
 
-  public void readImports() {
-    if (!hasImports) {
+  public void readGhosts() {
+    if (!hasGhosts) {
       ShardLimits.checkShard(context.graph, context.channels, assignment);
-      partitions.readImports(isCancelled);
-      hasImports = true;
+      partitions.readGhosts(isCancelled);
+      hasGhosts = true;
     }
   }
 
@@ -45,7 +45,7 @@ public final class ShardLoad implements AutoCloseable {
     if (exchange != null) {
       return;
     }
-    readImports();
+    readGhosts();
     ShardExchange created = new ShardExchange(context.exchange, assignment);
     try (ParallelExecutor threads = ParallelExecutor.create(context.executor.getThreadCount())) {
       threads.runLoop(

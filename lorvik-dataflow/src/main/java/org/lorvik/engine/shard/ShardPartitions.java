@@ -63,7 +63,7 @@ final class ShardPartitions implements AutoCloseable {
     Arrays.fill(topologies, null);
   }
 
-  void readImports(BooleanSupplier isCancelled) {
+  void readGhosts(BooleanSupplier isCancelled) {
     context.runPartitionLoads(
         firstPartition,
         partitions.length,

@@ -55,12 +55,12 @@ class ExportVectorTest {
                 (long) TARGET_PARTITION_COUNT * slotCount);
         NativeBuffer previous = NativeBuffer.allocateLongs(slotCount, 0);
         NativeBuffer values = NativeBuffer.allocateLongs(slotCount, 0)) {
-      long[][] imports = new long[TARGET_PARTITION_COUNT][];
-      for (int target = 0; target < imports.length; target++) {
+      long[][] ghosts = new long[TARGET_PARTITION_COUNT][];
+      for (int target = 0; target < ghosts.length; target++) {
         int meanGap = random.nextBoolean() ? 2 : 20_000;
-        imports[target] =
+        ghosts[target] =
             LongStream.range(0, slotCount).filter(_ -> random.nextInt(meanGap) == 0).toArray();
-        inbox.addPartition(target, imports[target]);
+        inbox.addPartition(target, ghosts[target]);
       }
       inbox.buildIndex(context.executor);
       for (int superstep = 0; superstep < 4; superstep++) {
@@ -80,12 +80,12 @@ class ExportVectorTest {
         }
         inbox.receiveChunks(payloads.stream().map(Chunk::parsePayload).toList());
         payloads.forEach(NativeBuffer::close);
-        for (int target = 0; target < imports.length; target++) {
-          try (NativeBuffer actual = NativeBuffer.allocateLongs(imports[target].length, 0)) {
-            inbox.copyImports(target, actual.getAddress());
+        for (int target = 0; target < ghosts.length; target++) {
+          try (NativeBuffer actual = NativeBuffer.allocateLongs(ghosts[target].length, 0)) {
+            inbox.copyGhosts(target, actual.getAddress());
             assertThat(actual.getSegment().toArray(ValueLayout.JAVA_LONG))
                 .isEqualTo(
-                    LongStream.of(imports[target]).map(slot -> expected[(int) slot]).toArray());
+                    LongStream.of(ghosts[target]).map(slot -> expected[(int) slot]).toArray());
           }
         }
       }

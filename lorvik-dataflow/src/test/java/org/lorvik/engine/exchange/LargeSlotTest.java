@@ -57,15 +57,15 @@ class LargeSlotTest {
                 channel,
                 TARGET_PARTITION_COUNT,
                 (long) TARGET_PARTITION_COUNT * sources.length * SOURCE_SLOT_COUNT)) {
-      long[][] imports = new long[TARGET_PARTITION_COUNT][];
-      for (int target = 0; target < imports.length; target++) {
-        imports[target] =
+      long[][] ghosts = new long[TARGET_PARTITION_COUNT][];
+      for (int target = 0; target < ghosts.length; target++) {
+        ghosts[target] =
             Arrays.stream(sources)
                 .mapToObj(source -> LongStream.range(firstSlots[source], firstSlots[source + 1]))
                 .flatMapToLong(slots -> slots)
                 .filter(_ -> random.nextInt(4) == 0)
                 .toArray();
-        inbox.addPartition(target, imports[target]);
+        inbox.addPartition(target, ghosts[target]);
       }
       inbox.buildIndex(context.executor);
 
@@ -76,10 +76,10 @@ class LargeSlotTest {
       inbox.receiveChunks(payloads.stream().map(Chunk::parsePayload).toList());
       payloads.forEach(NativeBuffer::close);
 
-      for (int target = 0; target < imports.length; target++) {
-        try (NativeBuffer values = NativeBuffer.allocateLongs(imports[target].length, 0)) {
-          inbox.copyImports(target, values.getAddress());
-          assertThat(values.getSegment().toArray(ValueLayout.JAVA_LONG)).isEqualTo(imports[target]);
+      for (int target = 0; target < ghosts.length; target++) {
+        try (NativeBuffer values = NativeBuffer.allocateLongs(ghosts[target].length, 0)) {
+          inbox.copyGhosts(target, values.getAddress());
+          assertThat(values.getSegment().toArray(ValueLayout.JAVA_LONG)).isEqualTo(ghosts[target]);
         }
       }
     } finally {

@@ -16,22 +16,22 @@ class ShardLimitsTest {
   void countsBeyond31BitsAreRefused() {
     int maxCount = Integer.MAX_VALUE - 1;
 
-    checkImports(maxCount - 5, 5);
-    assertThatThrownBy(() -> checkImports(maxCount, maxCount))
+    checkGhosts(maxCount - 5, 5);
+    assertThatThrownBy(() -> checkGhosts(maxCount, maxCount))
         .isInstanceOf(JobFailedException.class)
-        .hasMessageContaining("partitions 1 to 2 with 4294967292 imports");
+        .hasMessageContaining("partitions 1 to 2 with 4294967292 ghost values");
   }
 
-  private static void checkImports(int firstCount, int secondCount) {
+  private static void checkGhosts(int firstCount, int secondCount) {
     SectionColumn column =
         SectionColumn.newBuilder()
-            .setKind(SectionKind.IMPORTS)
+            .setKind(SectionKind.GHOSTS)
             .addAllElementCounts(List.of(9, firstCount, secondCount, 9))
             .build();
     ShardLimits.checkCount(
         new SectionTable(new InMemoryStorage(), "mem:/graph", List.of(column)),
-        SectionKind.IMPORTS,
-        "imports",
+        SectionKind.GHOSTS,
+        "ghost values",
         ShardAssignment.newBuilder().setFirstPartition(1).setPartitionCount(2).build());
   }
 }

@@ -11,17 +11,17 @@ import org.lorvik.engine.proto.SectionKind;
  * What one partition exports and gathers for messages that flow in one direction.
  *
  * <p>Row entries index a scratch array: 0 is padding, 1 to n are the partition's own vertices, and
- * the imports follow in order. A row's entries ascend, with ties ordered by weight bits.
+ * the ghosts follow in order. A row's entries ascend, with ties ordered by weight bits.
  *
  * <p>EXPORTS holds the direct count, the direct vertices and the rows of the partials, which a
- * counted layout precedes with their count and targets. IMPORTS is an {@link ImportSection}. ROWS
+ * counted layout precedes with their count and targets. GHOSTS is an {@link GhostSection}. ROWS
  * holds one row per vertex.
  */
 public final class PartitionLayout implements AutoCloseable {
   private final OwnedBuffers buffers;
   private final int directCount;
   private final long directVerticesAddress;
-  private final int importCount;
+  private final int ghostCount;
   private final @Nullable SlicedRows partials;
   private final long countedTargetsAddress;
   private final @Nullable PlainRows countedRows;
@@ -46,7 +46,7 @@ public final class PartitionLayout implements AutoCloseable {
                         (long) NativeMemory.getInt(partialsAddress, 0) * Long.BYTES),
                 false)
             : null;
-    importCount = table.getElementCount(SectionKind.IMPORTS, partition);
+    ghostCount = table.getElementCount(SectionKind.GHOSTS, partition);
     long rowsAddress = buffers.loadPayload(table, SectionKind.ROWS, partition);
     slicedRows = key.getCombined() ? new SlicedRows(rowsAddress, key.getWeighted()) : null;
     plainRows = key.getCombined() ? null : new PlainRows(rowsAddress, key.getWeighted());
@@ -80,8 +80,8 @@ public final class PartitionLayout implements AutoCloseable {
     return countedTargetsAddress;
   }
 
-  public int getImportCount() {
-    return importCount;
+  public int getGhostCount() {
+    return ghostCount;
   }
 
   public SlicedRows getSlicedRows() {

@@ -16,7 +16,7 @@ public final class SlicedRows {
   public static final int LANE_COUNT = 8;
   public static final int MAX_SHORT_ROW_LENGTH = 128;
 
-  /** The weight of an imported partial, whose edge function was already applied. A NaN. */
+  /** The weight of a ghost partial, whose edge function was already applied. A NaN. */
   public static final long NO_WEIGHT_BITS = 0x7ff8_0000_0000_0001L;
 
   private final int rowCount;

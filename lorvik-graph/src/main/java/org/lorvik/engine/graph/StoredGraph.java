@@ -230,8 +230,8 @@ public final class StoredGraph {
                 buffers, table, partition, getVertexCount(), withWeights && isWeighted()));
   }
 
-  public ImportSection loadImports(int partition, LayoutKey key) throws IOException {
-    return new ImportSection(getLayoutTable(key), partition);
+  public GhostSection loadGhosts(int partition, LayoutKey key) throws IOException {
+    return new GhostSection(getLayoutTable(key), partition);
   }
 
   public PartitionLayout loadLayout(int partition, LayoutKey key) throws IOException {

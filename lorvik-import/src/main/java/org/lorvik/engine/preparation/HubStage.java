@@ -18,7 +18,7 @@ import org.lorvik.formats.generator.SplitMix;
  */
 final class HubStage implements PreparationStage {
   private static final long BYTES_PER_ENTRY = 6;
-  private static final long BYTES_PER_IMPORT = 24;
+  private static final long BYTES_PER_GHOST = 24;
 
   // A partition is too large if it exceeds the mean by this factor, and also one of the two shares.
   private static final int MAX_LOAD_FACTOR = 2;
@@ -26,11 +26,11 @@ final class HubStage implements PreparationStage {
   private static final int TASK_MEMORY_DIVISOR = 3;
 
   private static final int SAMPLE_COUNT = 1 << 18;
-  private static final double CERTAIN_IMPORT_FRACTION = 0.9;
+  private static final double CERTAIN_GHOST_FRACTION = 0.9;
   private static final int MAX_PARTITION_STRIDE = 8;
   private static final int MIN_SAMPLED_PARTITION_COUNT = 256;
 
-  /** A sample is twice its target's partition, plus 1 if the edge adds an import to it. */
+  /** A sample is twice its target's partition, plus 1 if the edge adds a ghost to it. */
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     StoredGraph graph = task.openGraph();
@@ -64,7 +64,7 @@ final class HubStage implements PreparationStage {
                 * PartitionEdges.countEdges(graph, partition, PartitionEdges.getDirection(key)));
     long sampleWeight = getEdgeStride(graph) * getPartitionStride(graph);
     for (int sample : results.getTargetSamplesList()) {
-      bytes[sample / 2] += sampleWeight * (BYTES_PER_ENTRY + sample % 2 * BYTES_PER_IMPORT);
+      bytes[sample / 2] += sampleWeight * (BYTES_PER_ENTRY + sample % 2 * BYTES_PER_GHOST);
     }
     long totalBytes = Arrays.stream(bytes).sum();
     long maxBytes =
@@ -78,14 +78,14 @@ final class HubStage implements PreparationStage {
     IntStream.range(0, bytes.length)
         .filter(partition -> bytes[partition] > maxBytes)
         .forEach(state::addHubPartitions);
-    long importSampleCount =
+    long ghostSampleCount =
         results.getTargetSamplesList().stream()
             .filter(sample -> sample % 2 != 0 && bytes[sample / 2] <= maxBytes)
             .count();
     PreparedGraphs.checkMinimumMemory(
         planner.getContext(),
         graph,
-        (long) (CERTAIN_IMPORT_FRACTION * (double) (sampleWeight * importSampleCount)));
+        (long) (CERTAIN_GHOST_FRACTION * (double) (sampleWeight * ghostSampleCount)));
     return new NextStep.RunStage(state);
   }
 
@@ -108,11 +108,11 @@ final class HubStage implements PreparationStage {
         position += stride) {
       int edge = (int) position;
       int partition = findPartition(firstIndexes, columns.getValue(edge));
-      boolean isImport =
+      boolean isGhost =
           edge == 0
               || columns.getRow(edge - 1) != columns.getRow(edge)
               || columns.getValue(edge - 1) < firstIndexes[partition];
-      result.addTargetSamples(2 * partition + (isImport ? 1 : 0));
+      result.addTargetSamples(2 * partition + (isGhost ? 1 : 0));
     }
   }
 

@@ -17,9 +17,9 @@ import org.lorvik.engine.proto.SectionKind;
 /** Estimates the cost and the memory of each partition of a finished graph. */
 final class PreparedGraphs {
   private static final long BYTES_PER_EXPORT_SLOT = 16;
-  private static final long BYTES_PER_IMPORT = 24;
+  private static final long BYTES_PER_GHOST = 24;
 
-  /** The estimated work for a vertex, an export slot or an import, in row entries. */
+  /** The estimated work for a vertex, an export slot or a ghost, in row entries. */
   private static final long COST_PER_VALUE = 4;
 
   private PreparedGraphs() {}
@@ -64,7 +64,7 @@ final class PreparedGraphs {
    * Fails the job, before its layouts or in-edges exist, if a lower bound on the estimate of {@link
    * #describeGraph} exceeds the workers' memory.
    */
-  static void checkMinimumMemory(TaskContext context, StoredGraph graph, long minImportCount) {
+  static void checkMinimumMemory(TaskContext context, StoredGraph graph, long minGhostCount) {
     GraphRequirements requirements = context.requirements();
     long bytesPerVertex = (long) Long.BYTES + Integer.BYTES + requirements.getStateBytesPerVertex();
     long bitsPerEdge =
@@ -83,7 +83,7 @@ final class PreparedGraphs {
     long requiredBytes =
         bytesPerVertex * graph.getVertexCount()
             + bitsPerEdge * graph.getEdgeCount() / Byte.SIZE
-            + BYTES_PER_IMPORT * minImportCount;
+            + BYTES_PER_GHOST * minGhostCount;
     if (requiredBytes > context.clusterMemoryBytes()) {
       throw new JobFailedException(
           ("not enough memory: %d vertices and %d edges require at least %d bytes, and the workers"
@@ -121,10 +121,10 @@ final class PreparedGraphs {
       }
       bytes +=
           table.getSectionBytes(SectionKind.EXPORTS, partition)
-              + table.getSectionBytes(SectionKind.IMPORTS, partition)
+              + table.getSectionBytes(SectionKind.GHOSTS, partition)
               + table.getSectionBytes(SectionKind.ROWS, partition)
               + BYTES_PER_EXPORT_SLOT * table.getElementCount(SectionKind.EXPORTS, partition)
-              + BYTES_PER_IMPORT * table.getElementCount(SectionKind.IMPORTS, partition);
+              + BYTES_PER_GHOST * table.getElementCount(SectionKind.GHOSTS, partition);
     }
     return bytes;
   }
@@ -140,7 +140,7 @@ final class PreparedGraphs {
     for (LayoutKey key : layoutKeys) {
       SectionTable table = graph.getLayoutTable(key);
       valueCount += table.getElementCount(SectionKind.EXPORTS, partition);
-      valueCount += table.getElementCount(SectionKind.IMPORTS, partition);
+      valueCount += table.getElementCount(SectionKind.GHOSTS, partition);
       entryCount += table.getElementCount(SectionKind.ROWS, partition);
       if (ExportBuilder.hasPartials(key)) {
         // The manifest does not count the entries of the partials, which fill most of this section.

@@ -11,7 +11,7 @@ import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SectionKind;
 
-/** Writes each partition's imports, and its rows of local edges and imported slots. */
+/** Writes each partition's ghosts, and its rows of local edges and ghost slots. */
 final class RowStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
@@ -19,11 +19,11 @@ final class RowStage implements PreparationStage {
     try (ShuffleReader reader =
             task.openRuns(task.getState().getEdgeRunsList(), graph.getFirstVertexIndexes());
         SectionWriter writer = new SectionWriter(task, "rows");
-        // A load reads all imports before any rows.
-        SectionWriter importWriter = new SectionWriter(task, "imports");
-        RowBuilder builder = new RowBuilder(task, graph, writer, importWriter)) {
+        // A load reads all ghosts before any rows.
+        SectionWriter ghostWriter = new SectionWriter(task, "imports");
+        RowBuilder builder = new RowBuilder(task, graph, writer, ghostWriter)) {
       task.forEachItem(partition -> builder.writePartition(partition, reader));
-      return writer.commitFile().mergeFrom(importWriter.commitFile().build()).build();
+      return writer.commitFile().mergeFrom(ghostWriter.commitFile().build()).build();
     }
   }
 
@@ -36,19 +36,19 @@ final class RowStage implements PreparationStage {
   private static final class RowBuilder implements AutoCloseable {
     private final LayoutKey key;
     private final SectionWriter writer;
-    private final SectionWriter importWriter;
+    private final SectionWriter ghostWriter;
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
     private final EdgePrefetcher prefetcher;
     private final EntryList entries;
     private final EntryList outEdges = new EntryList(false);
     private final EntrySorter sorter;
-    private final SectionBuilder imports = new SectionBuilder();
+    private final SectionBuilder ghosts = new SectionBuilder();
     private final SectionPacker rows = new SectionPacker();
 
     RowBuilder(
-        PreparationTask task, StoredGraph graph, SectionWriter writer, SectionWriter importWriter) {
-      this.importWriter = importWriter;
+        PreparationTask task, StoredGraph graph, SectionWriter writer, SectionWriter ghostWriter) {
+      this.ghostWriter = ghostWriter;
       this.writer = writer;
       key = task.getState().getLayoutKey();
       provisionalFirstSlots = ExportStage.getProvisionalFirstSlots(graph, key);
@@ -81,8 +81,8 @@ final class RowStage implements PreparationStage {
         sorter.sortEntries(entries, localCount);
       }
       EntrySorter.mergeEntries(entries, localCount, outEdges);
-      int importCount = convertSlotsToEntries(localCount, vertexCount);
-      importWriter.writeSection(imports, SectionKind.IMPORTS, partition, importCount);
+      int ghostCount = convertSlotsToEntries(localCount, vertexCount);
+      ghostWriter.writeSection(ghosts, SectionKind.GHOSTS, partition, ghostCount);
       RowWriter.appendRows(rows, key, entries, vertexCount);
       writer.writePackedSection(rows, SectionKind.ROWS, partition, entries.getCount());
     }
@@ -93,7 +93,7 @@ final class RowStage implements PreparationStage {
       entries.close();
       outEdges.close();
       sorter.close();
-      imports.close();
+      ghosts.close();
       rows.close();
     }
 
@@ -140,18 +140,18 @@ final class RowStage implements PreparationStage {
       return true;
     }
 
-    /** Appends the distinct slots from {@code start} on to the imports, and returns their count. */
+    /** Appends the distinct slots from {@code start} on to the ghosts, and returns their count. */
     private int convertSlotsToEntries(int start, int vertexCount) {
       int end = entries.getCount();
       SectionWriter.checkElementCount((long) end - start + vertexCount);
       // A difference of more than one byte passes at least 128 slots.
       long longCount = Math.min(end - start, firstSlots[firstSlots.length - 1] >>> 7);
-      long address = imports.reserveBytes(end - start + longCount * DeltaCoding.MAX_NUMBER_BYTES);
+      long address = ghosts.reserveBytes(end - start + longCount * DeltaCoding.MAX_NUMBER_BYTES);
       EntryList.Columns columns = entries.getColumns();
       int partition = 0;
       long endSlot = 0;
       long slotOffset = 0;
-      int importCount = 0;
+      int ghostCount = 0;
       long previousSlot = -1;
       for (int index = start; index < end; index++) {
         long provisionalSlot = columns.getValue(index);
@@ -163,12 +163,12 @@ final class RowStage implements PreparationStage {
         if (slot != previousSlot) {
           address = DeltaCoding.writeNumber(address, slot - Math.max(0, previousSlot));
           previousSlot = slot;
-          importCount++;
+          ghostCount++;
         }
-        columns.setValue(index, (long) vertexCount + importCount);
+        columns.setValue(index, (long) vertexCount + ghostCount);
       }
-      imports.appendReservedBytes(address);
-      return importCount;
+      ghosts.appendReservedBytes(address);
+      return ghostCount;
     }
   }
 }

@@ -107,8 +107,8 @@ class ClusteringTest {
     InputSpec.Builder hostOrder = generateText(cluster, "crawl", "dense", 20).setPartitionCount(30);
     InputSpec.Builder hashed = generateText(cluster, "crawl", "hashed", 20).setPartitionCount(30);
 
-    assertThat((double) countImports(cluster, hashed.build()))
-        .isLessThan(1.25 * countImports(cluster, hostOrder.build()));
+    assertThat((double) countGhosts(cluster, hashed.build()))
+        .isLessThan(1.25 * countGhosts(cluster, hostOrder.build()));
   }
 
   @ParameterizedTest
@@ -185,12 +185,12 @@ class ClusteringTest {
     return TestCluster.createInput(location);
   }
 
-  private static long countImports(TestCluster cluster, InputSpec input) throws IOException {
+  private static long countGhosts(TestCluster cluster, InputSpec input) throws IOException {
     StoredGraph graph =
         cluster.openGraph(
             cluster.prepareGraph(input, TestCluster.requireLayouts(List.of(OUT_COMBINED))));
     return graph.getLayoutTable(OUT_COMBINED)
-        .getFirstElementIndexes(SectionKind.IMPORTS)[graph.getPartitionCount()];
+        .getFirstElementIndexes(SectionKind.GHOSTS)[graph.getPartitionCount()];
   }
 
   /** Compares the ids, their indexes and the out-edges of a clustered graph with the model. */

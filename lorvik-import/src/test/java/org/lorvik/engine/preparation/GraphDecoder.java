@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.graph.ImportSection;
+import org.lorvik.engine.graph.GhostSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.PlainRows;
 import org.lorvik.engine.graph.SlicedRows;
@@ -93,7 +93,7 @@ final class GraphDecoder {
     return edges;
   }
 
-  /** Follows every row entry through imports and partials back to the sending vertices. */
+  /** Follows every row entry through ghosts and partials back to the sending vertices. */
   private List<Edge> decodeLayout(LayoutKey key) throws IOException {
     List<Long> directSenders = new ArrayList<>();
     Map<Long, List<Edge>> partialsBySlot = new HashMap<>();
@@ -119,13 +119,13 @@ final class GraphDecoder {
         }
       }
     }
-    Set<Long> importedSlots = new TreeSet<>();
+    Set<Long> ghostSlots = new TreeSet<>();
     List<Edge> edges = new ArrayList<>();
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
       try (PartitionLayout layout = graph.loadLayout(partition, key);
-          ImportSection importSection = graph.loadImports(partition, key)) {
-        long[] imports = importSection.decodeSlots();
-        assertThat(imports).isSorted().doesNotHaveDuplicates().hasSize(layout.getImportCount());
+          GhostSection ghostSection = graph.loadGhosts(partition, key)) {
+        long[] ghosts = ghostSection.decodeSlots();
+        assertThat(ghosts).isSorted().doesNotHaveDuplicates().hasSize(layout.getGhostCount());
         int vertexCount = getVertexCount(partition);
         Map<List<Long>, Integer> directCounts = new HashMap<>();
         for (Edge entry :
@@ -139,8 +139,8 @@ final class GraphDecoder {
                     firstIndexes[partition] + entry.target() - 1, receiver, entry.weightBits()));
             continue;
           }
-          long slot = imports[(int) entry.target() - vertexCount - 1];
-          importedSlots.add(slot);
+          long slot = ghosts[(int) entry.target() - vertexCount - 1];
+          ghostSlots.add(slot);
           long sender = directSenders.get((int) slot);
           if (sender >= 0) {
             edges.add(new Edge(sender, receiver, entry.weightBits()));
@@ -161,7 +161,7 @@ final class GraphDecoder {
             .allMatch(count -> count < ExportBuilder.MIN_PARTIAL_EDGE_COUNT || !key.getCombined());
       }
     }
-    assertThat(importedSlots).hasSameSizeAs(directSenders);
+    assertThat(ghostSlots).hasSameSizeAs(directSenders);
     edges.sort(Edge.ORDER);
     return edges;
   }

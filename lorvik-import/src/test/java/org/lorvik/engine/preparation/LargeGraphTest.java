@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.graph.ImportSection;
+import org.lorvik.engine.graph.GhostSection;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.EdgeDirection;
@@ -80,17 +80,17 @@ class LargeGraphTest {
           .containsExactly(1, width, vertexCount - width, vertexCount - 1);
     }
     // Every vertex has a slot, so a slot is a vertex index. Vertex 0 and the last are neighbours.
-    assertThat(readImports(graph, 0)).containsExactly(vertexCount - 1);
-    assertThat(readImports(graph, lastPartition)).containsExactly(0);
+    assertThat(readGhosts(graph, 0)).containsExactly(vertexCount - 1);
+    assertThat(readGhosts(graph, lastPartition)).containsExactly(0);
   }
 
   private TaskContext createContext(JobSpec.Builder spec) {
     return cluster.createContext(spec, TestCluster.requireLayouts(List.of(KEY)), 1 << 20);
   }
 
-  private static long[] readImports(StoredGraph graph, int partition) throws IOException {
-    try (ImportSection imports = graph.loadImports(partition, KEY)) {
-      return imports.decodeSlots();
+  private static long[] readGhosts(StoredGraph graph, int partition) throws IOException {
+    try (GhostSection ghosts = graph.loadGhosts(partition, KEY)) {
+      return ghosts.decodeSlots();
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lorvik.engine.graph.ImportSection;
+import org.lorvik.engine.graph.GhostSection;
 import org.lorvik.engine.graph.ReadAhead;
 import org.lorvik.engine.graph.SectionRange;
 import org.lorvik.engine.graph.SectionSource;
@@ -36,7 +36,7 @@ class ReadAheadTest {
             TestCluster.requireLayouts(List.of(KEY)));
     long[][] expected = new long[9][];
     for (int partition = 0; partition < expected.length; partition++) {
-      expected[partition] = readImports(cluster.openGraph(prepared), partition);
+      expected[partition] = readGhosts(cluster.openGraph(prepared), partition);
     }
     AtomicInteger requestCount = new AtomicInteger();
     SectionSource source =
@@ -60,15 +60,15 @@ class ReadAheadTest {
         7,
         partition -> {
           graph.loadLayout(partition, KEY).close();
-          assertThat(readImports(graph, partition)).isNotEmpty().isEqualTo(expected[partition]);
+          assertThat(readGhosts(graph, partition)).isNotEmpty().isEqualTo(expected[partition]);
         });
 
     assertThat(requestCount).hasValue(expectedRequestCount);
   }
 
-  private static long[] readImports(StoredGraph graph, int partition) throws IOException {
-    try (ImportSection imports = graph.loadImports(partition, KEY)) {
-      return imports.decodeSlots();
+  private static long[] readGhosts(StoredGraph graph, int partition) throws IOException {
+    try (GhostSection ghosts = graph.loadGhosts(partition, KEY)) {
+      return ghosts.decodeSlots();
     }
   }
 }

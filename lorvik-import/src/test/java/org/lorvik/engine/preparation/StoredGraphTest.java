@@ -11,7 +11,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.graph.ImportSection;
+import org.lorvik.engine.graph.GhostSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.VertexTable;
@@ -161,7 +161,7 @@ class StoredGraphTest {
     long bytesBefore = NativeAllocator.getAllocatedBytes();
     try (VertexTable vertices = graph.loadVertices(0);
         Adjacency _ = graph.loadAdjacency(0, EdgeDirection.OUT, false);
-        ImportSection _ = graph.loadImports(0, OUT_COMBINED);
+        GhostSection _ = graph.loadGhosts(0, OUT_COMBINED);
         PartitionLayout layout = graph.loadLayout(0, OUT_COMBINED)) {
       long loadedBytes = NativeAllocator.getAllocatedBytes() - bytesBefore;
       assertThat(prepared.getPartitionMemoryBytes(0))
@@ -169,7 +169,7 @@ class StoredGraphTest {
               loadedBytes
                   + 5L * vertices.getVertexCount()
                   + 16 * graph.getFirstSlots(OUT_COMBINED)[1]
-                  + 24L * layout.getImportCount());
+                  + 24L * layout.getGhostCount());
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public final class MovePlanner {
   // Smaller gains are within the error of the costs and speeds.
   private static final double MIN_GAIN_FACTOR = 1.04;
-  // The partitions of a run share their imports, so each halving of a run adds this to their cost.
+  // The partitions of a run share their ghosts, so each halving of a run adds this to their cost.
   private static final double OVERHEAD_PER_HALVING = 0.08;
   // The time to build a partition's inbox, relative to its whole load.
   private static final double INBOX_LOAD_FRACTION = 0.2;

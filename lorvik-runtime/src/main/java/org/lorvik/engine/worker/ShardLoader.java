@@ -18,7 +18,7 @@ import org.lorvik.engine.shard.ShardLoad;
 
 /**
  * Loads adopted shards in the background and across epochs. A shard subscribes as soon as its
- * imports are read, so the replay overlaps the rest of its load (journal/recovery-path.md).
+ * ghosts are read, so the replay overlaps the rest of its load (journal/recovery-path.md).
  *
  * <p>A <i>speculative</i> load starts while a worker is only suspected. It reads no state, and
  * becomes an adoption if the next epoch assigns its range to this worker.

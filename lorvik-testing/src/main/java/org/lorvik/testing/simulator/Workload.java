@@ -25,7 +25,7 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
   /** The graphs below this index are connected, and have 4 to 70 vertices. */
   static final int SMALL_GRAPH_COUNT = 12;
 
-  /** Several components and a hub, with enough imports that few of them can change. */
+  /** Several components and a hub, with enough ghosts that few of them can change. */
   static final int MEDIUM_GRAPH = SMALL_GRAPH_COUNT;
 
   /** The same with enough edges for delays in sssp, and for chunks that are not bundled. */

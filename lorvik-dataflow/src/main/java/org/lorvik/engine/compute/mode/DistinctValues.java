@@ -21,14 +21,14 @@ public final class DistinctValues {
    * false for those, unless the first {@code vertexCount} ascend, as a partition's ids do.
    */
   public static boolean areDistinct(
-      long values, int vertexCount, int importCount, ScratchBuffer scratch) {
+      long values, int vertexCount, int ghostCount, ScratchBuffer scratch) {
     long own = values + Long.BYTES;
     if (vertexCount == 0 || !isAscendingOutside(own, vertexCount, ABSENT_BITS, ABSENT_BITS)) {
       return false;
     }
-    long imports = own + (long) vertexCount * Long.BYTES;
-    return isAscendingOutside(imports, importCount, getLong(own, 0), getLong(own, vertexCount - 1))
-        || insertValues(own, vertexCount + importCount, scratch);
+    long ghosts = own + (long) vertexCount * Long.BYTES;
+    return isAscendingOutside(ghosts, ghostCount, getLong(own, 0), getLong(own, vertexCount - 1))
+        || insertValues(own, vertexCount + ghostCount, scratch);
   }
 
   /** Sets the mode of each of {@code rows}, which are not empty. */

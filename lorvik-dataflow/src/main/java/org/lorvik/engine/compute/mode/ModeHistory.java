@@ -18,12 +18,12 @@ import org.lorvik.engine.memory.NativeMemory;
 public final class ModeHistory implements AutoCloseable {
   // With more than one change per this many values, it is faster to compute every row.
   private static final int OWN_VALUES_PER_CHANGE = 5;
-  private static final int IMPORTS_PER_CHANGE = 5;
+  private static final int GHOSTS_PER_CHANGE = 5;
   private static final int FREE_CHANGE_COUNT = 4;
 
   private final ModeGather rows;
   private final int vertexCount;
-  private final int importCount;
+  private final int ghostCount;
   private final boolean isSymmetric;
   private final long columnBytes;
   private final NativeBuffer columns;
@@ -37,7 +37,7 @@ public final class ModeHistory implements AutoCloseable {
   public ModeHistory(PartitionLayout layout, boolean isSymmetric) {
     this.rows = new ModeGather(layout.getPlainRows(), 0, /* skipsAbsent= */ true);
     this.vertexCount = layout.getPlainRows().getRowCount();
-    this.importCount = layout.getImportCount();
+    this.ghostCount = layout.getGhostCount();
     this.isSymmetric = isSymmetric;
     this.columnBytes = (long) vertexCount * Long.BYTES;
     this.columns = NativeBuffer.allocate(4 * columnBytes + 2L * vertexCount * Character.BYTES);
@@ -55,14 +55,14 @@ public final class ModeHistory implements AutoCloseable {
    * be outdated in {@code unknownRows}. The caller must set those modes.
    *
    * @param candidates a bitmap of the vertices whose own value may differ from two supersteps ago
-   * @param imports null if their changes are unknown
+   * @param ghosts null if their changes are unknown
    * @return false if it has listed every row
    */
   public boolean beginSuperstep(
       int computeCount,
       long ownValues,
       long[] candidates,
-      @Nullable TrackedImports imports,
+      @Nullable TrackedGhosts ghosts,
       RowList unknownRows,
       RowList scratchRows) {
     parity = computeCount & 1;
@@ -71,13 +71,13 @@ public final class ModeHistory implements AutoCloseable {
     ModeColumn modes = getModes();
     unknownRows.clearRows(vertexCount);
     if (hasHistory
-        && imports != null
-        && imports.countChanges() <= FREE_CHANGE_COUNT + importCount / IMPORTS_PER_CHANGE
+        && ghosts != null
+        && ghosts.countChanges() <= FREE_CHANGE_COUNT + ghostCount / GHOSTS_PER_CHANGE
         && tryListChangedVertices(ownValues, candidates, scratchRows)) {
       CompilationBarrier.runSeparately(() -> changeVertices(scratchRows, ownValues, unknownRows));
-      TrackedImports.ChangeSink sink =
+      TrackedGhosts.ChangeSink sink =
           (index, value) -> changeReaders(1 + vertexCount + index, value, modes, unknownRows);
-      CompilationBarrier.runSeparately(() -> imports.scanChanges(sink));
+      CompilationBarrier.runSeparately(() -> ghosts.scanChanges(sink));
       return true;
     }
     NativeMemory.copyBytes(ownValues, getStoredValues(), columnBytes);
@@ -147,7 +147,7 @@ public final class ModeHistory implements AutoCloseable {
       CompilationBarrier.runSeparately(
           () ->
               readers =
-                  new ValueReaders(rows, vertexCount, firstEntry, 1 + vertexCount + importCount));
+                  new ValueReaders(rows, vertexCount, firstEntry, 1 + vertexCount + ghostCount));
     }
     ValueReaders index = Objects.requireNonNull(readers);
     for (int position = index.findFirstReader(entry), reader = 0; (reader & 1) == 0; position++) {

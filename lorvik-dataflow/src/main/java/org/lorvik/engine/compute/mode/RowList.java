@@ -36,7 +36,7 @@ public final class RowList {
 
   /** Writes only the values that these rows read to the array of {@code gather}. */
   public void fetchValues(
-      ModeGather gather, long ownValues, int vertexCount, TrackedImports imports) {
+      ModeGather gather, long ownValues, int vertexCount, TrackedGhosts ghosts) {
     for (int index = 0; index < count; index++) {
       int end = gather.getRowStart(rows[index] + 1);
       for (int position = gather.getRowStart(rows[index]); position < end; position++) {
@@ -44,7 +44,7 @@ public final class RowList {
         long value =
             entry <= vertexCount
                 ? NativeMemory.getLong(ownValues, entry - 1)
-                : imports.getValue(entry - 1 - vertexCount);
+                : ghosts.getValue(entry - 1 - vertexCount);
         NativeMemory.setLong(gather.values(), entry, value);
       }
     }

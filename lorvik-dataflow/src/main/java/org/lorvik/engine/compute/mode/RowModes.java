@@ -29,7 +29,7 @@ public final class RowModes {
 
   /**
    * Sets the modes of the rows in which the partition's own values make a majority, and leaves the
-   * others pending. It reads no import.
+   * others pending. It reads no ghost.
    */
   public static void findLocalMajorities(
       ModeGather rows, long ownValues, int vertexCount, RowList pending, ModeColumn modes) {

@@ -33,15 +33,15 @@ class RowModesTest {
   @Property(tries = 200, seed = "6")
   void findsModesOfAscendingValues(@ForAll long seed) {
     Random random = new Random(seed);
-    int importCount = random.nextInt(1 << random.nextInt(9));
-    int lowEnd = 1 + ROW_COUNT + random.nextInt(importCount + 1);
-    long[] values = new long[1 + ROW_COUNT + importCount];
+    int ghostCount = random.nextInt(1 << random.nextInt(9));
+    int lowEnd = 1 + ROW_COUNT + random.nextInt(ghostCount + 1);
+    long[] values = new long[1 + ROW_COUNT + ghostCount];
     Arrays.setAll(values, entry -> entry > ROW_COUNT && entry < lowEnd ? entry - 1000L : entry);
     checkModes(values, random, true);
   }
 
   @Property(tries = 100, seed = "7")
-  void findsModesOfUnorderedImports(@ForAll long seed, @ForAll boolean areDistinct) {
+  void findsModesOfUnorderedGhosts(@ForAll long seed, @ForAll boolean areDistinct) {
     Random random = new Random(seed);
     long[] values = random.longs(2 + ROW_COUNT + random.nextInt(500)).toArray();
     Arrays.sort(values, 1, 1 + ROW_COUNT);
@@ -78,8 +78,8 @@ class RowModesTest {
               true,
               valueBuffer.getAddress(),
               true);
-      int importCount = values.length - 1 - ROW_COUNT;
-      assertThat(DistinctValues.areDistinct(gather.values(), ROW_COUNT, importCount, scratch))
+      int ghostCount = values.length - 1 - ROW_COUNT;
+      assertThat(DistinctValues.areDistinct(gather.values(), ROW_COUNT, ghostCount, scratch))
           .isEqualTo(areDistinct);
       RowList pending = new RowList();
       pending.clearRows(ROW_COUNT);

@@ -14,22 +14,22 @@ import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
-class ImportStageTest {
-  private static final int BLOCK_LENGTH = ImportStage.BLOCK_LENGTH;
+class GhostStageTest {
+  private static final int BLOCK_LENGTH = GhostStage.BLOCK_LENGTH;
 
   @Property(tries = 40, seed = "1")
-  void mergesSharedAndPrivateImports(@ForAll long seed) {
+  void mergesSharedAndPrivateGhosts(@ForAll long seed) {
     Random random = new Random(seed);
     int entryCount = 200 + random.nextInt(1 << random.nextInt(17));
     double[] shares = random.doubles(entryCount).map(draw -> draw < 0.5 ? 0.9 : 0.08).toArray();
-    int[][] imports = new int[12][];
+    int[][] ghosts = new int[12][];
     Arrays.setAll(
-        imports,
+        ghosts,
         partition ->
             IntStream.range(0, partition == 3 ? 0 : entryCount)
                 .filter(entry -> random.nextDouble() < shares[entry])
                 .toArray());
-    checkStage(imports, entryCount, random);
+    checkStage(ghosts, entryCount, random);
   }
 
   @Example
@@ -44,25 +44,24 @@ class ImportStageTest {
   }
 
   /** Stages one value for all entries, then a few differences, and then differences for all. */
-  private static void checkStage(int[][] imports, int entryCount, Random random) {
-    ImportList[] lists =
-        Arrays.stream(imports).map(ImportList::fromIndexes).toArray(ImportList[]::new);
+  private static void checkStage(int[][] ghosts, int entryCount, Random random) {
+    GhostList[] lists = Arrays.stream(ghosts).map(GhostList::fromIndexes).toArray(GhostList[]::new);
     try (ParallelExecutor executor = ParallelExecutor.create(2);
-        SharedImports selection = SharedImports.selectEntries(lists, entryCount, executor);
-        ImportStage stage = new ImportStage(lists, entryCount, executor)) {
+        SharedGhosts selection = SharedGhosts.selectEntries(lists, entryCount, executor);
+        GhostStage stage = new GhostStage(lists, entryCount, executor)) {
       assertThat(selection).isNotNull();
       long[] expected = new long[entryCount];
-      addDifferences(stage, imports, expected, 0, _ -> 7);
-      addDifferences(stage, imports, expected, -1, _ -> random.nextInt(100) == 0 ? 1 : 0);
-      addDifferences(stage, imports, expected, -1, _ -> random.nextLong());
+      addDifferences(stage, ghosts, expected, 0, _ -> 7);
+      addDifferences(stage, ghosts, expected, -1, _ -> random.nextInt(100) == 0 ? 1 : 0);
+      addDifferences(stage, ghosts, expected, -1, _ -> random.nextLong());
     } finally {
-      Arrays.stream(lists).forEach(ImportList::close);
+      Arrays.stream(lists).forEach(GhostList::close);
     }
   }
 
   private static void addDifferences(
-      ImportStage stage,
-      int[][] imports,
+      GhostStage stage,
+      int[][] ghosts,
       long[] expected,
       long previousMask,
       IntToLongFunction getDifference) {
@@ -76,9 +75,9 @@ class ImportStageTest {
         stage.expandBlock(block, buffer.getAddress(), previousMask);
       }
       stage.finishSuperstep();
-      for (int partition = 0; partition < imports.length; partition++) {
-        int[] entries = imports[partition];
-        stage.copyImports(partition, buffer.getAddress());
+      for (int partition = 0; partition < ghosts.length; partition++) {
+        int[] entries = ghosts[partition];
+        stage.copyGhosts(partition, buffer.getAddress());
         assertThat(
                 Arrays.copyOf(buffer.getSegment().toArray(ValueLayout.JAVA_LONG), entries.length))
             .isEqualTo(IntStream.of(entries).mapToLong(entry -> expected[entry]).toArray());

@@ -11,12 +11,12 @@ import org.lorvik.engine.memory.NativeMemory;
  * The export slots that one partition reads. It first holds each slot's offset in its window of the
  * slot space, and then, once the shard's inbox is built, each slot's index in that inbox.
  */
-final class ImportList implements AutoCloseable {
+final class GhostList implements AutoCloseable {
   private final NativeBuffer entries;
   private final int[] windowStarts;
 
   /** Takes {@code entries}, which has space for one int32 per slot. */
-  ImportList(NativeBuffer entries, long[] slots, int windowBits, int windowCount) {
+  GhostList(NativeBuffer entries, long[] slots, int windowBits, int windowCount) {
     this(entries, windowCount);
     int index = 0;
     for (int window = 0; window < windowCount; window++) {
@@ -29,16 +29,16 @@ final class ImportList implements AutoCloseable {
     }
   }
 
-  private ImportList(NativeBuffer entries, int windowCount) {
+  private GhostList(NativeBuffer entries, int windowCount) {
     this.entries = entries;
     this.windowStarts = new int[windowCount + 1];
   }
 
   /** Returns a list that already holds its inbox {@code indexes}. */
-  static ImportList fromIndexes(int[] indexes) {
+  static GhostList fromIndexes(int[] indexes) {
     NativeBuffer entries = NativeBuffer.allocate((long) indexes.length * Integer.BYTES);
     entries.getSegment().copyFrom(MemorySegment.ofArray(indexes));
-    return new ImportList(entries, /* windowCount= */ 0);
+    return new GhostList(entries, /* windowCount= */ 0);
   }
 
   long getAddress() {

@@ -19,17 +19,17 @@ import org.lorvik.engine.memory.NativeMemory;
 
 /**
  * The inbox entries that many of a shard's partitions read, in one array that stays in the CPU
- * cache. The other, private imports are staged once per partition. See journal/shared-imports.md.
+ * cache. The other, private ghosts are staged once per partition. See journal/shared-imports.md.
  *
- * <p>A partition first fills all its imports from the shared array, with a 16-bit step in it per
- * import, and then overwrites the private ones, with a 16-bit gap between each two.
+ * <p>A partition first fills all its ghosts from the shared array, with a 16-bit step in it per
+ * ghost, and then overwrites the private ones, with a 16-bit gap between each two.
  */
-final class SharedImports implements AutoCloseable {
+final class SharedGhosts implements AutoCloseable {
   private static final int MAX_ENTRY_COUNT = 3 << 18;
   private static final int MIN_READER_COUNT = 3;
   private static final int MAX_READER_COUNT = 255;
-  // A private import costs more here than without sharing, so at most one in this many may be.
-  private static final int MIN_IMPORTS_PER_PRIVATE = 3;
+  // A private ghost costs more here than without sharing, so at most one in this many may be.
+  private static final int MIN_GHOSTS_PER_PRIVATE = 3;
   private static final int MAX_STEP = Character.MAX_VALUE;
   private static final int COUNTING_RANGE_LENGTH = 1 << 18;
 
@@ -42,7 +42,7 @@ final class SharedImports implements AutoCloseable {
   private final long steps;
   private final NativeBuffer[] gaps;
 
-  private SharedImports(ImportList[] lists, long[] isShared) {
+  private SharedGhosts(GhostList[] lists, long[] isShared) {
     this.isShared = isShared;
     this.entryCount = Arrays.stream(isShared).mapToInt(Long::bitCount).sum();
     this.firstSteps = new int[lists.length + 1];
@@ -56,11 +56,11 @@ final class SharedImports implements AutoCloseable {
     this.steps = storage.getAddress() + valueBytes;
   }
 
-  /** Selects the entries with the most readers. Returns null if they serve too few imports. */
-  static @Nullable SharedImports selectEntries(
-      ImportList[] lists, int inboxLength, ParallelExecutor executor) {
-    long importCount = Arrays.stream(lists).mapToLong(ImportList::getLength).sum();
-    if (importCount <= (long) MIN_READER_COUNT * inboxLength) {
+  /** Selects the entries with the most readers. Returns null if they serve too few ghosts. */
+  static @Nullable SharedGhosts selectEntries(
+      GhostList[] lists, int inboxLength, ParallelExecutor executor) {
+    long ghostCount = Arrays.stream(lists).mapToLong(GhostList::getLength).sum();
+    if (ghostCount <= (long) MIN_READER_COUNT * inboxLength) {
       return null;
     }
     try (NativeBuffer buffer =
@@ -82,21 +82,21 @@ final class SharedImports implements AutoCloseable {
           privateCount += (long) histogram[minReaderCount] * minReaderCount;
         }
       }
-      return privateCount > importCount / MIN_IMPORTS_PER_PRIVATE
+      return privateCount > ghostCount / MIN_GHOSTS_PER_PRIVATE
           ? null
-          : new SharedImports(lists, markEntries(counts, inboxLength, minReaderCount));
+          : new SharedGhosts(lists, markEntries(counts, inboxLength, minReaderCount));
     }
   }
 
   /** Returns the shared entries' inbox indexes. The caller closes the list. */
-  ImportList listEntries() {
-    return ImportList.fromIndexes(BitSet.valueOf(isShared).stream().toArray());
+  GhostList listEntries() {
+    return GhostList.fromIndexes(BitSet.valueOf(isShared).stream().toArray());
   }
 
   /**
-   * Writes every partition's steps and gaps, and leaves only the private imports in {@code lists}.
+   * Writes every partition's steps and gaps, and leaves only the private ghosts in {@code lists}.
    */
-  void extractImports(ImportList[] lists, ParallelExecutor executor) {
+  void extractGhosts(GhostList[] lists, ParallelExecutor executor) {
     int[] firstRanks = new int[isShared.length];
     for (int word = 1; word < isShared.length; word++) {
       firstRanks[word] = firstRanks[word - 1] + Long.bitCount(isShared[word - 1]);
@@ -104,7 +104,7 @@ final class SharedImports implements AutoCloseable {
     executor.runLoop(
         lists.length,
         (_, index) -> {
-          char[] listGaps = encodeImports(lists[index], firstRanks, getSteps(index));
+          char[] listGaps = encodeGhosts(lists[index], firstRanks, getSteps(index));
           long size = (long) lists[index].getLength() * Character.BYTES;
           gaps[index] = NativeBuffer.allocate(size);
           MemorySegment.copy(MemorySegment.ofArray(listGaps), 0, gaps[index].getSegment(), 0, size);
@@ -116,11 +116,11 @@ final class SharedImports implements AutoCloseable {
     writer.accept(storage.getAddress());
   }
 
-  /** Writes a partition's shared imports to {@code target}, and arbitrary values between them. */
-  void gatherImports(int partitionIndex, long target) {
+  /** Writes a partition's shared ghosts to {@code target}, and arbitrary values between them. */
+  void gatherGhosts(int partitionIndex, long target) {
     long partitionSteps = getSteps(partitionIndex);
     long values = storage.getAddress();
-    int count = getImportCount(partitionIndex);
+    int count = getGhostCount(partitionIndex);
     int position = 0;
     for (int index = 0; index < count; index++) {
       position += getUnsignedShort(partitionSteps, index);
@@ -129,20 +129,20 @@ final class SharedImports implements AutoCloseable {
   }
 
   /**
-   * Writes {@code count} private imports of a partition, from its {@code first} on, to {@code
+   * Writes {@code count} private ghosts of a partition, from its {@code first} on, to {@code
    * target}, and returns the index of the last.
    *
    * @param previousIndex the previous call's result, or 0
    */
-  int scatterImports(
+  int scatterGhosts(
       int partitionIndex, int first, int count, long source, long target, int previousIndex) {
     long runGaps = gaps[partitionIndex].getAddress() + (long) first * Character.BYTES;
-    int importIndex = previousIndex;
+    int ghostIndex = previousIndex;
     for (int index = 0; index < count; index++) {
-      importIndex += getUnsignedShort(runGaps, index);
-      setLong(target, importIndex, getLong(source, index));
+      ghostIndex += getUnsignedShort(runGaps, index);
+      setLong(target, ghostIndex, getLong(source, index));
     }
-    return importIndex;
+    return ghostIndex;
   }
 
   @Override
@@ -152,10 +152,10 @@ final class SharedImports implements AutoCloseable {
   }
 
   /** Counts the readers of one range of entries, and returns the number of entries by count. */
-  private static int[] countReaders(ImportList[] lists, int range, int inboxLength, long counts) {
+  private static int[] countReaders(GhostList[] lists, int range, int inboxLength, long counts) {
     int startEntry = range * COUNTING_RANGE_LENGTH;
     int endEntry = startEntry + Math.min(COUNTING_RANGE_LENGTH, inboxLength - startEntry);
-    for (ImportList list : lists) {
+    for (GhostList list : lists) {
       int start = DenseInbox.findSlot(list.getAddress(), 0, list.getLength(), startEntry);
       int end = DenseInbox.findSlot(list.getAddress(), start, list.getLength(), endEntry);
       incrementCounts(list.getAddress(), start, end, counts);
@@ -185,7 +185,7 @@ final class SharedImports implements AutoCloseable {
   }
 
   /** Writes the steps to {@code target}, and returns the gaps. */
-  private char[] encodeImports(ImportList list, int[] firstRanks, long target) {
+  private char[] encodeGhosts(GhostList list, int[] firstRanks, long target) {
     long entries = list.getAddress();
     char[] listGaps = new char[list.getLength()];
     int position = 0;
@@ -197,7 +197,7 @@ final class SharedImports implements AutoCloseable {
       int rank = firstRanks[entry >>> 6] + Long.bitCount(word & (1L << entry) - 1);
       int step = Math.min(Math.min(rank, entryCount - 1) - position, MAX_STEP);
       position += step;
-      // An import is also private if it is beyond the longest step, or ends the longest gap.
+      // A ghost is also private if it is beyond the longest step, or ends the longest gap.
       int isPrivate =
           (int) (~word >>> entry & 1) | ((position - rank) | (MAX_STEP - 1 - gap)) >>> 31;
       NativeMemory.setUnsignedShort(target, index, step);
@@ -210,7 +210,7 @@ final class SharedImports implements AutoCloseable {
     return listGaps;
   }
 
-  private int getImportCount(int partitionIndex) {
+  private int getGhostCount(int partitionIndex) {
     return firstSteps[partitionIndex + 1] - firstSteps[partitionIndex];
   }
 

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.lorvik.engine.compute.mode.TrackedImports;
+import org.lorvik.engine.compute.mode.TrackedGhosts;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.ChangeCodec;
 import org.lorvik.engine.memory.ChangeColumn;
@@ -21,26 +21,25 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 
-class ModeImportsTest {
+class ModeGhostsTest {
   /** Every this many supersteps the inbox starts again without values, as after a move. */
   private static final int RESTART_INTERVAL = 5;
 
   @Property(tries = 40, seed = "1")
   void changesAreExactFromTheThirdSuperstepOn(@ForAll long seed) {
     Random random = new Random(seed);
-    int entryCount = 1 + random.nextInt(random.nextInt(8) > 0 ? 300 : 2 * ModeImports.BLOCK_LENGTH);
-    int[][] imports = new int[1 + random.nextInt(3)][];
-    for (int partition = 0; partition < imports.length; partition++) {
+    int entryCount = 1 + random.nextInt(random.nextInt(8) > 0 ? 300 : 2 * ModeGhosts.BLOCK_LENGTH);
+    int[][] ghosts = new int[1 + random.nextInt(3)][];
+    for (int partition = 0; partition < ghosts.length; partition++) {
       int period = 1 << random.nextInt(9);
-      imports[partition] =
+      ghosts[partition] =
           IntStream.range(0, entryCount).filter(_ -> random.nextInt(period) == 0).toArray();
     }
-    ImportList[] lists =
-        Arrays.stream(imports).map(ImportList::fromIndexes).toArray(ImportList[]::new);
+    GhostList[] lists = Arrays.stream(ghosts).map(GhostList::fromIndexes).toArray(GhostList[]::new);
     List<long[]> history = new ArrayList<>(List.of(random.longs(entryCount).toArray()));
     history.add(history.getFirst());
     try (var executor = ParallelExecutor.create(1);
-        var inbox = new ModeImports(lists, entryCount, executor)) {
+        var inbox = new ModeGhosts(lists, entryCount, executor)) {
       for (int superstep = 0; superstep < 2 * RESTART_INTERVAL; superstep++) {
         long[] older = history.get(superstep);
         long[] values = older.clone();
@@ -50,26 +49,26 @@ class ModeImportsTest {
         int age = superstep % RESTART_INTERVAL;
         sendValues(inbox, values, history.getLast(), age > 0, random);
         history.add(values);
-        for (int partition = 0; partition < imports.length; partition++) {
-          int[] entries = imports[partition];
+        for (int partition = 0; partition < ghosts.length; partition++) {
+          int[] entries = ghosts[partition];
           int[] expectedChanges =
               IntStream.range(0, entries.length)
                   .filter(index -> age < 2 || values[entries[index]] != older[entries[index]])
                   .toArray();
           long[] expected = Arrays.stream(entries).mapToLong(entry -> values[entry]).toArray();
-          checkImports(inbox, partition, expected, expectedChanges);
+          checkGhosts(inbox, partition, expected, expectedChanges);
         }
       }
     } finally {
-      Arrays.stream(lists).forEach(ImportList::close);
+      Arrays.stream(lists).forEach(GhostList::close);
     }
   }
 
   /** Sends each block as random chunks, some with whole values. */
   private static void sendValues(
-      ModeImports inbox, long[] values, long[] previous, boolean hadValues, Random random) {
+      ModeGhosts inbox, long[] values, long[] previous, boolean hadValues, Random random) {
     for (int start = 0, block = 0; start < values.length; block++) {
-      int blockEnd = Math.min(values.length, start + ModeImports.BLOCK_LENGTH);
+      int blockEnd = Math.min(values.length, start + ModeGhosts.BLOCK_LENGTH);
       List<Chunk> chunks = new ArrayList<>();
       try (var payloads = NativeBuffer.allocate(32L * (blockEnd - start));
           var scratch = new ScratchBuffer()) {
@@ -100,13 +99,13 @@ class ModeImportsTest {
     }
   }
 
-  private static void checkImports(
-      ModeImports inbox, int partition, long[] expected, int[] expectedChanges) {
+  private static void checkGhosts(
+      ModeGhosts inbox, int partition, long[] expected, int[] expectedChanges) {
     try (NativeBuffer copy = NativeBuffer.allocateLongs(expected.length, 0)) {
-      inbox.copyImports(partition, copy.getAddress());
+      inbox.copyGhosts(partition, copy.getAddress());
       assertThat(copy.getSegment().toArray(ValueLayout.JAVA_LONG_UNALIGNED)).isEqualTo(expected);
     }
-    TrackedImports tracked = inbox.trackImports(partition);
+    TrackedGhosts tracked = inbox.trackGhosts(partition);
     assertThat(IntStream.range(0, expected.length).mapToLong(tracked::getValue).toArray())
         .isEqualTo(expected);
     assertThat(tracked.countChanges()).isEqualTo(expectedChanges.length);

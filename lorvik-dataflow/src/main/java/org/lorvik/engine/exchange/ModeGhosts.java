@@ -7,7 +7,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.Comparator;
 import java.util.List;
-import org.lorvik.engine.compute.mode.TrackedImports;
+import org.lorvik.engine.compute.mode.TrackedGhosts;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.ChangeCodec;
 import org.lorvik.engine.memory.CompilationBarrier;
@@ -17,21 +17,21 @@ import org.lorvik.engine.memory.ScratchBuffer;
 
 /**
  * A shard's received values on an always-dense mode channel. Most of its supersteps read few of
- * them, so each is kept once, and not per partition as in an {@link ImportStage}. See
+ * them, so each is kept once, and not per partition as in an {@link GhostStage}. See
  * journal/label-propagation-changes.md.
  */
-final class ModeImports implements AutoCloseable {
+final class ModeGhosts implements AutoCloseable {
   static final int BLOCK_LENGTH = Chunk.MAX_CHANGE_COUNT;
 
-  private final ImportRuns runs;
-  private final ImportHistory history;
+  private final GhostRuns runs;
+  private final GhostHistory history;
   private final ScratchBuffer storage = new ScratchBuffer();
   private final long values;
 
   /** Takes {@code lists} of inbox indexes below {@code entryCount}. */
-  ModeImports(ImportList[] lists, int entryCount, ParallelExecutor executor) {
-    runs = new ImportRuns(lists, entryCount, BLOCK_LENGTH, executor);
-    history = new ImportHistory(runs);
+  ModeGhosts(GhostList[] lists, int entryCount, ParallelExecutor executor) {
+    runs = new GhostRuns(lists, entryCount, BLOCK_LENGTH, executor);
+    history = new GhostHistory(runs);
     try {
       values = storage.reserveExactBytes((long) entryCount * Long.BYTES);
     } catch (RuntimeException exception) {
@@ -63,14 +63,14 @@ final class ModeImports implements AutoCloseable {
             selectChanges(blockValues, firstOffset, chunk.count(), chunkOffsets, chunkDifferences);
       }
     }
-    ImportHistory.Changes changes = new ImportHistory.Changes(offsets, differences, count);
+    GhostHistory.Changes changes = new GhostHistory.Changes(offsets, differences, count);
     addDifferences(changes, blockValues);
     history.addChanges(
         block, hadValues ? changes : null, offsets + (long) BLOCK_LENGTH * Integer.BYTES);
   }
 
-  /** Writes a partition's imports, in slot order, to {@code target}. */
-  void copyImports(int partitionIndex, long target) {
+  /** Writes a partition's ghosts, in slot order, to {@code target}. */
+  void copyGhosts(int partitionIndex, long target) {
     long position = target;
     for (int block = 0; block < runs.starts[0].length; block++) {
       int start = runs.starts[partitionIndex][block];
@@ -81,8 +81,8 @@ final class ModeImports implements AutoCloseable {
     }
   }
 
-  TrackedImports trackImports(int partitionIndex) {
-    return new PartitionImports(runs.starts[partitionIndex], runs.starts[partitionIndex + 1]);
+  TrackedGhosts trackGhosts(int partitionIndex) {
+    return new PartitionGhosts(runs.starts[partitionIndex], runs.starts[partitionIndex + 1]);
   }
 
   @Override
@@ -109,7 +109,7 @@ final class ModeImports implements AutoCloseable {
     return count;
   }
 
-  private static void addDifferences(ImportHistory.Changes changes, long blockValues) {
+  private static void addDifferences(GhostHistory.Changes changes, long blockValues) {
     for (int index = 0; index < changes.count(); index++) {
       int offset = getInt(changes.offsets(), index);
       setLong(
@@ -125,19 +125,19 @@ final class ModeImports implements AutoCloseable {
     }
   }
 
-  private final class PartitionImports implements TrackedImports {
+  private final class PartitionGhosts implements TrackedGhosts {
     private final int[] starts;
     private final int[] ends;
 
-    // The index of each run's first import.
-    private final long[] firstImports;
+    // The index of each run's first ghost.
+    private final long[] firstGhosts;
 
-    PartitionImports(int[] starts, int[] ends) {
+    PartitionGhosts(int[] starts, int[] ends) {
       this.starts = starts;
       this.ends = ends;
-      firstImports = new long[starts.length];
+      firstGhosts = new long[starts.length];
       for (int block = 1; block < starts.length; block++) {
-        firstImports[block] = firstImports[block - 1] + ends[block - 1] - starts[block - 1];
+        firstGhosts[block] = firstGhosts[block - 1] + ends[block - 1] - starts[block - 1];
       }
     }
 
@@ -158,15 +158,15 @@ final class ModeImports implements AutoCloseable {
             position < end;
             position = history.findChange(block, position + 1, end)) {
           sink.addChange(
-              (int) firstImports[block] + position - starts[block], readValue(block, position));
+              (int) firstGhosts[block] + position - starts[block], readValue(block, position));
         }
       }
     }
 
     @Override
-    public long getValue(int importIndex) {
-      int block = ExchangeContext.findPartition(firstImports, 0, starts.length, importIndex);
-      return readValue(block, starts[block] + importIndex - (int) firstImports[block]);
+    public long getValue(int ghostIndex) {
+      int block = ExchangeContext.findPartition(firstGhosts, 0, starts.length, ghostIndex);
+      return readValue(block, starts[block] + ghostIndex - (int) firstGhosts[block]);
     }
 
     private long readValue(int block, int position) {

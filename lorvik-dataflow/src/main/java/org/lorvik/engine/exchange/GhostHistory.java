@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 
-/** Finds the imports that may differ from those of two supersteps ago. Blocks are independent. */
-final class ImportHistory implements AutoCloseable {
+/** Finds the ghosts that may differ from those of two supersteps ago. Blocks are independent. */
+final class GhostHistory implements AutoCloseable {
   /** A block with more changes in one superstep counts as entirely changed in the next one too. */
-  private static final int MAX_KEPT_COUNT = ModeImports.BLOCK_LENGTH / 3;
+  private static final int MAX_KEPT_COUNT = ModeGhosts.BLOCK_LENGTH / 3;
 
   /**
    * The entries of a block that differ from those of the previous superstep.
@@ -25,26 +25,26 @@ final class ImportHistory implements AutoCloseable {
     }
   }
 
-  private final ImportRuns runs;
+  private final GhostRuns runs;
   private final int[] blockStarts;
   private final ScratchBuffer[] buffers;
 
   // By block: the last superstep's changes, or null if they are unknown.
   private final @Nullable Changes[] lastChanges;
 
-  // By block: a bit for each import, which is valid only if the block has a changed one.
+  // By block: a bit for each ghost, which is valid only if the block has a changed one.
   private final long[][] changedBits;
-  private final boolean[] hasChangedImport;
+  private final boolean[] hasChangedGhost;
 
-  ImportHistory(ImportRuns runs) {
+  GhostHistory(GhostRuns runs) {
     this.runs = runs;
     blockStarts = runs.starts[0];
     buffers = new ScratchBuffer[blockStarts.length];
     Arrays.setAll(buffers, _ -> new ScratchBuffer());
     lastChanges = new Changes[blockStarts.length];
     changedBits = new long[blockStarts.length][];
-    Arrays.setAll(changedBits, block -> new long[Math.ceilDiv(getImportCount(block), Long.SIZE)]);
-    hasChangedImport = new boolean[blockStarts.length];
+    Arrays.setAll(changedBits, block -> new long[Math.ceilDiv(getGhostCount(block), Long.SIZE)]);
+    hasChangedGhost = new boolean[blockStarts.length];
   }
 
   /**
@@ -56,12 +56,12 @@ final class ImportHistory implements AutoCloseable {
   void addChanges(int block, @Nullable Changes changes, long flags) {
     Changes previous = lastChanges[block];
     if (changes == null || previous == null) {
-      hasChangedImport[block] = true;
+      hasChangedGhost[block] = true;
       Arrays.fill(changedBits[block], -1);
     } else {
-      hasChangedImport[block] = flagEntries(previous, changes, flags);
-      if (hasChangedImport[block]) {
-        markImports(block, flags);
+      hasChangedGhost[block] = flagEntries(previous, changes, flags);
+      if (hasChangedGhost[block]) {
+        markGhosts(block, flags);
       }
     }
     lastChanges[block] = null;
@@ -76,9 +76,9 @@ final class ImportHistory implements AutoCloseable {
     }
   }
 
-  /** Returns the number of changed imports among a block's positions {@code [start, end)}. */
+  /** Returns the number of changed ghosts among a block's positions {@code [start, end)}. */
   int countChanges(int block, int start, int end) {
-    if (start == end || !hasChangedImport[block]) {
+    if (start == end || !hasChangedGhost[block]) {
       return 0;
     }
     long[] words = changedBits[block];
@@ -95,7 +95,7 @@ final class ImportHistory implements AutoCloseable {
 
   /** Returns the first of those positions, or at least {@code end} if there is none. */
   int findChange(int block, int start, int end) {
-    for (int position = start; position < end && hasChangedImport[block]; ) {
+    for (int position = start; position < end && hasChangedGhost[block]; ) {
       int bit = position - blockStarts[block];
       long bits = changedBits[block][bit >>> 6] >>> bit;
       if (bits != 0) {
@@ -111,7 +111,7 @@ final class ImportHistory implements AutoCloseable {
     Arrays.stream(buffers).forEach(ScratchBuffer::close);
   }
 
-  private int getImportCount(int block) {
+  private int getGhostCount(int block) {
     return runs.starts[runs.starts.length - 1][block] - blockStarts[block];
   }
 
@@ -124,7 +124,7 @@ final class ImportHistory implements AutoCloseable {
       sum += second.getOffset(right) == offset ? getLong(second.differences, right++) : 0;
       if (sum != 0) {
         if (!hasFlag) {
-          NativeMemory.fillLongs(flags, ModeImports.BLOCK_LENGTH / Long.BYTES, 0);
+          NativeMemory.fillLongs(flags, ModeGhosts.BLOCK_LENGTH / Long.BYTES, 0);
           hasFlag = true;
         }
         NativeMemory.setByte(flags, offset, (byte) 1);
@@ -133,11 +133,11 @@ final class ImportHistory implements AutoCloseable {
     return hasFlag;
   }
 
-  private void markImports(int block, long flags) {
+  private void markGhosts(int block, long flags) {
     long[] words = changedBits[block];
     Arrays.fill(words, 0);
     long offsets = runs.getOffsetsAddress() + (long) blockStarts[block] * Character.BYTES;
-    for (int index = 0, count = getImportCount(block); index < count; index++) {
+    for (int index = 0, count = getGhostCount(block); index < count; index++) {
       if (NativeMemory.getByte(flags, NativeMemory.getUnsignedShort(offsets, index)) != 0) {
         words[index >>> 6] |= 1L << index;
       }

@@ -4,17 +4,17 @@ import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 
 /**
- * A shard's imports, ordered by the block of the inbox that they read, and then by partition. A
- * <i>run</i> is one partition's imports from one block.
+ * A shard's ghosts, ordered by the block of the inbox that they read, and then by partition. A
+ * <i>run</i> is one partition's ghosts from one block.
  */
-final class ImportRuns implements AutoCloseable {
+final class GhostRuns implements AutoCloseable {
   /** Where partition p's run of block b starts. The last row has the end of each block's runs. */
   final int[][] starts;
 
   private final NativeBuffer offsets;
 
   /** Takes {@code lists} of inbox indexes below {@code entryCount}. */
-  ImportRuns(ImportList[] lists, int entryCount, int blockLength, ParallelExecutor executor) {
+  GhostRuns(GhostList[] lists, int entryCount, int blockLength, ParallelExecutor executor) {
     starts = new int[lists.length + 1][Math.ceilDiv(entryCount, blockLength)];
     executor.runLoop(
         lists.length, (_, index) -> lists[index].countByBlock(blockLength, starts[index]));
@@ -34,11 +34,11 @@ final class ImportRuns implements AutoCloseable {
                 blockLength, starts[index], starts[index + 1], offsets.getAddress()));
   }
 
-  long getImportCount() {
+  long getGhostCount() {
     return offsets.getSize() / Character.BYTES;
   }
 
-  /** Returns the address of one uint16 per import: its offset in its block. */
+  /** Returns the address of one uint16 per ghost: its offset in its block. */
   long getOffsetsAddress() {
     return offsets.getAddress();
   }

@@ -17,37 +17,37 @@ import org.lorvik.engine.memory.ScratchBuffer;
  * Carries a shard's received values to its partitions with sequential memory accesses only.
  *
  * <p>The inbox is cut into blocks that fit in the L2 cache. Each block is expanded to one run of
- * values per partition, and a partition then concatenates its runs. Reading each import straight
- * from the inbox would cost a cache miss instead. The {@link SharedImports} are staged like those
- * of one more partition.
+ * values per partition, and a partition then concatenates its runs. Reading each ghost straight
+ * from the inbox would cost a cache miss instead. The {@link SharedGhosts} are staged like those of
+ * one more partition.
  */
-final class ImportStage implements AutoCloseable {
+final class GhostStage implements AutoCloseable {
   static final int BLOCK_LENGTH = Chunk.MAX_VALUE_COUNT;
 
   private final int[][] runStarts;
   private final ScratchBuffer storage = new ScratchBuffer();
-  private final @Nullable SharedImports shared;
+  private final @Nullable SharedGhosts shared;
   private final long values;
   private final long blockOffsets;
-  private @Nullable ImportRuns runs;
+  private @Nullable GhostRuns runs;
 
   /**
    * Lays out the runs of {@code lists}, which hold inbox indexes below {@code entryCount} and are
    * overwritten.
    */
-  ImportStage(ImportList[] lists, int entryCount, ParallelExecutor executor) {
-    shared = SharedImports.selectEntries(lists, entryCount, executor);
-    ImportList[] stagedLists = Arrays.copyOf(lists, lists.length + (shared == null ? 0 : 1));
-    try (ImportList sharedList = shared == null ? null : shared.listEntries()) {
+  GhostStage(GhostList[] lists, int entryCount, ParallelExecutor executor) {
+    shared = SharedGhosts.selectEntries(lists, entryCount, executor);
+    GhostList[] stagedLists = Arrays.copyOf(lists, lists.length + (shared == null ? 0 : 1));
+    try (GhostList sharedList = shared == null ? null : shared.listEntries()) {
       if (shared != null) {
-        shared.extractImports(lists, executor);
+        shared.extractGhosts(lists, executor);
         stagedLists[lists.length] = Objects.requireNonNull(sharedList);
       }
-      ImportRuns created = new ImportRuns(stagedLists, entryCount, BLOCK_LENGTH, executor);
+      GhostRuns created = new GhostRuns(stagedLists, entryCount, BLOCK_LENGTH, executor);
       runs = created;
       runStarts = created.starts;
       blockOffsets = created.getOffsetsAddress();
-      values = storage.reserveExactBytes(created.getImportCount() * Long.BYTES);
+      values = storage.reserveExactBytes(created.getGhostCount() * Long.BYTES);
     } catch (RuntimeException exception) {
       close();
       throw exception;
@@ -95,14 +95,14 @@ final class ImportStage implements AutoCloseable {
     }
   }
 
-  /** Writes a partition's imports, in slot order, to {@code target}. */
-  void copyImports(int partitionIndex, long target) {
-    SharedImports merger = shared;
+  /** Writes a partition's ghosts, in slot order, to {@code target}. */
+  void copyGhosts(int partitionIndex, long target) {
+    SharedGhosts merger = shared;
     if (merger == null) {
       copyRuns(partitionIndex, target);
       return;
     }
-    CompilationBarrier.runSeparately(() -> merger.gatherImports(partitionIndex, target));
+    CompilationBarrier.runSeparately(() -> merger.gatherGhosts(partitionIndex, target));
     CompilationBarrier.runSeparately(() -> scatterRuns(merger, partitionIndex, target));
   }
 
@@ -117,15 +117,14 @@ final class ImportStage implements AutoCloseable {
     }
   }
 
-  private void scatterRuns(SharedImports merger, int partitionIndex, long target) {
+  private void scatterRuns(SharedGhosts merger, int partitionIndex, long target) {
     int first = 0;
-    int importIndex = 0;
+    int ghostIndex = 0;
     for (int block = 0; block < runStarts[0].length; block++) {
       int start = runStarts[partitionIndex][block];
       int count = runStarts[partitionIndex + 1][block] - start;
       long source = values + (long) start * Long.BYTES;
-      importIndex =
-          merger.scatterImports(partitionIndex, first, count, source, target, importIndex);
+      ghostIndex = merger.scatterGhosts(partitionIndex, first, count, source, target, ghostIndex);
       first += count;
     }
   }

@@ -1,0 +1,18 @@
+package org.lorvik.engine.compute.mode;
+
+/** One partition's ghosts in one superstep, and their changes since two supersteps ago. */
+public interface TrackedGhosts {
+  /** Receives the current value of one of a partition's ghosts. */
+  interface ChangeSink {
+    void addChange(int ghostIndex, long value);
+  }
+
+  /** Returns the number of ghosts that may differ from those of two supersteps ago. */
+  int countChanges();
+
+  /** Passes those ghosts to {@code sink}. */
+  void scanChanges(ChangeSink sink);
+
+  /** Returns one ghost's value, at several times its share of the cost of copying them all. */
+  long getValue(int ghostIndex);
+}
