@@ -39,7 +39,7 @@ final class AdvanceSubscriptions implements AutoCloseable {
   }
 
   /** Starts to send and to receive. {@code findPreload} returns a future shard's ended preload. */
-  void startRound(FrameGate gate, Function<ShardAssignment, @Nullable ShardLoad> findPreload) {
+  void startRound(EpochFence fence, Function<ShardAssignment, @Nullable ShardLoad> findPreload) {
     receiver.relayRound(round);
     Map<Integer, List<ShardAssignment>> missingExporters =
         job.subscriptions.listMissingExporters(peers);
@@ -54,7 +54,7 @@ final class AdvanceSubscriptions implements AutoCloseable {
           reportIfComplete();
         },
         _ -> {});
-    gate.openAdvanceRound(
+    fence.openAdvanceRound(
         epoch,
         round.number(),
         frame -> !peers.hasEpochEnded() && peers.isFromOwner(frame),

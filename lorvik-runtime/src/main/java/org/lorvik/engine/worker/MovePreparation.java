@@ -11,16 +11,16 @@ import org.lorvik.engine.proto.ShardAssignment;
 /** What a worker receives in the advance rounds of a move, until the move's epoch has used it. */
 final class MovePreparation {
   private final WorkerJob job;
-  private final FrameGate gate;
+  private final EpochFence fence;
   private final ShardPreloader preloader;
   private @Nullable AdvanceSubscriptions subscriptions;
   private @Nullable StateHandover handover;
   private BitSet subscriberIds = new BitSet();
   private @Nullable StateSource states;
 
-  MovePreparation(WorkerJob job, FrameGate gate, ShardPreloader preloader) {
+  MovePreparation(WorkerJob job, EpochFence fence, ShardPreloader preloader) {
     this.job = job;
-    this.gate = gate;
+    this.fence = fence;
     this.preloader = preloader;
   }
 
@@ -28,11 +28,11 @@ final class MovePreparation {
     freeStates();
     if (move.hasHandoverSuperstep()) {
       handover = new StateHandover(job, epoch, move, ownShards);
-      handover.startRound(gate);
+      handover.startRound(fence);
     } else {
       freeSubscriptions();
       subscriptions = new AdvanceSubscriptions(job, epoch, move);
-      subscriptions.startRound(gate, preloader::findEndedPreload);
+      subscriptions.startRound(fence, preloader::findEndedPreload);
     }
   }
 

@@ -47,10 +47,10 @@ final class StateHandover implements AutoCloseable {
     this.states = new ReceivedStates(move.getHandoverSuperstep(), partitions, job.resources.pool());
   }
 
-  void startRound(FrameGate gate) {
+  void startRound(EpochFence fence) {
     job.runOnShards(this::sendStates, _ -> {}, _ -> {});
     reportIfComplete();
-    gate.openAdvanceRound(
+    fence.openAdvanceRound(
         epoch,
         move.getAdvanceRound(),
         frame ->

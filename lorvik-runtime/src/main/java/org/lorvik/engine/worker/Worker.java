@@ -36,7 +36,7 @@ public final class Worker implements WorkerEvents {
   private final Scheduler scheduler;
   private final WorkerNetwork network;
   private final WorkerResources resources;
-  private final FrameGate gate = new FrameGate();
+  private final EpochFence fence = new EpochFence();
   private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
   private long keepaliveIntervalMillis;
   private boolean isKeepaliveScheduled;
@@ -132,7 +132,7 @@ public final class Worker implements WorkerEvents {
 
   @Override
   public void onFrame(Frame frame) {
-    gate.acceptFrame(frame);
+    fence.acceptFrame(frame);
   }
 
   @Override
@@ -171,12 +171,12 @@ public final class Worker implements WorkerEvents {
   private WorkerJob createJob(long jobNumber) {
     JobChannel channel =
         new JobChannel(jobNumber, config.info().getId(), incarnation, scheduler, network);
-    return new WorkerJob(channel, config, resources, gate);
+    return new WorkerJob(channel, config, resources, fence);
   }
 
   private void endJobs(long lastNumber, CoordinatorMessage message, Runnable onStopped) {
     jobs.endJobs(lastNumber, message.getUnfinishedJobNumbersList(), onStopped);
-    gate.rejectJobs(jobs::hasEnded);
+    fence.rejectJobs(jobs::hasEnded);
   }
 
   /** Forgets the counters of an earlier cluster whose coordinators had the same addresses. */
@@ -184,7 +184,7 @@ public final class Worker implements WorkerEvents {
     if (!clusterName.isEmpty()) {
       jobs.closeJobs(_ -> true);
       jobs = new WorkerJobs();
-      gate.resetCounters();
+      fence.resetCounters();
       network.discardFramesBefore(0);
       term = 0;
     }
@@ -269,7 +269,7 @@ public final class Worker implements WorkerEvents {
                     .setNativeMemoryBytes(NativeAllocator.getAllocatedBytes())
                     .setLogBytes(jobs.getLogBytes())
                     .setComputeMs(job == null ? 0 : job.lastBusyMillis)
-                    .setRejectedFrameCount(gate.getRejectedFrameCount()))
+                    .setRejectedFrameCount(fence.getRejectedFrameCount()))
             .build());
     releaseIdleMemory();
     scheduleHeartbeat();

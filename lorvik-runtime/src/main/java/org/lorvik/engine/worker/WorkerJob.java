@@ -43,18 +43,18 @@ final class WorkerJob {
   double lastBusyMillis;
   private final ShardPreloader preloader = new ShardPreloader(this);
   private final OverdraftReporter overdrafts = new OverdraftReporter(this);
-  private final FrameGate gate;
+  private final EpochFence fence;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
   private final AtomicInteger waitingStepCount = new AtomicInteger();
   private List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
 
-  WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, FrameGate gate) {
+  WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, EpochFence fence) {
     this.channel = channel;
     this.resources = resources;
-    this.gate = gate;
-    this.move = new MovePreparation(this, gate, preloader);
+    this.fence = fence;
+    this.move = new MovePreparation(this, fence, preloader);
     this.taskExecutor = new TaskExecutor(channel, resources);
     long budgetBytes = config.logBudgetBytes();
     this.peerBlocks = new PeerBlockStore(resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
@@ -255,7 +255,7 @@ final class WorkerJob {
     preloader.retainPreloads(message.getConfigure().getFutureShardsList());
     // Suspends a running superstep, which would take the cores from the new inboxes.
     runStep(() -> true, _ -> {}, WorkerJob::rethrowFailure);
-    gate.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
+    fence.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
     newEpoch.advanceCommands();
   }
 
@@ -296,7 +296,7 @@ final class WorkerJob {
   private void closeEpoch() {
     standbyCopier.pauseCopying();
     if (epoch != null) {
-      gate.closeEpoch(epoch.getNumber());
+      fence.closeEpoch(epoch.getNumber());
       epoch.closeEpoch();
     }
   }

@@ -11,19 +11,19 @@ import org.lorvik.engine.protocol.Frame;
 class FrameGateTest {
   @Test
   void passesOnlyFramesOfOpenAdvanceRound() {
-    FrameGate gate = new FrameGate();
+    EpochFence fence = new EpochFence();
     List<Frame> passedFrames = new ArrayList<>();
     Frame earlyFrame = createFrame(5, -11);
 
-    gate.acceptFrame(earlyFrame);
-    gate.openAdvanceRound(5, -10, _ -> true, passedFrames::add);
+    fence.acceptFrame(earlyFrame);
+    fence.openAdvanceRound(5, -10, _ -> true, passedFrames::add);
     assertThat(passedFrames).isEmpty();
-    gate.openAdvanceRound(5, -11, _ -> true, passedFrames::add);
-    gate.acceptFrame(createFrame(5, -10));
-    gate.acceptFrame(createFrame(4, -11));
+    fence.openAdvanceRound(5, -11, _ -> true, passedFrames::add);
+    fence.acceptFrame(createFrame(5, -10));
+    fence.acceptFrame(createFrame(4, -11));
 
     assertThat(passedFrames).containsExactly(earlyFrame);
-    assertThat(gate.getRejectedFrameCount()).isEqualTo(2);
+    assertThat(fence.getRejectedFrameCount()).isEqualTo(2);
   }
 
   private static Frame createFrame(long epoch, int round) {

@@ -11,7 +11,7 @@ import org.lorvik.engine.protocol.Frame;
  * The one fencing check of frames. It passes those of the current epoch, holds those of later
  * epochs, and drops the rest. Epochs increase across jobs.
  */
-final class FrameGate {
+final class EpochFence {
   private List<Frame> earlyFrames = new ArrayList<>();
   private LongPredicate hasJobEnded = _ -> false;
   private long epoch;
