@@ -56,14 +56,14 @@ class MostFrequentValueTest {
   void convergingAndAlternatingLabelsAreCounted(@ForAll Random random) {
     LocalJob job = createHubGraph(random);
     ChannelOptions options = ChannelOptions.toNeighbors(Direction.BOTH).withAlwaysDense();
-    long disturbedId = random.nextInt(VERTEX_COUNT);
+    long perturbedId = random.nextInt(VERTEX_COUNT);
     Sender sender =
         (vertex, mode, channels) -> {
-          boolean isDisturbed = vertex.getId() == disturbedId && vertex.getSuperstep() > 8;
+          boolean isPerturbed = vertex.getId() == perturbedId && vertex.getSuperstep() > 8;
           long label = vertex.getSuperstep() == 0 ? vertex.getId() : mode;
           for (LongChannel channel : channels) {
-            vertex.sendToNeighbors(channel, isDisturbed ? -vertex.getSuperstep() / 5 : label);
-            if (isDisturbed && vertex.getSuperstep() % 5 == 0) {
+            vertex.sendToNeighbors(channel, isPerturbed ? -vertex.getSuperstep() / 5 : label);
+            if (isPerturbed && vertex.getSuperstep() % 5 == 0) {
               vertex.sendMessage(channel, vertex.getSuperstep(), -7);
             }
           }

@@ -34,11 +34,11 @@ public final class TemporaryCluster implements AutoCloseable {
   private final Path directory;
   private final Process watchdog;
   private final Map<String, Process> processesById = new TreeMap<>();
-  private final ProcessWatch processWatch;
+  private final ProcessMonitor processWatch;
 
   private TemporaryCluster(Path directory) throws IOException {
     this.directory = directory;
-    this.processWatch = new ProcessWatch(new ClusterDirectory(directory), processesById);
+    this.processWatch = new ProcessMonitor(new ClusterDirectory(directory), processesById);
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "read -r line; exec \"$@\"", "lorvik-watchdog"));
     command.addAll(

@@ -40,7 +40,7 @@ class InboxRangeTest {
     int offset = random.nextInt(5);
     for (int chunkCount = random.nextInt(5); chunkCount > 0; chunkCount--) {
       int start = offset;
-      for (int pieceCount = 1 + random.nextInt(4); pieceCount > 0; pieceCount--) {
+      for (int rangeCount = 1 + random.nextInt(4); rangeCount > 0; rangeCount--) {
         int count = 1 + random.nextInt(3);
         if (random.nextBoolean()) {
           ranges.add(new InboxRange(0, 0, offset, count));

@@ -65,8 +65,8 @@ record Columns(int source, int target, int weight, String weightProblem) {
             name, options.getValue("weight_column"), WEIGHT_NAME.matcher(normalized).matches());
   }
 
-  private static boolean isSelectedName(String name, String option, boolean isCustomary) {
-    return option.isEmpty() ? isCustomary : option.equals(name);
+  private static boolean isSelectedName(String name, String option, boolean isConventional) {
+    return option.isEmpty() ? isConventional : option.equals(name);
   }
 
   static boolean startsWithSourceAndTarget(List<String> names) {

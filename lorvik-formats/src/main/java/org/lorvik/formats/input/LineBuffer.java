@@ -196,7 +196,7 @@ final class LineBuffer implements Closeable {
    * Describes the line for a condition that every split may report. Far into a file it gives a byte
    * offset, since counting lines for each split would take quadratic time.
    */
-  String describeLineCheaply() throws IOException {
+  String describeLineOrOffset() throws IOException {
     return startOffset <= 256 << 20
         ? describeLine()
         : file.location + ", line at byte offset " + (bufferOffset + lineStart);

@@ -145,7 +145,7 @@ final class NumberParser {
     } catch (InvalidValueException exception) {
       // Every split of an input with unsigned ids reports one.
       throw exception.isUnsignedId
-          ? exception.addPosition(lines.describeLineCheaply())
+          ? exception.addPosition(lines.describeLineOrOffset())
           : lines.createError(String.valueOf(exception.getMessage()));
     }
   }

@@ -20,7 +20,7 @@ final class TextEdgeSink {
 
   double recordWeight(double weight) throws IOException {
     if (output.isFirstInvalidWeight(weight)) {
-      output.invalidWeightMessage = lines.describeLineCheaply() + ": the weight is " + weight;
+      output.invalidWeightMessage = lines.describeLineOrOffset() + ": the weight is " + weight;
     }
     return weight;
   }

@@ -185,7 +185,7 @@ final class CheckpointScheduler {
           if (job.data.getCheckpoint().equals(manifest)) {
             owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
             CheckpointRetention.deleteObsoleteCheckpoints(job);
-            job.redo.forgetCheckpointsBefore(manifest.getSuperstep());
+            job.redo.removeCheckpointsBefore(manifest.getSuperstep());
           }
         });
   }

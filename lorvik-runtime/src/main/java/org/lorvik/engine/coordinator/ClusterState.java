@@ -111,7 +111,7 @@ final class ClusterState {
   }
 
   /** Returns the number of ended jobs that are no longer retained. */
-  long getForgottenJobCount() {
+  long getExpiredJobCount() {
     return lastJobNumber - jobs.size();
   }
 

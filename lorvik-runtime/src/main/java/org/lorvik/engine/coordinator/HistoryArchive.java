@@ -65,8 +65,8 @@ final class HistoryArchive {
         archiveNextSegment(job);
       }
     }
-    if (!isBusy && deletedJobCount < context.state.getForgottenJobCount()) {
-      deleteForgottenJobs();
+    if (!isBusy && deletedJobCount < context.state.getExpiredJobCount()) {
+      deleteExpiredJobs();
     }
   }
 
@@ -107,9 +107,9 @@ final class HistoryArchive {
         () -> context.proposeCommand(command, () -> isBusy = false));
   }
 
-  private void deleteForgottenJobs() {
+  private void deleteExpiredJobs() {
     String directory = getEventDirectory();
-    long forgottenJobCount = context.state.getForgottenJobCount();
+    long expiredJobCount = context.state.getExpiredJobCount();
     long lastJobNumber = context.state.getLastJobNumber();
     Set<Long> retainedNumbers =
         context.state.getJobs().stream()
@@ -130,7 +130,7 @@ final class HistoryArchive {
           return true;
         },
         () -> {
-          deletedJobCount = forgottenJobCount;
+          deletedJobCount = expiredJobCount;
           isBusy = false;
         });
   }

@@ -65,7 +65,7 @@ final class Leader {
   }
 
   void handleClosedConnection(long connectionId) {
-    registrar.forgetConnection(connectionId);
+    registrar.removeConnection(connectionId);
     membership.detachConnection(connectionId);
     advanceJobs();
   }

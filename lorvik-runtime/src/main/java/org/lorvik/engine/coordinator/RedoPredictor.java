@@ -59,7 +59,7 @@ final class RedoPredictor {
     totalsByCheckpoint.put(lastSuperstep, total);
   }
 
-  void forgetCheckpointsBefore(int superstep) {
+  void removeCheckpointsBefore(int superstep) {
     totalsByCheckpoint.headMap(superstep).clear();
   }
 

@@ -87,7 +87,7 @@ final class Registrar {
     context.network.sendToWorker(connectionId, reply.build());
   }
 
-  void forgetConnection(long connectionId) {
+  void removeConnection(long connectionId) {
     pendingByConnection.remove(connectionId);
   }
 

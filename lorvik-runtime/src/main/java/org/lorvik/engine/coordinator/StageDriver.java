@@ -49,7 +49,7 @@ final class StageDriver {
   private final TaskQueue waitingTasks = new TaskQueue();
   private final TaskAttempts attempts;
   private final StageLineage lineage = new StageLineage();
-  private SlowTasks slowTasks = new SlowTasks();
+  private StragglerDetector stragglers = new StragglerDetector();
   private long slowTaskCheckMillis;
 
   /**
@@ -147,7 +147,7 @@ final class StageDriver {
       followPlan(result.getPlan());
     } else {
       attempts.cancelAttempts(other -> other.runsTask(taskIndex));
-      slowTasks.recordCompletion(job.context.getNowMillis() - attempt.startMillis());
+      stragglers.recordCompletion(job.context.getNowMillis() - attempt.startMillis());
       speeds.addTask(attempt.worker(), job.context.getNowMillis() - attempt.startMillis());
       waitingTasks.recordCompletion(taskIndex, incarnation);
       enqueuePlanningIfDone();
@@ -156,7 +156,7 @@ final class StageDriver {
 
   private void beginStage() {
     lineage.startStage(getStage());
-    slowTasks = new SlowTasks();
+    stragglers = new StragglerDetector();
     stageStartMillis = job.context.getNowMillis();
     isStageFinished = false;
     // A holder may have been lost while the stage was proposed.
@@ -412,7 +412,7 @@ final class StageDriver {
     idleWorkers.removeIf(worker -> runningCounts.containsKey(worker.getIncarnation()));
     for (Attempt attempt : attempts.streamActive().toList()) {
       int taskIndex = attempt.task().getTaskIndex();
-      if (slowTasks.needsSecondAttempt(
+      if (stragglers.needsSecondAttempt(
           taskIndex, nowMillis - attempt.startMillis(), getStage().getTaskCount())) {
         idleWorkers.stream()
             .filter(worker -> !worker.getHost().equals(attempt.worker().getHost()))
@@ -427,7 +427,7 @@ final class StageDriver {
                       getStage().getName(),
                       attempt.worker().getId());
                   idleWorkers.remove(worker);
-                  slowTasks.recordSecondAttempt(taskIndex);
+                  stragglers.recordSecondAttempt(taskIndex);
                   attempts.startAttempt(worker, attempt.task().toBuilder(), null);
                 });
       }

@@ -30,8 +30,8 @@ public final class WorkerProcess implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_SECONDS = 25;
 
   private final ProcessResources resources = new ProcessResources();
-  private final CountDownLatch departure = new CountDownLatch(1);
-  private Runnable leaveRequest = departure::countDown;
+  private final CountDownLatch drainLatch = new CountDownLatch(1);
+  private Runnable leaveRequest = drainLatch::countDown;
 
   private WorkerProcess() {}
 
@@ -51,7 +51,7 @@ public final class WorkerProcess implements AutoCloseable {
   public void drainWorker() {
     leaveRequest.run();
     try {
-      if (!departure.await(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      if (!drainLatch.await(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         LoggerFactory.getLogger(WorkerProcess.class)
             .warn(
                 "the drain did not finish within {} s; the other workers will recover this one's"
@@ -124,7 +124,7 @@ public final class WorkerProcess implements AutoCloseable {
                 computeThreads,
                 new IdleCollector(network::getHeartbeatTimeoutMillis)::collectGarbage));
     eventThread.execute(worker::start);
-    leaveRequest = () -> eventThread.execute(() -> worker.leaveCluster(departure::countDown));
+    leaveRequest = () -> eventThread.execute(() -> worker.leaveCluster(drainLatch::countDown));
     List<InetSocketAddress> coordinators =
         options.addresses().coordinators().stream()
             .map(member -> InetSocketAddress.createUnresolved(member.host(), member.workerPort()))

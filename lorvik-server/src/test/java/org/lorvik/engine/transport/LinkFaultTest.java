@@ -59,19 +59,19 @@ class LinkFaultTest {
         };
     try (var sender = new TestWorker(secret);
         var receiver = new TestWorker(secret);
-        var mutedReceiver = new TestWorker(secret);
+        var unreachableReceiver = new TestWorker(secret);
         var stalledProxy = new LinkProxy(HOST, receiver, stallFilter, FORWARD_ALL);
-        var mutedProxy =
+        var blackholeProxy =
             new LinkProxy(
                 HOST,
-                mutedReceiver,
+                unreachableReceiver,
                 FORWARD_ALL,
-                (_, _) -> mutedReceiver.receivedFrameSizes.isEmpty());
+                (_, _) -> unreachableReceiver.receivedFrameSizes.isEmpty());
         var resumedProxy = new LinkProxy(OTHER_HOST, receiver, stallFilter, FORWARD_ALL);
         var slowProxy = new LinkProxy(HOST, receiver, slowFilter, FORWARD_ALL)) {
       sendFrame(sender, stalledProxy, 1, 20_000);
       for (int index = 0; index < 32; index++) {
-        sendFrame(sender, mutedProxy, 2, Frame.MAX_PAYLOAD_BYTES);
+        sendFrame(sender, blackholeProxy, 2, Frame.MAX_PAYLOAD_BYTES);
       }
       sendFrame(sender, resumedProxy, 3, 30_000);
       sendFrame(sender, slowProxy, 4, Frame.MAX_PAYLOAD_BYTES);

@@ -54,7 +54,7 @@ final class LocalJobRunner implements AutoCloseable {
   record Result(boolean isValid, int faultCount) {}
 
   private final Options options;
-  private final Set<String> sparedIds;
+  private final Set<String> excludedIds;
   private final Report report;
   private final Path historyDirectory;
   private final Path directory;
@@ -62,11 +62,11 @@ final class LocalJobRunner implements AutoCloseable {
   private final RoutingStorage storage = new RoutingStorage();
   private final Workload workload;
 
-  /** No fault kills the processes of {@code sparedIds}. */
-  LocalJobRunner(Options options, Set<String> sparedIds, Report report)
+  /** No fault kills the processes of {@code excludedIds}. */
+  LocalJobRunner(Options options, Set<String> excludedIds, Report report)
       throws IOException, InterruptedException {
     this.options = options;
-    this.sparedIds = sparedIds;
+    this.excludedIds = excludedIds;
     this.report = report;
     historyDirectory = Files.createDirectories(options.directory.resolve("histories"));
     directory = Files.createTempDirectory(options.directory.toAbsolutePath(), "cluster-");
@@ -106,7 +106,7 @@ final class LocalJobRunner implements AutoCloseable {
     try (JobRecorder job =
         workload.startRandomJob(cluster.getClient(), seed, random, options.minJobMillis)) {
       try {
-        new RandomFaults(cluster, job, random, sparedIds)
+        new RandomFaults(cluster, job, random, excludedIds)
             .applyFaults(random.nextInt(minFaultCount, maxFaultCount + 1));
         job.finishRecording();
       } finally {

@@ -51,16 +51,16 @@ final class RandomFaults {
   private final FaultyCluster cluster;
   private final JobRecorder job;
   private final RandomGenerator random;
-  private final Set<String> sparedIds;
+  private final Set<String> excludedIds;
   private @Nullable String drainedWorker;
 
-  /** The processes of {@code sparedIds} may be paused, but are never killed. */
+  /** The processes of {@code excludedIds} may be paused, but are never killed. */
   RandomFaults(
-      FaultyCluster cluster, JobRecorder job, RandomGenerator random, Set<String> sparedIds) {
+      FaultyCluster cluster, JobRecorder job, RandomGenerator random, Set<String> excludedIds) {
     this.cluster = cluster;
     this.job = job;
     this.random = random;
-    this.sparedIds = sparedIds;
+    this.excludedIds = excludedIds;
   }
 
   /** Applies the faults in bursts that each end with a repair of the cluster. */
@@ -101,7 +101,7 @@ final class RandomFaults {
     List<String> ids =
         cluster.getProcesses().listLiveWorkers().stream()
             .map(ClusterStatus.Worker::id)
-            .filter(id -> !sparedIds.contains(id))
+            .filter(id -> !excludedIds.contains(id))
             .toList();
     if (drainedWorker == null && ids.size() > 1) {
       drainedWorker = ids.get(random.nextInt(ids.size()));
@@ -148,8 +148,8 @@ final class RandomFaults {
           case DISCONNECT_STORAGE, KILL_ALL -> Optional.of(History.Fault.ANY_TARGET);
         };
     if (target.isEmpty()
-        || (type == FaultType.KILL_ALL && !sparedIds.isEmpty())
-        || (!type.name().startsWith("PAUSE") && sparedIds.contains(target.get()))) {
+        || (type == FaultType.KILL_ALL && !excludedIds.isEmpty())
+        || (!type.name().startsWith("PAUSE") && excludedIds.contains(target.get()))) {
       return false;
     }
     switch (type) {

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 final class SoakCommand implements Callable<Integer> {
   /** A restart would hide a leak, so these processes are paused, but never killed. */
-  private static final Set<String> SPARED_IDS = Set.of("c2", "w0", "w1");
+  private static final Set<String> EXCLUDED_IDS = Set.of("c2", "w0", "w1");
 
   /** Coprime to the program count, so that samples follow every program. */
   private static final int JOBS_PER_SAMPLE = 7;
@@ -35,7 +35,7 @@ final class SoakCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Report report = new Report();
     ResourceUsage usage = new ResourceUsage();
-    try (var runner = new LocalJobRunner(options, SPARED_IDS, report)) {
+    try (var runner = new LocalJobRunner(options, EXCLUDED_IDS, report)) {
       var processes = runner.getCluster().getProcesses().findLiveProcesses();
       long startNanos = System.nanoTime();
       Duration elapsed = Duration.ZERO;
@@ -62,7 +62,7 @@ final class SoakCommand implements Callable<Integer> {
       LocalJobRunner runner, Map<String, ProcessIdentity> processes, ResourceSampler sampler)
       throws IOException {
     FaultyCluster cluster = runner.getCluster();
-    for (String id : SPARED_IDS) {
+    for (String id : EXCLUDED_IDS) {
       sampler.sampleProcess(id, Objects.requireNonNull(processes.get(id)).pid());
     }
     for (String id : processes.keySet()) {

@@ -80,7 +80,7 @@ final class ComputeHistory {
   }
 
   /** Ends a committed recovery once a status shows its result. */
-  void forgetRecoveredPartitions(JobStatus status) {
+  void removeRecoveredPartitions(JobStatus status) {
     if (!isRecovering
         && status.getPartitionsList().stream()
             .allMatch(each -> each.getCompletedSuperstep() == committedSuperstep)) {

@@ -192,7 +192,7 @@ final class ObservedJob {
               "healthy partition %d went from superstep %d to %d"
                   .formatted(before.getId(), before.getCompletedSuperstep(), superstep));
     }
-    history.forgetRecoveredPartitions(status);
+    history.removeRecoveredPartitions(status);
   }
 
   private void checkOutput() {

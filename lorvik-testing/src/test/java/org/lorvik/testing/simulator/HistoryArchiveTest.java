@@ -47,7 +47,7 @@ class HistoryArchiveTest {
   }
 
   @Test
-  void archivesOldJobsAndDeletesForgottenOnes() throws IOException {
+  void archivesOldJobsAndDeletesExpiredOnes() throws IOException {
     for (int index = 0; index < 205; index++) {
       String jobId = submitJob(index);
       var _ = getLeader().cancelJob(jobId);

@@ -10,7 +10,7 @@ import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
 
 /** Detects a job that cannot resume, because nobody replaces a temporary cluster's processes. */
-final class ProcessWatch {
+final class ProcessMonitor {
   private static final int MAX_REPORTED_PROCESS_COUNT = 3;
 
   /** Lets the leader finish a new placement, during which a memory shortage may be transient. */
@@ -23,7 +23,7 @@ final class ProcessWatch {
   private final Map<String, Process> processesById;
   private long lastResumableNanos = System.nanoTime();
 
-  ProcessWatch(ClusterDirectory directory, Map<String, Process> processesById) {
+  ProcessMonitor(ClusterDirectory directory, Map<String, Process> processesById) {
     this.directory = directory;
     this.processesById = processesById;
   }

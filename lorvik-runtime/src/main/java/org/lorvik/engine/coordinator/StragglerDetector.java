@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Decides which tasks of a stage get a second attempt while the first one still runs. */
-final class SlowTasks {
+final class StragglerDetector {
   // An attempt is slow if it exceeds the median duration by both this factor and this time.
   private static final double MIN_SLOWDOWN = 1.5;
   private static final long MIN_DELAY_MILLIS = 2000;
