@@ -120,7 +120,7 @@ class ClusteringTest {
     "grid, dense, 4, id",
     "grid, hashed, 4, clustered"
   })
-  void automaticOrderClustersOnlyWhereThatPays(
+  void automaticOrderClustersOnlyIfLocalityImproves(
       String model, String idKind, int degree, String expectedOrder) throws IOException {
     TestCluster cluster = new TestCluster();
     InputSpec input = generateText(cluster, model, idKind, degree).build();

@@ -26,8 +26,8 @@ final class MoveScheduler {
   private static final long PLANNING_INTERVAL_MILLIS = 2000;
   // How long the differences between virtual machines last (journal/load-balancing.md). An optional
   // move must repay its cost within this time or this number of supersteps.
-  private static final double PAYBACK_MILLIS = 90_000;
-  private static final int MIN_PAYBACK_SUPERSTEP_COUNT = 50;
+  private static final double AMORTIZATION_MILLIS = 90_000;
+  private static final int MIN_AMORTIZATION_SUPERSTEP_COUNT = 50;
 
   final AdvanceRound advanceRound;
   private final ActiveJob job;
@@ -150,15 +150,18 @@ final class MoveScheduler {
             superstep < 0
                 ? SuperstepRecord.getDefaultInstance()
                 : job.replicated.getHistory().getRecord(superstep));
-    int lastingCount =
+    int horizonSuperstepCount =
         Math.max(
-            MIN_PAYBACK_SUPERSTEP_COUNT, (int) (PAYBACK_MILLIS / job.speeds.getSuperstepMillis()));
-    int paybackSuperstepCount =
+            MIN_AMORTIZATION_SUPERSTEP_COUNT,
+            (int) (AMORTIZATION_MILLIS / job.speeds.getSuperstepMillis()));
+    int amortizationSuperstepCount =
         job.moveCosts.allowsOptionalMove()
-            ? (int) (job.speeds.estimateDeclineFactor() * Math.min(lastingCount, remainingCount))
+            ? (int)
+                (job.speeds.estimateDeclineFactor()
+                    * Math.min(horizonSuperstepCount, remainingCount))
             : 1;
     // An explicit interval bounds the time until a new worker has its share.
-    boolean mustJoinRepay =
+    boolean mustAmortizeJoin =
         CheckpointIntervals.isAutomatic(job.getRun())
             && reservedShards.isEmpty()
             && !areShardsSmall(job.data.getShardsList());
@@ -166,8 +169,8 @@ final class MoveScheduler {
         new ShardPlanner(job)
             .planMoves(
                 getAssignments(reservedShards),
-                paybackSuperstepCount,
-                mustJoinRepay ? remainingCount : Double.POSITIVE_INFINITY)
+                amortizationSuperstepCount,
+                mustAmortizeJoin ? remainingCount : Double.POSITIVE_INFINITY)
             .orElse(List.of());
     Set<ShardAssignment> currentShards = Set.copyOf(job.data.getShardsList());
     isDraining =

@@ -114,8 +114,10 @@ final class ShardPlanner {
    * Returns better balanced shards that keep {@code reserved}, if any. Every owner must be alive.
    */
   Optional<List<ShardAssignment>> planMoves(
-      List<ShardAssignment> reserved, int paybackSuperstepCount, double joinPaybackSuperstepCount) {
-    return createMovePlanner(paybackSuperstepCount, joinPaybackSuperstepCount)
+      List<ShardAssignment> reserved,
+      int amortizationSuperstepCount,
+      double joinAmortizationSuperstepCount) {
+    return createMovePlanner(amortizationSuperstepCount, joinAmortizationSuperstepCount)
         .planMoves(convertShards(reserved))
         .map(runs -> assignShards(runs, true));
   }
@@ -128,7 +130,7 @@ final class ShardPlanner {
   }
 
   private MovePlanner createMovePlanner(
-      int paybackSuperstepCount, double joinPaybackSuperstepCount) {
+      int amortizationSuperstepCount, double joinAmortizationSuperstepCount) {
     // A move shortens, and its preloads lengthen, only the busy part of a superstep.
     double busyFraction = job.speeds.getBusyFraction(workers);
     MoveModel model =
@@ -139,9 +141,9 @@ final class ShardPlanner {
                     job.storageTrigger.getCostMillis())
                 / busyFraction,
             Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
-            paybackSuperstepCount,
+            amortizationSuperstepCount,
             job.speeds.estimateNoise(),
-            joinPaybackSuperstepCount);
+            joinAmortizationSuperstepCount);
     return new MovePlanner(sizes, capacities, convertShards(job.data.getShardsList()), model);
   }
 

@@ -5,14 +5,14 @@ package org.lorvik.engine.placement;
  *
  * @param costMillis the time by which a move and its checkpoints delay the job
  * @param loadFactor the time to load a partition, in supersteps of that partition
- * @param paybackSuperstepCount the supersteps in which an optional move must repay its cost
+ * @param amortizationSuperstepCount the supersteps in which an optional move must repay its cost
  * @param noise the standard deviation of the logarithm of a worker's speed between supersteps
- * @param joinPaybackSuperstepCount the supersteps in which a move to an underused worker must repay
- *     its cost, or infinity to make it at any cost
+ * @param joinAmortizationSuperstepCount the supersteps in which a move to an underused worker must
+ *     repay its cost, or infinity to make it at any cost
  */
 public record MoveModel(
     double costMillis,
     double loadFactor,
-    double paybackSuperstepCount,
+    double amortizationSuperstepCount,
     double noise,
-    double joinPaybackSuperstepCount) {}
+    double joinAmortizationSuperstepCount) {}

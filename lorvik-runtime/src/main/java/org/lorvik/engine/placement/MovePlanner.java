@@ -71,18 +71,18 @@ public final class MovePlanner {
                 balancer.balanceRuns(/* regroupsRuns= */ false, /* splitsRuns= */ true),
                 balancer.balanceRuns(/* regroupsRuns= */ true, /* splitsRuns= */ true))
             .flatMap(Optional::stream)
-            .filter(this::isWorthwhile)
+            .filter(this::shouldApplyPlan)
             .toList();
     // The model cannot tell nearly equal plans apart, and each run costs all workers something.
     double minGainMillis =
         plans.stream().mapToDouble(this::predictNetGainMillis).max().orElse(0)
-            - RunBalancer.LOAD_TOLERANCE * balancedMillis * model.paybackSuperstepCount();
+            - RunBalancer.LOAD_TOLERANCE * balancedMillis * model.amortizationSuperstepCount();
     return plans.stream()
         .filter(plan -> predictNetGainMillis(plan) >= minGainMillis)
         .min(Comparator.comparingInt(List::size));
   }
 
-  private boolean isWorthwhile(List<Placement> plan) {
+  private boolean shouldApplyPlan(List<Placement> plan) {
     if (needsDraining(current)) {
       return !needsDraining(plan);
     }
@@ -90,8 +90,9 @@ public final class MovePlanner {
     double newMillis = predictSuperstepMillis(plan);
     boolean isFaster = newMillis * MIN_GAIN_FACTOR < oldMillis;
     if (utilizesMoreWorkers(plan)) {
-      if (Double.isFinite(model.joinPaybackSuperstepCount())) {
-        return model.joinPaybackSuperstepCount() * (oldMillis - newMillis) > model.costMillis();
+      if (Double.isFinite(model.joinAmortizationSuperstepCount())) {
+        return model.joinAmortizationSuperstepCount() * (oldMillis - newMillis)
+            > model.costMillis();
       }
       return isFaster || (plan.size() <= current.size() && newMillis < oldMillis * MIN_GAIN_FACTOR);
     }
@@ -125,7 +126,7 @@ public final class MovePlanner {
 
   /** Returns the gain of the later supersteps, less the delay that the preloads cause. */
   private double predictNetGainMillis(List<Placement> plan) {
-    return model.paybackSuperstepCount()
+    return model.amortizationSuperstepCount()
             * (predictSuperstepMillis(current) - predictSuperstepMillis(plan))
         - model.loadFactor() * computeSlowestMillis(plan, this::getPreloadCost);
   }

@@ -70,7 +70,7 @@ class MovePlannerTest {
   }
 
   @Test
-  void movesToReplacementOnlyIfTheRemainingSuperstepsRepayIt() {
+  void movesToReplacementOnlyIfRemainingSuperstepsAmortizeTheStall() {
     PartitionSizes sizes = createSizes(new Random(11), WORKER_COUNT * RUN_LENGTH);
     List<WorkerCapacity> workers = createWorkers(WORKER_COUNT, 10);
     List<Placement> current = crashWorkers(sizes, List.of(9));
@@ -118,7 +118,7 @@ class MovePlannerTest {
   }
 
   @Test
-  void relievesSlowWorkerOnlyIfGainRepaysMove() {
+  void unloadsSlowWorkerOnlyIfGainExceedsMoveCost() {
     PartitionSizes sizes = createSizes(new Random(5), 400);
     List<WorkerCapacity> workers = new ArrayList<>(createWorkers(4, 10));
     workers.set(2, new WorkerCapacity(5, 1000, true));
