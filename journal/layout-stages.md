@@ -34,6 +34,7 @@ Four two-core virtual machines with HDFS, a crawl of 500M edges with prefixed id
 | No sorts, packed | 6.9 | 8.6 | 5.0 |
 | The same, straight after an import | 4.8, 5.1 | 7.8, 8.0 | 5.5, 5.1 |
 | Also fields in locals, merged reads, limited decoding, and packed targets | 5.2 | 7.3 | 4.5 |
+| That code on the first row's graph, whose targets are not packed | 7.4 | 9.8 | 4.5 |
 
 | `cdlp`, from a stored graph | In-edges or hubs | Exports | Rows | Until superstep 0 ends |
 |---|---|---|---|---|
@@ -41,7 +42,9 @@ Four two-core virtual machines with HDFS, a crawl of 500M edges with prefixed id
 | No sorts, packed | 19.1 | 6.4 | 15.6 | 49.3 |
 | Also no in-edges, in new JVMs | 1.5, 1.8 | 6.2, 5.7 | 14.7, 16.0 | 30.6, 32.0 |
 
-PageRank's 17 s miss the goal of 15 s. Of 36 CPU seconds in one profile, the kernels took about 8, compilation and the interpreter 7, the two reads of the adjacency 5, the write 5 and the load's reads 3.5; 4 were idle.
+A later job's load took 3.2 instead of 5.1 s for PageRank, and 10.2 s for `cdlp` in new JVMs. The in-edges for `wcc` took 14.1 instead of 23.0 s, partly through a faster "write adjacency", and its load about 7 s as before.
+
+PageRank's 17 to 22 s miss the goal of 15 s. Of 36 CPU seconds in one profile, the kernels took about 8, compilation and the interpreter 7, the two reads of the adjacency 5, the write 5 and the load's reads 3.5; 4 were idle.
 
 The cost is memory: a task holds one partition's edges at 12 bytes each, where the sorter spilled them.
 
