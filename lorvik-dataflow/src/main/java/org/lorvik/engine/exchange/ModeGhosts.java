@@ -17,7 +17,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 
 /**
  * A shard's received values on an always-dense mode channel. Most of its supersteps read few of
- * them, so each is kept once, and not per partition as in an {@link GhostStage}. See
+ * them, so each is kept once, and not per partition as in a {@link GhostStage}. See
  * journal/label-propagation-changes.md.
  */
 final class ModeGhosts implements AutoCloseable {

@@ -14,7 +14,7 @@ import org.lorvik.engine.proto.SectionKind;
  * the ghosts follow in order. A row's entries ascend, with ties ordered by weight bits.
  *
  * <p>EXPORTS holds the direct count, the direct vertices and the rows of the partials, which a
- * counted layout precedes with their count and targets. GHOSTS is an {@link GhostSection}. ROWS
+ * counted layout precedes with their count and targets. GHOSTS is a {@link GhostSection}. ROWS
  * holds one row per vertex.
  */
 public final class PartitionLayout implements AutoCloseable {
