@@ -37,19 +37,20 @@ final class DenseExchange implements AutoCloseable {
   }
 
   /** Sends and logs the outboxes if they are dense. */
-  void sendOutboxes(ExportRequest request, TransferBatch batch) {
+  void sendOutboxes(ExportRequest request, TransferSender transfers) {
     if (channel.isDense(request.delivery().denseChannels())) {
-      exportVector.sendOutboxes(request, findSubscribers(request.delivery(), batch), batch);
+      exportVector.sendOutboxes(request, findSubscribers(request.delivery(), transfers), transfers);
     }
   }
 
-  ExportVector.Export createExport(ExportRequest request, TransferBatch batch) {
-    return exportVector.createExport(request, findSubscribers(request.delivery(), batch), batch);
+  ExportVector.Export createExport(ExportRequest request, TransferSender transfers) {
+    return exportVector.createExport(
+        request, findSubscribers(request.delivery(), transfers), transfers);
   }
 
-  void replaySegment(LogSegment segment, Delivery delivery, TransferBatch batch) {
+  void replaySegment(LogSegment segment, Delivery delivery, TransferSender transfers) {
     if (channel.isDense(delivery.denseChannels())) {
-      exportVector.replaySegment(segment, findSubscribers(delivery, batch), batch);
+      exportVector.replaySegment(segment, findSubscribers(delivery, transfers), transfers);
     }
   }
 
@@ -67,9 +68,9 @@ final class DenseExchange implements AutoCloseable {
     inbox.close();
   }
 
-  private List<Subscriber> findSubscribers(Delivery delivery, TransferBatch batch) {
+  private List<Subscriber> findSubscribers(Delivery delivery, TransferSender transfers) {
     List<Subscriber> subscribers = new ArrayList<>();
-    for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
+    for (ShardAssignment target : transfers.rotateTargets(delivery.targets())) {
       List<Chunk> chunks = delivery.getSubscription(target, channel.index());
       if (!chunks.isEmpty()) {
         subscribers.add(new Subscriber(target, chunks, delivery.isOnSameHost().test(target)));

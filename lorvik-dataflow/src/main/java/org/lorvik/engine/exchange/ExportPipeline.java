@@ -16,7 +16,7 @@ import org.lorvik.engine.job.ParallelExecutor;
  */
 public final class ExportPipeline implements AutoCloseable {
   final ExportRequest request;
-  final TransferBatch batch;
+  final TransferSender transfers;
 
   private final List<ExportVector.Export> exports;
   private final List<Range> ranges = new ArrayList<>();
@@ -26,11 +26,11 @@ public final class ExportPipeline implements AutoCloseable {
 
   ExportPipeline(
       ExportRequest request,
-      TransferBatch batch,
+      TransferSender transfers,
       List<ExportVector.Export> exports,
       int threadCount) {
     this.request = request;
-    this.batch = batch;
+    this.transfers = transfers;
     this.exports = exports;
     long partitionCount = request.partitions().length;
     this.isComputed = new AtomicIntegerArray((int) partitionCount);

@@ -63,18 +63,19 @@ final class ExportVector implements AutoCloseable {
   }
 
   /** Prepares to send and log the outboxes, which may still be unfilled. */
-  Export createExport(ExportRequest request, List<Subscriber> subscribers, TransferBatch batch) {
-    return new Export(request, subscribers, batch);
+  Export createExport(
+      ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
+    return new Export(request, subscribers, transfers);
   }
 
-  void sendOutboxes(ExportRequest request, List<Subscriber> subscribers, TransferBatch batch) {
-    Export export = createExport(request, subscribers, batch);
+  void sendOutboxes(ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
+    Export export = createExport(request, subscribers, transfers);
     sendPartitions(subscribers, export);
     export.finishExport();
   }
 
   /** Sends the values in {@code segment}. It reads only the entries with a subscribed slot. */
-  void replaySegment(LogSegment segment, List<Subscriber> subscribers, TransferBatch batch) {
+  void replaySegment(LogSegment segment, List<Subscriber> subscribers, TransferSender transfers) {
     int firstEntry = 0;
     while (firstEntry < partitionOffsets.length - 2 && getSlotCount(firstEntry) == 0) {
       firstEntry++;
@@ -89,7 +90,7 @@ final class ExportVector implements AutoCloseable {
           @Override
           public RangeSender openRange(int start, int end) {
             return new RangeSender(
-                context, subscribers, _ -> type, batch, getFirstSlot(start), getFirstSlot(end));
+                context, subscribers, _ -> type, transfers, getFirstSlot(start), getFirstSlot(end));
           }
 
           @Override
@@ -167,14 +168,14 @@ final class ExportVector implements AutoCloseable {
   final class Export implements PartitionSource {
     private final ExportRequest request;
     private final List<Subscriber> subscribers;
-    private final TransferBatch batch;
+    private final TransferSender transfers;
     private final Chunk.Type sentType;
     private final Chunk.Type loggedType;
 
-    private Export(ExportRequest request, List<Subscriber> subscribers, TransferBatch batch) {
+    private Export(ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
       this.request = request;
       this.subscribers = subscribers;
-      this.batch = batch;
+      this.transfers = transfers;
       boolean hasPrevious =
           channel.spec().alwaysDense() && request.superstep() - 1 == encodedSuperstep;
       this.sentType =
@@ -200,7 +201,7 @@ final class ExportVector implements AutoCloseable {
           subscribers,
           subscriber ->
               allowsPlainValues && subscriber.isOnSameHost() ? Chunk.Type.PLAIN_VALUES : sentType,
-          batch,
+          transfers,
           getFirstSlot(start),
           getFirstSlot(end));
     }

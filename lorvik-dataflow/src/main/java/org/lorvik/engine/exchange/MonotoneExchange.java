@@ -242,15 +242,15 @@ final class MonotoneExchange implements AutoCloseable {
   private void encodeGroup(
       int threadIndex, int group, List<Partition> members, @Nullable LogSegment segment) {
     MessageList others = table.coversGraph() ? null : candidates.getOwnList(group);
-    CandidateBatch batch =
+    CandidateBatch transfers =
         new CandidateBatch(channel, table, others, context.scratches[threadIndex]);
     for (Partition partition : members) {
       for (MessageRun senders :
           getSenders(partition).listSenders(context.secondScratches[threadIndex])) {
-        channel.pushValues(partition.getTopology(), senders, batch);
+        channel.pushValues(partition.getTopology(), senders, transfers);
       }
     }
-    batch.flushCandidates();
+    transfers.flushCandidates();
 
     if (others != null && others.getCount() > 0) {
       context.sorters[threadIndex].sortMessages(

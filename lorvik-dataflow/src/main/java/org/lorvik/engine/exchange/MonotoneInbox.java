@@ -56,13 +56,13 @@ final class MonotoneInbox implements CandidateSource, AutoCloseable {
     context.executor.runShortLoop(
         candidateChunks.size(),
         (threadIndex, index) -> {
-          CandidateBatch batch =
+          CandidateBatch transfers =
               new CandidateBatch(
                   channel, table, /* otherMessages= */ null, context.scratches[threadIndex]);
-          batch.addMessages(
+          transfers.addMessages(
               MessageList.decodeRun(
                   candidateChunks.get(index).data(), context.secondScratches[threadIndex]));
-          batch.flushCandidates();
+          transfers.flushCandidates();
         });
   }
 

@@ -8,7 +8,7 @@ import org.lorvik.engine.memory.DifferenceCodec;
 /** Copies a range of slots to every subscriber's payloads, one partition after another. */
 final class RangeSender implements AutoCloseable {
   private final ExchangeContext context;
-  private final TransferBatch batch;
+  private final TransferSender transfers;
   private final SlotWriter[] writers;
 
   /** Creates a sender of the slots {@code [startSlot, endSlot)}. */
@@ -16,23 +16,23 @@ final class RangeSender implements AutoCloseable {
       ExchangeContext context,
       List<Subscriber> subscribers,
       Function<Subscriber, Chunk.Type> getType,
-      TransferBatch batch,
+      TransferSender transfers,
       int startSlot,
       int endSlot) {
     this.context = context;
-    this.batch = batch;
+    this.transfers = transfers;
     // The subscriptions of an abandoned delivery may have been freed while it was suspended.
-    this.writers = new SlotWriter[batch.isAbandoned() ? 0 : subscribers.size()];
+    this.writers = new SlotWriter[transfers.isAbandoned() ? 0 : subscribers.size()];
     for (int index = 0; index < writers.length; index++) {
       Subscriber subscriber = subscribers.get(index);
       writers[index] =
-          new SlotWriter(subscriber, getType.apply(subscriber), batch, startSlot, endSlot);
+          new SlotWriter(subscriber, getType.apply(subscriber), transfers, startSlot, endSlot);
     }
   }
 
   /** Returns whether a subscriber still needs a slot below {@code slot} as {@code type}. */
   boolean needsSlotBelow(Chunk.Type type, int slot) {
-    if (batch.isAbandoned()) {
+    if (transfers.isAbandoned()) {
       return false;
     }
     for (SlotWriter writer : writers) {

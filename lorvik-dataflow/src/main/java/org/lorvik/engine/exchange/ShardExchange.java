@@ -70,21 +70,22 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */
   public void sendSubscriptions(List<ShardAssignment> sources, PayloadSink sink) {
-    TransferBatch batch = new TransferBatch(context, shard, sink);
-    for (ShardAssignment source : batch.rotateTargets(sources)) {
-      batch.addTransfer(
+    TransferSender transfers = new TransferSender(context, shard, sink);
+    for (ShardAssignment source : transfers.rotateTargets(sources)) {
+      transfers.addTransfer(
           source,
           denseExchanges.values().stream()
               .flatMap(dense -> dense.inbox.planSubscription(source).stream())
               .toList());
     }
-    batch.sendChunks();
+    transfers.sendChunks();
   }
 
   /** Sends the current outboxes, and returns the number of bytes for other workers. */
   public long sendOutboxes(ExportRequest request) {
     encodeMessages(request);
-    return sendTransfers(request.delivery(), (dense, batch) -> dense.sendOutboxes(request, batch));
+    return sendTransfers(
+        request.delivery(), (dense, transfers) -> dense.sendOutboxes(request, transfers));
   }
 
   /**
@@ -92,17 +93,19 @@ public final class ShardExchange implements AutoCloseable {
    * ExchangeContext#canSendEarly}.
    */
   public ExportPipeline openPipeline(ExportRequest request) {
-    TransferBatch batch = new TransferBatch(context, shard, request.delivery().sink());
+    TransferSender transfers = new TransferSender(context, shard, request.delivery().sink());
     List<ExportVector.Export> exports =
-        denseExchanges.values().stream().map(dense -> dense.createExport(request, batch)).toList();
-    return new ExportPipeline(request, batch, exports, context.executor.getThreadCount());
+        denseExchanges.values().stream()
+            .map(dense -> dense.createExport(request, transfers))
+            .toList();
+    return new ExportPipeline(request, transfers, exports, context.executor.getThreadCount());
   }
 
   /** Completes the delivery of a started pipeline, with the result of {@link #sendOutboxes}. */
   public long finishPipeline(ExportPipeline pipeline) {
     pipeline.sendRemainingPartitions(context.executor);
     encodeMessages(pipeline.request);
-    return sendMessages(pipeline.request.delivery(), pipeline.batch);
+    return sendMessages(pipeline.request.delivery(), pipeline.transfers);
   }
 
   /**
@@ -111,13 +114,15 @@ public final class ShardExchange implements AutoCloseable {
   public long resendOutboxes(Partition[] partitions, Delivery delivery, LogSegment segment) {
     sparseExchanges.forEach(
         sparse -> sparse.encodeOutboxes(partitions, delivery.denseChannels(), null));
-    return sendTransfers(delivery, (dense, batch) -> dense.replaySegment(segment, delivery, batch));
+    return sendTransfers(
+        delivery, (dense, transfers) -> dense.replaySegment(segment, delivery, transfers));
   }
 
   /** Sends an earlier superstep's outboxes from the log. */
   public void replayOutboxes(Delivery delivery, LogSegment segment) {
     sparseExchanges.forEach(sparse -> sparse.replayOutboxes(segment));
-    sendTransfers(delivery, (dense, batch) -> dense.replaySegment(segment, delivery, batch));
+    sendTransfers(
+        delivery, (dense, transfers) -> dense.replaySegment(segment, delivery, transfers));
   }
 
   /**
@@ -186,22 +191,22 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Sends the export slots, and then the encoded point-to-point messages. */
   private long sendTransfers(
-      Delivery delivery, BiConsumer<DenseExchange, TransferBatch> sendSlots) {
-    TransferBatch batch = new TransferBatch(context, shard, delivery.sink());
-    denseExchanges.values().forEach(dense -> sendSlots.accept(dense, batch));
-    return sendMessages(delivery, batch);
+      Delivery delivery, BiConsumer<DenseExchange, TransferSender> sendSlots) {
+    TransferSender transfers = new TransferSender(context, shard, delivery.sink());
+    denseExchanges.values().forEach(dense -> sendSlots.accept(dense, transfers));
+    return sendMessages(delivery, transfers);
   }
 
-  private long sendMessages(Delivery delivery, TransferBatch batch) {
+  private long sendMessages(Delivery delivery, TransferSender transfers) {
     List<Chunk.Builder> chunks = new ArrayList<>();
-    for (ShardAssignment target : batch.rotateTargets(delivery.targets())) {
+    for (ShardAssignment target : transfers.rotateTargets(delivery.targets())) {
       for (SparseExchange sparse : sparseExchanges) {
         sparse.planChunks(target, chunks);
       }
-      batch.addTransfer(target, chunks);
+      transfers.addTransfer(target, chunks);
       chunks.clear();
     }
-    long remoteBytes = batch.sendChunks();
+    long remoteBytes = transfers.sendChunks();
     sparseExchanges.forEach(SparseExchange::clearOutgoingMessages);
     return remoteBytes;
   }

@@ -21,7 +21,7 @@ final class SlotWriter implements AutoCloseable {
 
   private final Subscriber subscriber;
   private final Chunk.Type type;
-  private final TransferBatch batch;
+  private final TransferSender transfers;
   private final int endSlot;
   private int nextChunkIndex;
   private @Nullable NativeBuffer payload;
@@ -37,10 +37,14 @@ final class SlotWriter implements AutoCloseable {
 
   /** Creates a writer of the subscribed slots in {@code [startSlot, endSlot)}. */
   SlotWriter(
-      Subscriber subscriber, Chunk.Type type, TransferBatch batch, int startSlot, int endSlot) {
+      Subscriber subscriber,
+      Chunk.Type type,
+      TransferSender transfers,
+      int startSlot,
+      int endSlot) {
     this.subscriber = subscriber;
     this.type = type;
-    this.batch = batch;
+    this.transfers = transfers;
     this.endSlot = endSlot;
     selectNextChunk(startSlot);
   }
@@ -140,7 +144,7 @@ final class SlotWriter implements AutoCloseable {
       current.truncateSize((long) Chunk.HEADER_BYTES + size);
     }
     payload = null;
-    batch.sendUnorderedChunk(
+    transfers.sendUnorderedChunk(
         subscriber.shard(), changes == null ? current : pool.shrinkBuffer(current));
   }
 

@@ -55,7 +55,7 @@ final class SlotSpaces {
       vector.replaySegment(
           segment,
           List.of(new Subscriber(source, chunks, false)),
-          new TransferBatch(context, source, (_, _, _, payload) -> payloads.add(payload)));
+          new TransferSender(context, source, (_, _, _, payload) -> payloads.add(payload)));
       return payloads;
     } finally {
       subscription.forEach(NativeBuffer::close);

@@ -47,7 +47,7 @@ final class EpochBarrier {
   // The owners that have synced, but still read an adopted shard.
   private final Set<Long> loadingOwners = new HashSet<>();
   private final OutputManifest.Builder output = OutputManifest.newBuilder();
-  private AttachedBundles bundles = new AttachedBundles();
+  private AttachedBatches batches = new AttachedBatches();
   private boolean isSynced;
   private boolean isRecovering;
   private boolean isBlocked;
@@ -126,7 +126,7 @@ final class EpochBarrier {
         storageErrors.remove(incarnation);
       }
       addProgress(message.getSuperstepDone());
-      bundles.addBundles(message.getSuperstepDone());
+      batches.addBatches(message.getSuperstepDone());
       if (isNormalSuperstep(message.getSuperstepDone().getReports(0).getSuperstep())) {
         owners.addMeasurements(worker, message.getSuperstepDone());
       }
@@ -303,17 +303,17 @@ final class EpochBarrier {
             .setSuperstep(superstep)
             .setTargetShards(progress.selectTargets(superstep))
             .setCommittedSuperstep(job.replicated.getCommittedSuperstep())
-            .setForwardsBundles(superstep == records.getCount());
+            .setForwardsBatches(superstep == records.getCount());
     if (previous != null) {
       boolean isSparse = previous.getDenseChannels() == 0;
       run.setPrevious(previous)
           .setEmptyOutboxShards(
               progress.selectShards(
                   shard ->
-                      bundles.hasSource(shard.getId())
+                      batches.hasSource(shard.getId())
                           || (isSparse && progress.hasEmptyOutboxes(shard, superstep - 1))));
     }
-    owners.broadcastSuperstep(run, bundles.getEntriesByTarget());
-    bundles = new AttachedBundles();
+    owners.broadcastSuperstep(run, batches.getEntriesByTarget());
+    batches = new AttachedBatches();
   }
 }

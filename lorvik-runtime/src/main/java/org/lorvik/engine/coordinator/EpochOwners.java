@@ -91,18 +91,16 @@ final class EpochOwners {
     connectionIds.values().forEach(id -> job.context.network.sendToWorker(id, built));
   }
 
-  /** Sends {@code run} to every owner, with its bundle if it has one. */
-  void broadcastSuperstep(RunSuperstep.Builder run, Map<Long, ByteString> bundlesByIncarnation) {
+  /** Sends {@code run} to every owner, with its batch if it has one. */
+  void broadcastSuperstep(RunSuperstep.Builder run, Map<Long, ByteString> batchesByIncarnation) {
     CoordinatorMessage.Builder message = job.createMessage().setEpoch(epoch);
     CoordinatorMessage sharedMessage = message.setRunSuperstep(run).build();
     connectionIds.forEach(
         (incarnation, id) -> {
-          ByteString bundle = bundlesByIncarnation.get(incarnation);
+          ByteString batch = batchesByIncarnation.get(incarnation);
           job.context.network.sendToWorker(
               id,
-              bundle == null
-                  ? sharedMessage
-                  : message.setRunSuperstep(run.setBundle(bundle)).build());
+              batch == null ? sharedMessage : message.setRunSuperstep(run.setBatch(batch)).build());
         });
   }
 

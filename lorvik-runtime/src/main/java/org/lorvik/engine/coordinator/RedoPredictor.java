@@ -15,7 +15,7 @@ import org.lorvik.engine.proto.SuperstepRecord;
 final class RedoPredictor {
   static final double REPLAY_BYTES_PER_MILLI = 600_000;
 
-  // The command, bundles and reports of a redone superstep that computes nothing.
+  // The command, batches and reports of a redone superstep that computes nothing.
   private static final double FIXED_MILLIS = 1;
   private static final double FIXED_MILLIS_PER_OWNER = 0.1;
   // The planner seldom uses every survivor, and a redone superstep waits for its slowest adopter.

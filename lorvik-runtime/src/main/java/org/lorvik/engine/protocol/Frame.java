@@ -8,11 +8,11 @@ import org.lorvik.engine.memory.NativeBuffer;
  * @param senderIncarnation with {@code receiverIncarnation}, {@code jobNumber} and {@code epoch},
  *     the fencing token. A relay checks it, and forwards with its own.
  * @param round the superstep that consumes the messages, or {@link #SUBSCRIPTION_ROUND}
- * @param sourceShard the chunk's source, or a shard that identifies the bundle in its round
- * @param targetShard the chunk's target, or -1 for a bundle
- * @param chunkIndex the chunk's index among those of its two shards, or the frame's in its bundle
- * @param shardCount in a bundle's last frame, the number of source shards for which the bundle
- *     lists every chunk; otherwise 0
+ * @param sourceShard the chunk's source, or a shard that identifies the batch in its round
+ * @param targetShard the chunk's target, or -1 for a batch
+ * @param chunkIndex the chunk's index among those of its two shards, or the frame's in its batch
+ * @param shardCount in a batch's last frame, the number of source shards for which the batch lists
+ *     every chunk; otherwise 0
  */
 public record Frame(
     Kind kind,
@@ -41,9 +41,9 @@ public record Frame(
     /** One chunk, without a copy. */
     CHUNK,
     /** Small chunks for the receiver's shards, and an announcement of each {@link #CHUNK} frame. */
-    BUNDLE,
+    BATCH,
     /** The same for the workers that the receiver is the relay of. */
-    RELAY_BUNDLE,
+    RELAY_BATCH,
     /** A block of a peer checkpoint, which is one of {@code shardCount} for this holder. */
     STORE_BLOCK,
     /** The holder has written all of them. */

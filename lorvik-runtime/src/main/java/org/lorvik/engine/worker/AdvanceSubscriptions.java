@@ -90,7 +90,7 @@ final class AdvanceSubscriptions implements AutoCloseable {
           shardIds.set(id);
         }
       }
-      output.sendBundles(peers.getOwnShards());
+      output.sendBatches(peers.getOwnShards());
     }
     return shardIds;
   }

@@ -80,7 +80,7 @@ final class EpochOutput {
   }
 
   void closeOutput() {
-    BundleEntry.closeEntries(receiver.takeInput(round));
+    BatchEntry.closeEntries(receiver.takeInput(round));
     if (stager != null) {
       stager.close();
       stager = null;
@@ -91,7 +91,7 @@ final class EpochOutput {
     try (RoundOutput output = new RoundOutput(peers, job.resources.pool(), round)) {
       OutputStager newStager = job.shards.startOutput(command, peers.getShards(), output);
       try {
-        output.sendBundles(peers.getOwnShards());
+        output.sendBatches(peers.getOwnShards());
         return newStager;
       } catch (RuntimeException exception) {
         newStager.close();

@@ -36,7 +36,7 @@ final class EpochPeers {
   private final Map<Long, Integer> ownerIndexes = new HashMap<>();
   private final int ownIndex;
   private final boolean allowsEarlyDelivery;
-  private final boolean allowsAttachedBundles;
+  private final boolean allowsAttachedBatches;
   private final @Nullable RoutingGrid grid;
   private volatile boolean hasEpochEnded;
 
@@ -58,7 +58,7 @@ final class EpochPeers {
         timing == DeliveryTiming.DELIVERY_EARLY
             || (timing == DeliveryTiming.DELIVERY_AUTO
                 && shards.stream().allMatch(this::isOnSameHost));
-    this.allowsAttachedBundles = timing != DeliveryTiming.DELIVERY_LATE;
+    this.allowsAttachedBatches = timing != DeliveryTiming.DELIVERY_LATE;
     Routing routing = configuration.getRun().getRouting();
     boolean usesGrid =
         routing == Routing.GRID
@@ -158,19 +158,19 @@ final class EpochPeers {
     return allowsEarlyDelivery;
   }
 
-  boolean allowsAttachedBundles() {
-    return allowsAttachedBundles;
+  boolean allowsAttachedBatches() {
+    return allowsAttachedBatches;
   }
 
   boolean usesGrid() {
     return grid != null;
   }
 
-  boolean shouldBundle(long chunkBytes) {
+  boolean shouldBatch(long chunkBytes) {
     return chunkBytes < minDirectChunkBytes;
   }
 
-  /** Returns the worker that gets this worker's bundle for the owner {@code targetIndex}. */
+  /** Returns the worker that gets this worker's batch for the owner {@code targetIndex}. */
   int getFirstHop(int targetIndex) {
     return grid == null ? targetIndex : grid.getRelay(targetIndex);
   }

@@ -38,7 +38,7 @@ final class EpochReceiver implements AutoCloseable {
       return input == null ? senderCount == 0 : input.isComplete(senderCount);
     }
 
-    List<BundleEntry> takeEntries(int round) {
+    List<BatchEntry> takeEntries(int round) {
       takenRounds.set(getRoundIndex(round));
       RoundInput input = byRound.remove(round);
       return input == null ? new ArrayList<>() : input.takeEntries();
@@ -78,7 +78,7 @@ final class EpochReceiver implements AutoCloseable {
 
   /** Takes the frame's payload, and returns whether it was for this worker's own shards. */
   boolean addFrame(Frame frame) {
-    if (frame.kind() != Frame.Kind.RELAY_BUNDLE) {
+    if (frame.kind() != Frame.Kind.RELAY_BATCH) {
       ownInputs.addFrame(frame);
       return true;
     }
@@ -87,15 +87,15 @@ final class EpochReceiver implements AutoCloseable {
     return false;
   }
 
-  /** Adds the bundle of a command. Returns false after it has reported a lack of memory. */
-  boolean tryAddBundle(int round, ByteString entries) {
+  /** Adds the batch of a command. Returns false after it has reported a lack of memory. */
+  boolean tryAddBatch(int round, ByteString entries) {
     if (entries.isEmpty()) {
       return true;
     }
     try {
-      NativeBuffer bundle = pool.acquireBuffer(entries.size());
-      entries.copyTo(bundle.getSegment().asByteBuffer());
-      ownInputs.getInput(round).addBundle(bundle, /* isRelayed= */ false);
+      NativeBuffer batch = pool.acquireBuffer(entries.size());
+      entries.copyTo(batch.getSegment().asByteBuffer());
+      ownInputs.getInput(round).addBatch(batch, /* isRelayed= */ false);
       return true;
     } catch (MemoryLimitException exception) {
       onMemoryLimit.accept(String.valueOf(exception.getMessage()));
@@ -111,8 +111,8 @@ final class EpochReceiver implements AutoCloseable {
    * Removes a round's chunks, and returns them in source partition order. The caller closes their
    * payloads, none of which is null.
    */
-  List<BundleEntry> takeInput(Round round) {
-    List<BundleEntry> entries = ownInputs.takeEntries(round.number());
+  List<BatchEntry> takeInput(Round round) {
+    List<BatchEntry> entries = ownInputs.takeEntries(round.number());
     entries.removeIf(entry -> entry.payload() == null);
     entries.sort(
         Comparator.comparingLong(
@@ -121,7 +121,7 @@ final class EpochReceiver implements AutoCloseable {
   }
 
   /** Removes the input of every round, and passes each round's entries to {@code action}. */
-  void drainInputs(BiConsumer<Integer, List<BundleEntry>> action) {
+  void drainInputs(BiConsumer<Integer, List<BatchEntry>> action) {
     ownInputs.byRound.forEach((round, input) -> action.accept(round, input.takeEntries()));
   }
 

@@ -21,7 +21,7 @@ import org.lorvik.engine.proto.ShardAssignment;
  * them. An interrupted exchange thus continues (journal/recovery-path.md).
  */
 final class RetainedChunks {
-  private record ReceivedChunk(BundleEntry entry, NativeBuffer payload, InboxRange range) {}
+  private record ReceivedChunk(BatchEntry entry, NativeBuffer payload, InboxRange range) {}
 
   private record ShardPair(int source, int target) {}
 
@@ -32,8 +32,8 @@ final class RetainedChunks {
   private final Map<SourceRound, Map<Integer, List<InboxRange>>> listedRanges = new HashMap<>();
 
   /** Takes the input of an ending epoch's round, and frees all but its slot values. */
-  void addChunks(int round, List<BundleEntry> entries) {
-    for (BundleEntry entry : entries) {
+  void addChunks(int round, List<BatchEntry> entries) {
+    for (BatchEntry entry : entries) {
       NativeBuffer payload = entry.payload();
       if (payload != null) {
         InboxRange range = InboxRange.findFilledRange(round, payload);
@@ -49,7 +49,7 @@ final class RetainedChunks {
   /** Starts an epoch with {@code shardIds}, and frees the chunks from or to any other shard. */
   void retainShards(BitSet shardIds) {
     listedRanges.clear();
-    BundleEntry.closeEntries(
+    BatchEntry.closeEntries(
         removeChunks(
             chunk ->
                 !shardIds.get(chunk.entry.sourceShard())
@@ -57,7 +57,7 @@ final class RetainedChunks {
   }
 
   /** Removes the chunks of {@code round}. The caller closes their payloads. */
-  List<BundleEntry> takeChunks(int round) {
+  List<BatchEntry> takeChunks(int round) {
     return removeChunks(chunk -> chunk.range.round() == round);
   }
 
@@ -82,7 +82,7 @@ final class RetainedChunks {
   }
 
   /** Returns whether an entry of the subscription round is a listing, which it reads and frees. */
-  boolean readListing(BundleEntry entry) {
+  boolean readListing(BatchEntry entry) {
     NativeBuffer payload = Objects.requireNonNull(entry.payload());
     List<InboxRange> ranges = InboxRange.decodeRanges(payload);
     for (InboxRange range : ranges) {
@@ -103,8 +103,8 @@ final class RetainedChunks {
     return listedRanges.getOrDefault(new SourceRound(sourceShard, round), Map.of());
   }
 
-  private List<BundleEntry> removeChunks(Predicate<ReceivedChunk> isRemoved) {
-    List<BundleEntry> entries = new ArrayList<>();
+  private List<BatchEntry> removeChunks(Predicate<ReceivedChunk> isRemoved) {
+    List<BatchEntry> entries = new ArrayList<>();
     chunks.removeIf(chunk -> isRemoved.test(chunk) && entries.add(chunk.entry));
     return entries;
   }

@@ -12,10 +12,10 @@ final class RoundInput implements AutoCloseable {
   private record FrameKey(int sourceShard, int targetShard, int chunkIndex) {}
 
   private final Set<FrameKey> receivedFrames = new HashSet<>();
-  private List<BundleEntry> entries = new ArrayList<>();
+  private List<BatchEntry> entries = new ArrayList<>();
   private int coveredShardCount;
   // Either is negative while frames have overtaken their announcement.
-  private int missingBundleFrameCount;
+  private int missingBatchFrameCount;
   private int missingChunkCount;
 
   /** Takes the frame's payload. */
@@ -26,43 +26,43 @@ final class RoundInput implements AutoCloseable {
     } else if (frame.kind() == Frame.Kind.CHUNK) {
       missingChunkCount--;
       entries.add(
-          new BundleEntry(
+          new BatchEntry(
               frame.sourceShard(), frame.targetShard(), frame.chunkIndex(), frame.payload()));
     } else {
-      addBundleFrame(frame);
+      addBatchFrame(frame);
     }
   }
 
   /** Returns whether every chunk of {@code senderCount} shards has arrived. */
   boolean isComplete(int senderCount) {
     return coveredShardCount == senderCount
-        && missingBundleFrameCount == 0
+        && missingBatchFrameCount == 0
         && missingChunkCount == 0;
   }
 
   /** Removes the entries. The caller closes their payloads. */
-  List<BundleEntry> takeEntries() {
-    List<BundleEntry> taken = entries;
+  List<BatchEntry> takeEntries() {
+    List<BatchEntry> taken = entries;
     entries = new ArrayList<>();
     return taken;
   }
 
   @Override
   public void close() {
-    BundleEntry.closeEntries(entries);
+    BatchEntry.closeEntries(entries);
   }
 
-  private void addBundleFrame(Frame frame) {
+  private void addBatchFrame(Frame frame) {
     coveredShardCount += frame.shardCount();
-    missingBundleFrameCount += frame.shardCount() > 0 ? frame.chunkIndex() : -1;
-    addBundle(frame.payload(), /* isRelayed= */ frame.kind() != Frame.Kind.BUNDLE);
+    missingBatchFrameCount += frame.shardCount() > 0 ? frame.chunkIndex() : -1;
+    addBatch(frame.payload(), /* isRelayed= */ frame.kind() != Frame.Kind.BATCH);
   }
 
-  /** Takes {@code bundle}. A relay forwards its announcements, and never sees their chunks. */
-  void addBundle(NativeBuffer bundle, boolean isRelayed) {
+  /** Takes {@code batch}. A relay forwards its announcements, and never sees their chunks. */
+  void addBatch(NativeBuffer batch, boolean isRelayed) {
     int start = entries.size();
-    try (bundle) {
-      BundleEntry.readEntries(bundle, entries);
+    try (batch) {
+      BatchEntry.readEntries(batch, entries);
     }
     if (!isRelayed) {
       for (int index = start; index < entries.size(); index++) {

@@ -15,7 +15,7 @@ import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.protocol.Frame;
 
-/** Sends large chunks at once, and collects the small ones in one bundle per next hop. */
+/** Sends large chunks at once, and collects the small ones in one batch per next hop. */
 final class RoundOutput implements PayloadSink, AutoCloseable {
   // The size of a large chunk's buffer, so that both reuse the same ones.
   private static final int MAX_FRAME_BYTES = 256 << 10;
@@ -25,7 +25,7 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
   private final EpochPeers peers;
   private final BufferPool pool;
   private final Round round;
-  private final Map<Integer, List<BundleEntry>> entriesByHop = new HashMap<>();
+  private final Map<Integer, List<BatchEntry>> entriesByHop = new HashMap<>();
 
   RoundOutput(EpochPeers peers, BufferPool pool, Round round) {
     this.peers = peers;
@@ -37,11 +37,11 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
   public void sendPayload(
       int sourceShard, ShardAssignment target, int chunkIndex, NativeBuffer payload) {
     int owner = peers.getOwnerIndex(target.getId());
-    boolean isBundled = !peers.isOwn(target) && peers.shouldBundle(payload.getSize());
+    boolean isBatched = !peers.isOwn(target) && peers.shouldBatch(payload.getSize());
     addEntry(
         peers.getFirstHop(owner),
-        new BundleEntry(sourceShard, target.getId(), chunkIndex, isBundled ? payload : null));
-    if (!isBundled) {
+        new BatchEntry(sourceShard, target.getId(), chunkIndex, isBatched ? payload : null));
+    if (!isBatched) {
       peers.sendFrame(
           owner,
           Frame.Kind.CHUNK,
@@ -59,28 +59,28 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
     return peers.hasEpochEnded();
   }
 
-  /** Sends the bundles, once {@code sourceShards} have passed all their chunks to this sink. */
-  void sendBundles(List<ShardAssignment> sourceShards) {
-    // Chunks may have been skipped, and a bundle would tell a receiver that none is missing.
+  /** Sends the batches, once {@code sourceShards} have passed all their chunks to this sink. */
+  void sendBatches(List<ShardAssignment> sourceShards) {
+    // Chunks may have been skipped, and a batch would tell a receiver that none is missing.
     if (!sourceShards.isEmpty() && !isAbandoned()) {
-      sendBundles(
-          peers.usesGrid() ? Frame.Kind.RELAY_BUNDLE : Frame.Kind.BUNDLE,
+      sendBatches(
+          peers.usesGrid() ? Frame.Kind.RELAY_BATCH : Frame.Kind.BATCH,
           round.firstHops(),
           sourceShards.getFirst().getId(),
           sourceShards.size());
     }
   }
 
-  /** Adds the bundles to {@code report} instead of sending them, unless they are too large. */
-  boolean tryAttachBundles(Progress.Builder report) {
-    Map<Long, List<BundleEntry>> entriesByTarget = new LinkedHashMap<>();
+  /** Adds the batches to {@code report} instead of sending them, unless they are too large. */
+  boolean tryAttachBatches(Progress.Builder report) {
+    Map<Long, List<BatchEntry>> entriesByTarget = new LinkedHashMap<>();
     long totalSize = 0;
-    for (List<BundleEntry> entries : entriesByHop.values()) {
-      totalSize += BundleEntry.sumEncodedSizes(entries);
+    for (List<BatchEntry> entries : entriesByHop.values()) {
+      totalSize += BatchEntry.sumEncodedSizes(entries);
       if (totalSize > MAX_ATTACHED_BYTES) {
         return false;
       }
-      for (BundleEntry entry : entries) {
+      for (BatchEntry entry : entries) {
         entriesByTarget
             .computeIfAbsent(peers.getOwnerIncarnation(entry.targetShard()), _ -> new ArrayList<>())
             .add(entry);
@@ -88,24 +88,24 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
     }
     entriesByTarget.forEach(
         (incarnation, entries) -> {
-          try (NativeBuffer bundle = pool.acquireBuffer(BundleEntry.sumEncodedSizes(entries))) {
-            BundleEntry.writeEntries(entries, bundle);
-            report.addAttachedBundles(
+          try (NativeBuffer batch = pool.acquireBuffer(BatchEntry.sumEncodedSizes(entries))) {
+            BatchEntry.writeEntries(entries, batch);
+            report.addAttachedBatches(
                 AttachedBundle.newBuilder()
                     .setTargetIncarnation(incarnation)
-                    .setEntries(ByteString.copyFrom(bundle.getSegment().asByteBuffer())));
+                    .setEntries(ByteString.copyFrom(batch.getSegment().asByteBuffer())));
           }
         });
     return true;
   }
 
   /** Takes the entries of this worker's whole row, and sends each to its target's owner. */
-  void forwardEntries(List<BundleEntry> entries) {
-    for (BundleEntry entry : entries) {
+  void forwardEntries(List<BatchEntry> entries) {
+    for (BatchEntry entry : entries) {
       addEntry(peers.getOwnerIndex(entry.targetShard()), entry);
     }
-    sendBundles(
-        Frame.Kind.BUNDLE,
+    sendBatches(
+        Frame.Kind.BATCH,
         round.secondHops(),
         peers.getOwnShards().getFirst().getId(),
         round.rowSenderCount());
@@ -113,16 +113,16 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
 
   @Override
   public void close() {
-    entriesByHop.values().forEach(BundleEntry::closeEntries);
+    entriesByHop.values().forEach(BatchEntry::closeEntries);
   }
 
-  private synchronized void addEntry(int hop, BundleEntry entry) {
+  private synchronized void addEntry(int hop, BatchEntry entry) {
     entriesByHop.computeIfAbsent(hop, _ -> new ArrayList<>()).add(entry);
   }
 
-  private void sendBundles(Frame.Kind kind, BitSet hops, int sourceShard, int shardCount) {
+  private void sendBatches(Frame.Kind kind, BitSet hops, int sourceShard, int shardCount) {
     for (int hop = hops.nextSetBit(0); hop >= 0; hop = hops.nextSetBit(hop + 1)) {
-      List<BundleEntry> entries = entriesByHop.computeIfAbsent(hop, _ -> new ArrayList<>());
+      List<BatchEntry> entries = entriesByHop.computeIfAbsent(hop, _ -> new ArrayList<>());
       int start = 0;
       for (int frameIndex = 0; frameIndex == 0 || start < entries.size(); frameIndex++) {
         int end = start;
@@ -132,13 +132,13 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
           size += entries.get(end++).getEncodedSize();
         }
         NativeBuffer payload = pool.acquireBuffer(size);
-        BundleEntry.writeEntries(entries.subList(start, end), payload);
+        BatchEntry.writeEntries(entries.subList(start, end), payload);
         int coveredCount = end == entries.size() ? shardCount : 0;
         peers.sendFrame(
             hop, kind, round.number(), sourceShard, -1, frameIndex, coveredCount, payload);
         start = end;
       }
-      BundleEntry.closeEntries(entries);
+      BatchEntry.closeEntries(entries);
     }
   }
 }

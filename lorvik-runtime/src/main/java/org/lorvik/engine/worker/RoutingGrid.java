@@ -3,7 +3,7 @@ package org.lorvik.engine.worker;
 import java.util.Arrays;
 
 /**
- * One worker's row of the grid. A bundle travels along the sender's row to the target's column, and
+ * One worker's row of the grid. A batch travels along the sender's row to the target's column, and
  * then along that column, so n workers exchange about 2 n sqrt(n) frames instead of n^2.
  *
  * <p>Rows and columns follow from each worker's key, not from its index, so that losing a worker
@@ -41,7 +41,7 @@ final class RoutingGrid {
     return workerIndex >= rowStart && workerIndex < rowEnd;
   }
 
-  /** Returns the member of this row that forwards the row's bundles to {@code targetIndex}. */
+  /** Returns the member of this row that forwards the row's batches to {@code targetIndex}. */
   int getRelay(int targetIndex) {
     return relaysByColumn[keys[targetIndex] % columnCount];
   }

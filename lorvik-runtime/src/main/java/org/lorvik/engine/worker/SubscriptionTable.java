@@ -21,9 +21,9 @@ final class SubscriptionTable {
   private final Map<Integer, BitSet> acknowledgedBySubscriber = new HashMap<>();
 
   /** Stores a whole subscription round, and frees the subscriptions that it repeats. */
-  void addSubscriptions(List<BundleEntry> chunks) {
+  void addSubscriptions(List<BatchEntry> chunks) {
     Map<Integer, Map<Integer, List<NativeBuffer>>> addedByExporter = new HashMap<>();
-    for (BundleEntry chunk : chunks) {
+    for (BatchEntry chunk : chunks) {
       NativeBuffer payload = Objects.requireNonNull(chunk.payload());
       if (getSubscriptions(chunk.targetShard()).containsKey(chunk.sourceShard())) {
         payload.close();

@@ -46,7 +46,7 @@ final class SuperstepQueue {
   }
 
   void addSuperstep(RunSuperstep command) {
-    if (!receiver.tryAddBundle(command.getSuperstep(), command.getBundle())) {
+    if (!receiver.tryAddBatch(command.getSuperstep(), command.getBatch())) {
       return;
     }
     SuperstepRun run = new SuperstepRun(job, peers, command, lastRun);

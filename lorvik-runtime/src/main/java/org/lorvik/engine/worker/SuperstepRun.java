@@ -44,7 +44,7 @@ final class SuperstepRun {
   private final Participants participants;
   private final Round round;
   private final RoundOutput nextOutput;
-  private final boolean canAttachBundles;
+  private final boolean canAttachBatches;
   private final List<ShardAssignment> undeliveredShards;
 
   // The shards that delivered while they computed the previous superstep, and this one.
@@ -68,7 +68,7 @@ final class SuperstepRun {
             ? lastRun.participants
             : selectParticipants(peers, command);
     this.round = participants.round().withNumber(superstep);
-    this.canAttachBundles = command.getForwardsBundles() && peers.allowsAttachedBundles();
+    this.canAttachBatches = command.getForwardsBatches() && peers.allowsAttachedBatches();
     this.nextOutput = new RoundOutput(peers, job.resources.pool(), round.withNumber(superstep + 1));
     this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
     this.previousEarlySenders = lastRun == null ? List.of() : lastRun.earlySenders;
@@ -132,7 +132,7 @@ final class SuperstepRun {
       try (output) {
         deliveries.forEach(
             (id, delivery) -> supersteps.deliverOutboxes(id, superstep - 1, delivery));
-        output.sendBundles(shards.stream().filter(participants.ownSenders()::contains).toList());
+        output.sendBatches(shards.stream().filter(participants.ownSenders()::contains).toList());
       }
       return true;
     };
@@ -151,10 +151,10 @@ final class SuperstepRun {
     for (ShardAssignment target : getOwnTargets()) {
       inputs.put(target.getId(), new ArrayList<>());
     }
-    List<BundleEntry> chunks = receiver.takeInput(round);
+    List<BatchEntry> chunks = receiver.takeInput(round);
     // The order of slot values does not matter.
     chunks.addAll(job.retainedChunks.takeChunks(superstep));
-    for (BundleEntry chunk : chunks) {
+    for (BatchEntry chunk : chunks) {
       requireNonNull(inputs.get(chunk.targetShard())).add(requireNonNull(chunk.payload()));
     }
     Map<Integer, Delivery> nextDeliveries = new HashMap<>();
@@ -201,14 +201,14 @@ final class SuperstepRun {
     getOwnTargets().stream()
         .filter(shard -> supersteps.hasSentEarly(shard.getId()))
         .forEach(earlySenders::add);
-    nextOutput.sendBundles(earlySenders);
-    if (canDeliverEarly && canAttachBundles && !nextOutput.isAbandoned()) {
+    nextOutput.sendBatches(earlySenders);
+    if (canDeliverEarly && canAttachBatches && !nextOutput.isAbandoned()) {
       deliverSmallOutboxes(nextOutput, progress);
     }
     closeNextOutput();
   }
 
-  /** Delivers the outboxes that need no record, and attaches their bundles if those are small. */
+  /** Delivers the outboxes that need no record, and attaches their batches if those are small. */
   private void deliverSmallOutboxes(RoundOutput output, Progress.Builder progress) {
     List<Integer> deliveredIds = new ArrayList<>();
     List<ShardAssignment> senders = new ArrayList<>();
@@ -228,8 +228,8 @@ final class SuperstepRun {
         }
       }
     }
-    if (!senders.isEmpty() && !output.tryAttachBundles(progress)) {
-      output.sendBundles(senders);
+    if (!senders.isEmpty() && !output.tryAttachBatches(progress)) {
+      output.sendBatches(senders);
       deliveredIds.removeAll(senders.stream().map(ShardAssignment::getId).toList());
     }
     progress.addAllAttachedShards(deliveredIds);

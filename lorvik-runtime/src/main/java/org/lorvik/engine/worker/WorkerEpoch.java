@@ -115,7 +115,7 @@ final class WorkerEpoch {
             missingExporters.forEach(
                 (id, exporters) -> job.shards.sendSubscriptions(id, exporters, output));
             sendListing.accept(output);
-            output.sendBundles(peers.getOwnShards());
+            output.sendBatches(peers.getOwnShards());
           }
           startedSupersteps.putAll(job.shards.getSupersteps().getStartedSupersteps());
           return reports;
@@ -144,7 +144,7 @@ final class WorkerEpoch {
       case BLOCK_CONTENT, BLOCK_MISSING -> restore.receiveAnswer(frame);
       case INDEX_REQUEST -> indexServer.receiveRequest(frame);
       case INDEX_RESPONSE -> indexClient.receiveResponse(frame);
-      case CHUNK, BUNDLE, RELAY_BUNDLE -> {
+      case CHUNK, BATCH, RELAY_BATCH -> {
         if (receiver.addFrame(frame)) {
           advanceCommands();
         }
@@ -200,7 +200,7 @@ final class WorkerEpoch {
       return;
     }
     if (loadedReports != null && receiver.hasCompleteInput(subscriptionRound)) {
-      List<BundleEntry> entries = receiver.takeInput(subscriptionRound);
+      List<BatchEntry> entries = receiver.takeInput(subscriptionRound);
       entries.removeIf(job.retainedChunks::readListing);
       job.subscriptions.addSubscriptions(entries);
       job.move.freeStates();

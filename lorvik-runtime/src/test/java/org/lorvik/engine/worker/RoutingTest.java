@@ -71,7 +71,7 @@ class RoutingTest {
     Configure configuration = drawPlacement(workerCount, routingNumber, random);
     List<ShardAssignment> senders = drawSubset(configuration.getShardsList(), random);
     List<ShardAssignment> targets = drawSubset(configuration.getShardsList(), random);
-    // Large enough for direct chunks and for bundles of several frames, within a few MiB in all.
+    // Large enough for direct chunks and for batches of several frames, within a few MiB in all.
     int maxChunkBytes = Math.min(240_000, 8_000_000 / (1 + senders.size() * targets.size()));
     List<EpochPeers> workers = new ArrayList<>();
     List<EpochReceiver> receivers = new ArrayList<>();
@@ -94,7 +94,7 @@ class RoutingTest {
             output.sendPayload(sender.getId(), target, index, createPayload(chunks.get(index)));
           }
         }
-        output.sendBundles(List.of(sender));
+        output.sendBatches(List.of(sender));
       }
     }
     Set<ShardAssignment> waitingTargets = new HashSet<>(senders.isEmpty() ? List.of() : targets);
@@ -106,9 +106,9 @@ class RoutingTest {
       if (receivers.get(worker).addFrame(frame)
           && receivers.get(worker).hasCompleteInput(rounds.get(worker))) {
         assertThat(waitingTargets.removeAll(ownTargets)).isTrue();
-        List<BundleEntry> input = receivers.get(worker).takeInput(rounds.get(worker));
+        List<BatchEntry> input = receivers.get(worker).takeInput(rounds.get(worker));
         ownTargets.forEach(target -> checkInput(input, senders, target, maxChunkBytes));
-        BundleEntry.closeEntries(input);
+        BatchEntry.closeEntries(input);
       }
     }
     assertThat(waitingTargets).isEmpty();
@@ -116,9 +116,9 @@ class RoutingTest {
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
   }
 
-  /** A receiver that is still in the epoch would take a bundle as proof of a whole input. */
+  /** A receiver that is still in the epoch would take a batch as proof of a whole input. */
   @Test
-  void abandonedDeliverySendsNoBundle() {
+  void abandonedDeliverySendsNoBatch() {
     Configure configuration = drawPlacement(3, Routing.DIRECT_VALUE, new Random(1));
     List<ShardAssignment> shards = configuration.getShardsList();
     try (EventThread scheduler = new EventThread(1, _ -> {})) {
@@ -126,7 +126,7 @@ class RoutingTest {
       try (var output = new RoundOutput(peers, pool, peers.planRound(3, shards, shards))) {
         peers.endEpoch();
         assertThat(output.isAbandoned()).isTrue();
-        output.sendBundles(peers.getOwnShards());
+        output.sendBatches(peers.getOwnShards());
       }
     }
     assertThat(network.frames).isEmpty();
@@ -190,7 +190,7 @@ class RoutingTest {
   }
 
   private static void checkInput(
-      List<BundleEntry> input,
+      List<BatchEntry> input,
       List<ShardAssignment> senders,
       ShardAssignment target,
       int maxChunkBytes) {

@@ -260,13 +260,13 @@ final class WorkerNode implements WorkerNetwork {
     payload.getSegment().copyFrom(MemorySegment.ofArray(content));
     receivedBlocks.addFrame(frame);
     worker.onFrame(frame.withPayload(payload));
-    if (frame.kind() == Frame.Kind.RELAY_BUNDLE) {
+    if (frame.kind() == Frame.Kind.RELAY_BATCH) {
       cluster.countEvent("relayed frame");
     } else if (frame.kind() == Frame.Kind.BLOCK_MISSING
         || frame.kind() == Frame.Kind.BLOCKS_REFUSED) {
       cluster.countEvent(frame.kind().name());
     } else if (frame.kind() == Frame.Kind.CHUNK && frame.senderIncarnation() != incarnation) {
-      cluster.countEvent("unbundled chunk");
+      cluster.countEvent("unbatched chunk");
     }
     if (frame.epoch() < process.epoch) {
       cluster.countEvent("stale frame");

@@ -28,7 +28,7 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
   /** Several components and a hub, with enough ghosts that few of them can change. */
   static final int MEDIUM_GRAPH = SMALL_GRAPH_COUNT;
 
-  /** The same with enough edges for delays in sssp, and for chunks that are not bundled. */
+  /** The same with enough edges for delays in sssp, and for chunks that are not batched. */
   static final int LARGE_GRAPH = MEDIUM_GRAPH + 1;
 
   private static final int COMPONENT_COUNT = 5;

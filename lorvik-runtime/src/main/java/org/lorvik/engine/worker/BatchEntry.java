@@ -9,34 +9,34 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 
 /**
- * One chunk in a bundle: four int32 (source shard, target shard, chunk index, size) and its bytes.
+ * One chunk in a batch: four int32 (source shard, target shard, chunk index, size) and its bytes.
  *
  * @param payload null, with a size of -1, if the chunk travels in a frame of its own
  */
-record BundleEntry(
+record BatchEntry(
     int sourceShard, int targetShard, int chunkIndex, @Nullable NativeBuffer payload) {
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
 
   /** Adds each entry of a frame's payload to {@code entries}, as a slice that the caller closes. */
-  static void readEntries(NativeBuffer bundle, List<BundleEntry> entries) {
-    for (long offset = 0; offset < bundle.getSize(); ) {
-      long header = bundle.getAddress() + offset;
+  static void readEntries(NativeBuffer batch, List<BatchEntry> entries) {
+    for (long offset = 0; offset < batch.getSize(); ) {
+      long header = batch.getAddress() + offset;
       int size = getInt(header, 3);
-      BundleEntry entry =
-          new BundleEntry(
+      BatchEntry entry =
+          new BatchEntry(
               getInt(header, 0),
               getInt(header, 1),
               getInt(header, 2),
-              size < 0 ? null : bundle.createSlice(offset + HEADER_BYTES, size));
+              size < 0 ? null : batch.createSlice(offset + HEADER_BYTES, size));
       entries.add(entry);
       offset += entry.getEncodedSize();
     }
   }
 
-  /** Fills {@code bundle}, whose size is the sum of the entries' encoded sizes. */
-  static void writeEntries(List<BundleEntry> entries, NativeBuffer bundle) {
-    long header = bundle.getAddress();
-    for (BundleEntry entry : entries) {
+  /** Fills {@code batch}, whose size is the sum of the entries' encoded sizes. */
+  static void writeEntries(List<BatchEntry> entries, NativeBuffer batch) {
+    long header = batch.getAddress();
+    for (BatchEntry entry : entries) {
       NativeBuffer payload = entry.payload;
       setInt(header, 0, entry.sourceShard);
       setInt(header, 1, entry.targetShard);
@@ -49,8 +49,8 @@ record BundleEntry(
     }
   }
 
-  static void closeEntries(List<BundleEntry> entries) {
-    for (BundleEntry entry : entries) {
+  static void closeEntries(List<BatchEntry> entries) {
+    for (BatchEntry entry : entries) {
       if (entry.payload != null) {
         entry.payload.close();
       }
@@ -58,9 +58,9 @@ record BundleEntry(
     entries.clear();
   }
 
-  static long sumEncodedSizes(List<BundleEntry> entries) {
+  static long sumEncodedSizes(List<BatchEntry> entries) {
     long size = 0;
-    for (BundleEntry entry : entries) {
+    for (BatchEntry entry : entries) {
       size += entry.getEncodedSize();
     }
     return size;

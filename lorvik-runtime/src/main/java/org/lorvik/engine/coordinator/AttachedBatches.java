@@ -8,21 +8,21 @@ import org.lorvik.engine.proto.AttachedBundle;
 import org.lorvik.engine.proto.Progress;
 
 /**
- * The bundles in the reports of one superstep, which the next command carries to their targets. See
+ * The batches in the reports of one superstep, which the next command carries to their targets. See
  * journal/attached-bundles.md.
  */
-final class AttachedBundles {
+final class AttachedBatches {
   private final BitSet sourceShardIds = new BitSet();
   private final Map<Long, ByteString> entriesByTarget = new HashMap<>();
 
-  void addBundles(Progress report) {
+  void addBatches(Progress report) {
     report.getAttachedShardsList().forEach(sourceShardIds::set);
-    for (AttachedBundle bundle : report.getAttachedBundlesList()) {
-      entriesByTarget.merge(bundle.getTargetIncarnation(), bundle.getEntries(), ByteString::concat);
+    for (AttachedBundle batch : report.getAttachedBatchesList()) {
+      entriesByTarget.merge(batch.getTargetIncarnation(), batch.getEntries(), ByteString::concat);
     }
   }
 
-  /** Returns whether the shard has attached all its bundles, so that no worker waits for it. */
+  /** Returns whether the shard has attached all its batches, so that no worker waits for it. */
   boolean hasSource(int shardId) {
     return sourceShardIds.get(shardId);
   }

@@ -11,7 +11,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 /**
  * One shard's outgoing transfers. Unordered chunks are sent at once, and the others in parallel.
  */
-final class TransferBatch {
+final class TransferSender {
   private record PlannedChunk(ShardAssignment target, Chunk.Builder builder) {}
 
   private final ExchangeContext context;
@@ -21,7 +21,7 @@ final class TransferBatch {
   private final AtomicInteger nextChunkIndex = new AtomicInteger();
   private final LongAdder remoteBytes = new LongAdder();
 
-  TransferBatch(ExchangeContext context, ShardAssignment source, PayloadSink sink) {
+  TransferSender(ExchangeContext context, ShardAssignment source, PayloadSink sink) {
     this.context = context;
     this.source = source;
     this.sink = sink;
@@ -57,7 +57,7 @@ final class TransferBatch {
     }
   }
 
-  /** Sends the added chunks, and returns the whole batch's number of bytes for other workers. */
+  /** Sends the added chunks, and returns the total number of bytes for other workers. */
   long sendChunks() {
     int firstIndex = nextChunkIndex.get();
     context.executor.runShortLoop(
