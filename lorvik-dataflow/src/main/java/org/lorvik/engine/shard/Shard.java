@@ -77,9 +77,9 @@ final class Shard implements AutoCloseable {
     contents.readPartitions(checkpoint, () -> false);
   }
 
-  /** Closes this shard, but leaves its partitions to {@code retired}. */
-  void retireShard(RetiredPartitions retired) {
-    contents.retirePartitions(retired, getStateSuperstep());
+  /** Closes this shard, but leaves its partitions to {@code reusable}. */
+  void closeForReuse(ReusablePartitions reusable) {
+    contents.releasePartitions(reusable, getStateSuperstep());
     close();
   }
 

@@ -109,8 +109,8 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /** Takes partitions instead of reading them, with their states if those are the checkpoint's. */
-  void takePartitions(RetiredPartitions retired, @Nullable StateSource checkpoint) {
-    partitions.takePartitions(retired, Shard.getRestoredSuperstep(checkpoint));
+  void takePartitions(ReusablePartitions reusable, @Nullable StateSource checkpoint) {
+    partitions.takePartitions(reusable, Shard.getRestoredSuperstep(checkpoint));
   }
 
   /** Gives a preloaded shard its id. {@code newAssignment} has the same range. */

@@ -37,10 +37,10 @@ final class ShardPartitions implements AutoCloseable {
     return partitions[index].getComputeCount() - inheritedComputeCounts[index];
   }
 
-  /** Takes this shard's topologies from {@code retired}, and the states of {@code superstep}. */
-  void takePartitions(RetiredPartitions retired, int superstep) {
+  /** Takes this shard's topologies from {@code reusable}, and the states of {@code superstep}. */
+  void takePartitions(ReusablePartitions reusable, int superstep) {
     for (int index = 0; index < partitions.length; index++) {
-      RetiredPartitions.Entry entry = retired.takeEntry(firstPartition + index);
+      ReusablePartitions.Entry entry = reusable.takeEntry(firstPartition + index);
       if (entry != null) {
         freePartition(index);
         topologies[index] = entry.partition().getTopology();
@@ -54,10 +54,10 @@ final class ShardPartitions implements AutoCloseable {
     }
   }
 
-  /** Moves every partition to {@code retired}. They have completed {@code superstep}. */
-  void retirePartitions(RetiredPartitions retired, int superstep) {
+  /** Moves every partition to {@code reusable}. They have completed {@code superstep}. */
+  void releasePartitions(ReusablePartitions reusable, int superstep) {
     for (Partition partition : partitions) {
-      retired.addPartition(partition, superstep);
+      reusable.addPartition(partition, superstep);
     }
     Arrays.fill(partitions, null);
     Arrays.fill(topologies, null);

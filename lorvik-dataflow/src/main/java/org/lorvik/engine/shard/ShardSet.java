@@ -105,8 +105,8 @@ public final class ShardSet implements AutoCloseable {
       Configure configuration, List<ShardAssignment> ownShards, Map<Integer, ShardLoad> loads)
       throws IOException {
     backgroundLoads = loads;
-    try (RetiredPartitions retired = new RetiredPartitions(ownShards)) {
-      replaceShards(configuration, ownShards, retired);
+    try (ReusablePartitions reusable = new ReusablePartitions(ownShards)) {
+      replaceShards(configuration, ownShards, reusable);
     }
     loadedShardIds = Set.copyOf(shards.keySet());
     return shards.values().stream().flatMap(shard -> shard.getReports().stream()).toList();
@@ -140,7 +140,7 @@ public final class ShardSet implements AutoCloseable {
   }
 
   private void replaceShards(
-      Configure configuration, List<ShardAssignment> ownShards, RetiredPartitions retired)
+      Configure configuration, List<ShardAssignment> ownShards, ReusablePartitions reusable)
       throws IOException {
     supersteps.checkUsable();
     JobContext current = openContext(configuration);
@@ -157,7 +157,7 @@ public final class ShardSet implements AutoCloseable {
               .orElse(null);
       if (successor == null) {
         shards.remove(id);
-        shard.retireShard(retired);
+        shard.closeForReuse(reusable);
       } else if (successor.getId() != id) {
         shards.remove(id);
         rollBackShard(shard, successor, checkpoint);
@@ -166,14 +166,14 @@ public final class ShardSet implements AutoCloseable {
     if (configuration.hasCheckpoint()) {
       releaseLog(configuration.getCheckpoint().getSuperstep());
     }
-    // The loads take all retired states before any can fail, since a retry has no other source.
+    // The loads take all reusable states before any can fail, since a retry has no other source.
     for (ShardAssignment assignment : ownShards) {
       int id = assignment.getId();
       if (!backgroundLoads.containsKey(id) && !shards.containsKey(id)) {
         preloads
             .computeIfAbsent(
                 assignment, _ -> new ShardLoad(current, assignment, () -> !isAnnounced.test(id)))
-            .takePartitions(retired, checkpoint);
+            .takePartitions(reusable, checkpoint);
       }
     }
     for (ShardAssignment assignment : ownShards) {

@@ -9,14 +9,14 @@ import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** The partitions of dropped shards, which new shards take instead of reading them. */
-final class RetiredPartitions implements AutoCloseable {
+final class ReusablePartitions implements AutoCloseable {
   /** A partition, which owns its topology here, and the last superstep that it completed. */
   record Entry(Partition partition, int superstep) {}
 
   private final List<ShardAssignment> successors;
   private final Map<Integer, Entry> entries = new HashMap<>();
 
-  RetiredPartitions(List<ShardAssignment> successors) {
+  ReusablePartitions(List<ShardAssignment> successors) {
     this.successors = successors;
   }
 
