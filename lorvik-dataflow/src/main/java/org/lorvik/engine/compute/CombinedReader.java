@@ -69,7 +69,7 @@ sealed class CombinedReader extends ChannelReader permits MonotoneReader {
     NativeMemory.fillLongs(results, count, absentBits);
   }
 
-  /** Undoes a few messages one by one, so a small frontier does not pay for whole partitions. */
+  /** Clears a small frontier's results per message, instead of per vertex of the partition. */
   private void clearResults(int vertexCount) {
     if (vertexCount > clearedLength) {
       clearedLength = 0;

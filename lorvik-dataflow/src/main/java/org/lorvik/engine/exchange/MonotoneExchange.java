@@ -33,10 +33,14 @@ import org.lorvik.engine.proto.ShardAssignment;
  * placement.
  */
 final class MonotoneExchange implements AutoCloseable {
-  // A table or a bitmap of the whole graph pays only in a shard with enough edges for its size.
+  // A candidate table and a bitmap have an entry for every vertex of the graph. A shard uses them
+  // only
+  // up to these ratios of the graph's vertex count to its own edge count, which bounds their size.
   private static final int MAX_TABLE_VERTICES_PER_EDGE = 2;
   private static final int MAX_BITMAP_VERTICES_PER_EDGE = 8;
-  // Target bitmaps are cleared and scanned whole, which few edges do not repay.
+  // Clearing and scanning a target bitmap takes time in proportion to the graph's vertex count. So
+  // a
+  // frontier uses one only if it has at least one edge per this many vertices.
   private static final int MAX_MARKED_VERTICES_PER_EDGE = 512;
   // Placement does not count the table's remote part, so it must fit in the unplanned memory.
   private static final int MIN_MEMORY_PER_TABLE = 12;

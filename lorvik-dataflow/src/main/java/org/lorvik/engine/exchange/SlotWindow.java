@@ -5,7 +5,7 @@ import org.lorvik.engine.memory.NativeMemory;
 
 /**
  * A reusable set of the slots in one window of the slot space. A second bitmap marks the non-zero
- * words, so a small shard pays for its ghosts and not for the graph's slots.
+ * words, so a shard's cost grows with its ghost count, and not with the graph's slot count.
  */
 final class SlotWindow {
   private final long[] words;

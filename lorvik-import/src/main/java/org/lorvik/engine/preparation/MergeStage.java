@@ -26,7 +26,10 @@ final class MergeStage implements PreparationStage {
   private static final long LOCAL_BYTES_PER_READ = 8 << 10;
   private static final long REMOTE_BYTES_PER_READ = 32 << 10;
 
-  /** Returns a stage that merges the runs of {@code reader} if that pays, or else the reader. */
+  /**
+   * Returns a stage that merges the runs of {@code reader} if they are many and small, or else the
+   * reader.
+   */
   static PreparationState.Builder insertMerge(TaskContext context, PreparationState.Builder reader)
       throws IOException {
     int readerCount = reader.getTaskBoundsCount() - 1;
@@ -70,7 +73,11 @@ final class MergeStage implements PreparationStage {
     return assignTasks(state, readerCount, rangeCount);
   }
 
-  /** Returns the number of ranges in a merge of {@code runCount} files, or 0 if it does not pay. */
+  /**
+   * Returns the number of ranges in a merge of {@code runCount} files, or 0 for no merge: if there
+   * are fewer than {@code MIN_RUN_COUNT} runs or {@code MIN_RANGE_COUNT} ranges, or a reader's mean
+   * read of one run already exceeds the storage's bytes per read.
+   */
   static int chooseRangeCount(TaskContext context, int readerCount, int runCount, long totalBytes) {
     int rangeCount = (int) (readerCount / Math.sqrt(runCount));
     boolean isRemote =

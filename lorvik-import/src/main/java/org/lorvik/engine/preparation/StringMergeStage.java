@@ -11,7 +11,10 @@ import org.lorvik.storage.Durability;
 
 /** Like {@link MergeStage} for string ids: a task merges one range of one group of chunks. */
 final class StringMergeStage implements PreparationStage {
-  /** Plans this stage if it pays, and otherwise {@link StringSortStage}. */
+  /**
+   * Plans this stage if {@link MergeStage#chooseRangeCount} is positive, and otherwise {@link
+   * StringSortStage}.
+   */
   static NextStep planSort(TaskContext context, PreparationState.Builder state) {
     int readerCount = state.getFirstStringsCount();
     long totalBytes =

@@ -12,7 +12,10 @@ final class TaskBounds {
   private static final long MAX_EDGES_PER_TASK = 64 << 20;
   private static final long SORT_BYTES_PER_EDGE = 32;
 
-  /** Each task reads from each task before it, so this many edges must pay for a read. */
+  /**
+   * Each task reads from each task of the previous stage. A mean of at least this many edges per
+   * read amortizes the fixed cost of a request.
+   */
   private static final long MIN_EDGES_PER_TASK_PAIR = 1 << 14;
 
   private TaskBounds() {}

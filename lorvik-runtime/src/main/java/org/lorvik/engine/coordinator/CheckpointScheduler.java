@@ -21,7 +21,7 @@ final class CheckpointScheduler {
   private static final double EARLY_CHECKPOINT_PRESSURE = 0.25;
   private static final double MAX_PACED_PRESSURE = 0.3;
   private static final double WAITING_PRESSURE = 0.5;
-  // After this time, supersteps go on without the upload until the log budget is spent.
+  // After this time, supersteps continue without the upload until the log budget is exhausted.
   private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
   // A paced upload takes this multiple of its cost, so that it can use the time in which workers
   // and storage servers would be idle (journal/checkpoint-after-recovery.md).

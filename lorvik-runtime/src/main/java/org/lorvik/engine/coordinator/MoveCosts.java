@@ -52,8 +52,8 @@ final class MoveCosts {
   }
 
   /**
-   * Returns the time that a move must repay: its stall, at least the last one's, and the storage
-   * checkpoint that it causes.
+   * Returns the cost that a move's savings must exceed: its stall, at least the last one's, and the
+   * storage checkpoint that it causes.
    */
   double estimateCostMillis(
       double superstepMillis, double peerCheckpointMillis, double storageCheckpointMillis) {

@@ -25,7 +25,7 @@ final class MoveScheduler {
   private static final long SMALL_PRELOAD_TIMEOUT_MILLIS = 10_000;
   private static final long PLANNING_INTERVAL_MILLIS = 2000;
   // How long the differences between virtual machines last (journal/load-balancing.md). An optional
-  // move must repay its cost within this time or this number of supersteps.
+  // move must save more than its cost within this time or this number of supersteps.
   private static final double AMORTIZATION_MILLIS = 90_000;
   private static final int MIN_AMORTIZATION_SUPERSTEP_COUNT = 50;
 

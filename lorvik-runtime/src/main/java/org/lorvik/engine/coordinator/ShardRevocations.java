@@ -15,7 +15,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 final class ShardRevocations {
   private final ActiveJob job;
   private final Set<ShardAssignment> revokedShards = new LinkedHashSet<>();
-  // The workers that give up their newest shard once a checkpoint holds its current state.
+  // The workers that release their newest shard once a checkpoint holds its current state.
   private final Set<WorkerInfo> waitingWorkers = new LinkedHashSet<>();
 
   ShardRevocations(ActiveJob job) {

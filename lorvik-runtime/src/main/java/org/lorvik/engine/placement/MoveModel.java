@@ -5,10 +5,11 @@ package org.lorvik.engine.placement;
  *
  * @param costMillis the time by which a move and its checkpoints delay the job
  * @param loadFactor the time to load a partition, in supersteps of that partition
- * @param amortizationSuperstepCount the supersteps in which an optional move must repay its cost
+ * @param amortizationSuperstepCount the supersteps in which an optional move must save more than
+ *     its cost
  * @param noise the standard deviation of the logarithm of a worker's speed between supersteps
  * @param joinAmortizationSuperstepCount the supersteps in which a move to an underused worker must
- *     repay its cost, or infinity to make it at any cost
+ *     save more than its cost, or infinity to make it at any cost
  */
 public record MoveModel(
     double costMillis,

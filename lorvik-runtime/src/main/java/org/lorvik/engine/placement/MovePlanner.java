@@ -54,7 +54,7 @@ public final class MovePlanner {
 
   /**
    * Returns the best complete placement that empties the workers that accept no work, utilizes an
-   * underused worker, or repays its cost.
+   * underused worker, or saves more time than it costs.
    *
    * @param reserved the runs that joining workers are loading, which count as theirs already
    */

@@ -4,7 +4,8 @@ import java.util.BitSet;
 
 /**
  * One exchange in an epoch, as one worker sees it: the subscriptions, or a superstep's messages.
- * Every target worker gets batches that cover all sender shards, which tells silence from delay.
+ * Every target worker gets batches that cover all sender shards, so it can distinguish a shard that
+ * sends nothing from one whose chunks are delayed.
  *
  * @param senderCount the number of shards that send
  * @param rowSenderCount how many of them are in this worker's row of the grid

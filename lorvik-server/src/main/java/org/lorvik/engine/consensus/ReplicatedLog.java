@@ -253,7 +253,10 @@ public final class ReplicatedLog implements AutoCloseable {
       }
     }
 
-    /** The only member has nobody to catch up with, so it refuses to serve from an old disk. */
+    /**
+     * A single member has no peer from which to recover entries, so it refuses to serve from an old
+     * disk.
+     */
     private void checkOwnLog() throws IOException {
       long markIndex = marks.awaitHighestMark().getIndex();
       if (lastBatchIndex < markIndex) {

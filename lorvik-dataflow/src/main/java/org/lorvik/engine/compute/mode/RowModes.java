@@ -108,7 +108,8 @@ public final class RowModes {
       }
       int length = gather.createCopy().copyValues(start, end, counter.reserveValues(end - start));
       long mode = length == 0 ? ABSENT_BITS : counter.findMode(length, false);
-      // A short row is rarely computed again, so its lead would not repay another pass.
+      // A short row is rarely computed again, so it stores a lead of 0 and saves the pass that
+      // finds it.
       modes.setMode(
           row, mode, length < PluralityFinder.MIN_ROW_LENGTH ? 0 : counter.findLead(length, mode));
     }

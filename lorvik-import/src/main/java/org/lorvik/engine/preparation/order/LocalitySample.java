@@ -19,8 +19,8 @@ import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.formats.generator.SplitMix;
 
 /**
- * Predicts whether clustering pays, from all out-edges of a sample of the sources. A hash selects
- * the sources, so the prediction depends only on the edges.
+ * Predicts whether clustering improves locality, from all out-edges of a sample of the sources. A
+ * hash selects the sources, so the prediction depends only on the edges.
  *
  * <p>The sampling rate falls with the edge count. A task knows only a smaller count, so it keeps a
  * superset.

@@ -18,7 +18,10 @@ final class ColumnEncoder {
   private final boolean predictsValues;
   private int remainingSkipCount;
 
-  /** {@code predictsValues} saves one or two bytes per edge, which pays only on a network. */
+  /**
+   * {@code predictsValues} saves one or two bytes per edge, which outweighs its CPU time only if
+   * the bytes cross a network.
+   */
   ColumnEncoder(boolean predictsValues) {
     this.predictsValues = predictsValues;
   }
