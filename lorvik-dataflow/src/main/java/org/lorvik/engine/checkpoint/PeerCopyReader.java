@@ -3,11 +3,13 @@ package org.lorvik.engine.checkpoint;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
@@ -17,29 +19,39 @@ import org.lorvik.engine.proto.PeerCopy;
 import org.lorvik.engine.proto.PeerSlice;
 
 /**
- * Collects the blocks of some slices of one {@link PeerCopy}. For a block that is unavailable, it
- * requests the rest of that stripe.
+ * Collects the blocks of some partitions of one {@link PeerCopy}. For a block that is unavailable,
+ * it requests the rest of that stripe.
  */
 public final class PeerCopyReader implements AutoCloseable {
+  /** A partition's state in its slice. */
+  private record State(int partition, long offset, long size, int checksum) {
+    boolean overlapsBlock(StripeLayout.Block block) {
+      return block.offset() < offset + size && offset < block.offset() + block.size();
+    }
+  }
+
   private final PeerCopy copy;
   private final StripeLayout layout;
-  private final BitSet neededSlices = new BitSet();
+  private final Map<Integer, List<State>> statesBySlice = new TreeMap<>();
+  private final BitSet neededBlocks = new BitSet();
   private final BitSet requestedBlocks = new BitSet();
   private final Queue<StripeLayout.Block> unsentRequests = new ArrayDeque<>();
   // By the index of a block that is requested and not answered.
   private final Map<Integer, StripeLayout.Stripe> awaitedStripes = new HashMap<>();
   private final Map<Integer, NativeBuffer> contents = new HashMap<>();
 
-  /** Creates a reader of the slices that have one of {@code partitions}. */
+  /** Creates a reader of the states of {@code partitions}. */
   public PeerCopyReader(PeerCopy copy, BitSet partitions) {
     this.copy = copy;
     this.layout = new StripeLayout(copy);
     for (int index = 0; index < copy.getSlicesCount(); index++) {
-      neededSlices.set(index, hasPartition(copy.getSlices(index), partitions));
+      selectStates(index, partitions);
     }
     for (StripeLayout.Stripe stripe : layout.getStripes()) {
       for (StripeLayout.Block block : stripe.data()) {
-        if (neededSlices.get(block.sliceIndex())) {
+        if (statesBySlice.getOrDefault(block.sliceIndex(), List.of()).stream()
+            .anyMatch(state -> state.overlapsBlock(block))) {
+          neededBlocks.set(block.index());
           requestBlocks(List.of(block), stripe);
         }
       }
@@ -84,21 +96,19 @@ public final class PeerCopyReader implements AutoCloseable {
     return awaitedStripes.isEmpty();
   }
 
-  /** Verifies the slices, and passes each of their partitions' states to {@code consumer}. */
+  /** Verifies each partition's state, and passes it to {@code consumer}. */
   public void readStates(BufferPool pool, BiConsumer<Integer, NativeBuffer> consumer)
       throws IOException {
-    for (int index : neededSlices.stream().toArray()) {
-      PeerSlice slice = copy.getSlices(index);
-      try (NativeBuffer bytes = pool.acquireBuffer(slice.getSize())) {
+    for (Map.Entry<Integer, List<State>> entry : statesBySlice.entrySet()) {
+      int index = entry.getKey();
+      try (NativeBuffer bytes = pool.acquireBuffer(copy.getSlices(index).getSize())) {
         assembleSlice(index, bytes.getSegment(), pool);
-        if (NativeMemory.computeChecksum(bytes.getSegment()) != slice.getChecksum()) {
-          throw createException(index, "has a wrong checksum");
-        }
-        long offset = 0;
-        for (int partition : slice.getPartitionsList()) {
-          long size = NativeMemory.getLongAtOffset(bytes.getAddress(), offset);
-          consumer.accept(partition, bytes.createSlice(offset + Long.BYTES, size));
-          offset += Long.BYTES + size;
+        for (State state : entry.getValue()) {
+          if (NativeMemory.computeChecksum(bytes.getSegment().asSlice(state.offset, state.size))
+              != state.checksum) {
+            throw createException(index, "has a wrong checksum");
+          }
+          consumer.accept(state.partition, bytes.createSlice(state.offset, state.size));
         }
       }
     }
@@ -107,6 +117,24 @@ public final class PeerCopyReader implements AutoCloseable {
   @Override
   public void close() {
     contents.values().forEach(NativeBuffer::close);
+  }
+
+  private void selectStates(int sliceIndex, BitSet partitions) {
+    PeerSlice slice = copy.getSlices(sliceIndex);
+    long offset = 0;
+    for (int index = 0; index < slice.getPartitionsCount(); index++) {
+      if (partitions.get(slice.getPartitions(index))) {
+        statesBySlice
+            .computeIfAbsent(sliceIndex, _ -> new ArrayList<>())
+            .add(
+                new State(
+                    slice.getPartitions(index),
+                    offset,
+                    slice.getStateSizes(index),
+                    slice.getChecksums(index)));
+      }
+      offset += slice.getStateSizes(index);
+    }
   }
 
   private void requestBlocks(List<StripeLayout.Block> blocks, StripeLayout.Stripe stripe) {
@@ -124,7 +152,7 @@ public final class PeerCopyReader implements AutoCloseable {
     for (StripeLayout.Stripe stripe : layout.getStripes()) {
       for (int position = 0; position < stripe.data().size(); position++) {
         StripeLayout.Block block = stripe.data().get(position);
-        if (block.sliceIndex() == sliceIndex) {
+        if (block.sliceIndex() == sliceIndex && neededBlocks.get(block.index())) {
           readBlock(stripe, position, slice.asSlice(block.offset(), block.size()), pool);
         }
       }

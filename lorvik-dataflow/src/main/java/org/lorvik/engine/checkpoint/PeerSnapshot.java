@@ -14,11 +14,12 @@ import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.PeerCopy;
+import org.lorvik.engine.proto.PeerSlice;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
  * The packed states of one worker's partitions, which go to their adopters while later supersteps
- * run. A slice has, for each of its partitions, the state's size (int64) and then the state.
+ * run. A slice is the concatenation of its partitions' states.
  */
 public final class PeerSnapshot implements AutoCloseable {
   // The size of the exchange's frames, so that holders receive blocks into recycled buffers.
@@ -96,33 +97,29 @@ public final class PeerSnapshot implements AutoCloseable {
     PeerCopy.Builder copy = PeerCopy.newBuilder().setId(states.firstKey());
     partitionsByHolder.forEach(
         (holder, partitions) -> {
-          NativeBuffer slice = concatenateStates(partitions);
-          slices.add(slice);
-          copy.addSlicesBuilder()
-              .setHolder(holder)
-              .addAllPartitions(partitions)
-              .setSize(slice.getSize())
-              .setChecksum(NativeMemory.computeChecksum(slice.getSegment()));
+          PeerSlice.Builder slice = copy.addSlicesBuilder().setHolder(holder);
+          for (int partition : partitions) {
+            NativeBuffer state = Objects.requireNonNull(states.get(partition));
+            slice
+                .addPartitions(partition)
+                .addStateSizes(state.getSize())
+                .addChecksums(NativeMemory.computeChecksum(state.getSegment()))
+                .setSize(slice.getSize() + state.getSize());
+          }
+          slices.add(concatenateStates(slice));
         });
     long maxSliceBytes = slices.stream().mapToLong(NativeBuffer::getSize).max().orElseThrow();
     long blockBytes = Math.min(MAX_BLOCK_BYTES, Math.ceilDiv(maxSliceBytes, MIN_BLOCKS_PER_SLICE));
     return copy.setBlockBytes((int) blockBytes).build();
   }
 
-  private NativeBuffer concatenateStates(List<Integer> partitions) {
-    NativeBuffer slice =
-        pool.acquireBuffer(
-            partitions.stream()
-                .mapToLong(
-                    partition ->
-                        Long.BYTES + Objects.requireNonNull(states.get(partition)).getSize())
-                .sum());
+  private NativeBuffer concatenateStates(PeerSlice.Builder description) {
+    NativeBuffer slice = pool.acquireBuffer(description.getSize());
     long address = slice.getAddress();
-    for (int partition : partitions) {
+    for (int partition : description.getPartitionsList()) {
       try (NativeBuffer state = Objects.requireNonNull(states.remove(partition))) {
-        NativeMemory.setLong(address, 0, state.getSize());
-        NativeMemory.copyBytes(state.getAddress(), address + Long.BYTES, state.getSize());
-        address += Long.BYTES + state.getSize();
+        NativeMemory.copyBytes(state.getAddress(), address, state.getSize());
+        address += state.getSize();
       }
     }
     return slice;

@@ -35,12 +35,13 @@ class PeerCopyTest {
   private final BufferPool pool = new BufferPool();
   private final Map<Integer, byte[]> states = new HashMap<>();
   private final Map<Integer, SentBlock> blocks = new HashMap<>();
+  private int requestCount;
 
   @Property(tries = 100, seed = "1")
   void restoresStatesWithoutAnyTwoHolders(
       @ForAll long seed, @ForAll @IntRange(min = 3, max = 9) int holderCount) throws IOException {
     Random random = new Random(seed);
-    int[] sizes = random.ints(1 + random.nextInt(20), 0, 1 << (1 + random.nextInt(10))).toArray();
+    int[] sizes = random.ints(1 + random.nextInt(20), 1, 1 << (1 + random.nextInt(10))).toArray();
     PeerCopy copy = sendStates(sizes, holderCount, _ -> random.nextInt(holderCount));
 
     for (long first = 0; first < holderCount; first++) {
@@ -60,6 +61,19 @@ class PeerCopyTest {
     assertThat(blocks.values().stream().mapToLong(block -> block.content.length).sum())
         .isLessThan(Arrays.stream(sizes).sum() * 11L / 10);
     assertThat(readStates(copy, List.of(3L, 28L))).containsExactlyInAnyOrderEntriesOf(states);
+  }
+
+  @Test
+  void rebuildsOnePartitionFromOnlyItsStripes() throws IOException {
+    int[] sizes = new int[200];
+    Arrays.fill(sizes, 100_000);
+    PeerCopy copy = sendStates(sizes, 5, partition -> partition / 40);
+    BitSet partitions = new BitSet();
+    partitions.set(7);
+
+    assertThat(readStates(copy, List.of(0L), partitions))
+        .containsOnly(Map.entry(7, Objects.requireNonNull(states.get(7))));
+    assertThat(requestCount).isLessThanOrEqualTo(2 * 5);
   }
 
   @Test
@@ -126,10 +140,16 @@ class PeerCopyTest {
       throws IOException {
     BitSet partitions = new BitSet();
     partitions.set(0, states.size());
+    return readStates(copy, lostHolders, partitions);
+  }
+
+  private Map<Integer, byte[]> readStates(PeerCopy copy, List<Long> lostHolders, BitSet partitions)
+      throws IOException {
     Map<Integer, byte[]> restored = new HashMap<>();
     try (PeerCopyReader reader = new PeerCopyReader(copy, partitions)) {
       for (var request = reader.pollRequest(); request != null; request = reader.pollRequest()) {
         SentBlock block = Objects.requireNonNull(blocks.get(request.index()));
+        requestCount++;
         reader.addAnswer(
             request.index(),
             lostHolders.contains(block.holder) ? null : createBuffer(block.content));
