@@ -30,6 +30,9 @@ final class CheckpointTrigger {
   private final Queue<Double> costSamples = new ArrayDeque<>();
   private final Queue<Double> superstepSamples = new ArrayDeque<>();
   private @Nullable Measurement measurement;
+  private double lastSampleMillis;
+  // Of the last measured checkpoint, or 0 once a superstep has run without a checkpoint.
+  private double recentUploadMillis;
 
   /** Sets the estimate that precedes the measurements. Only the first call has an effect. */
   void initializeCost(double millis) {
@@ -47,6 +50,10 @@ final class CheckpointTrigger {
   boolean isDue(RedoPredictor.Work work, EventTotals totals) {
     double costMillis = getCostMillis();
     if (work.redoMillis() < Math.max(MIN_REDO_MILLIS, costMillis)) {
+      return false;
+    }
+    // Consecutive checkpoints would leave no normal superstep to measure their cost against.
+    if (recentUploadMillis > DENSE_COST_FRACTION * work.runMillis()) {
       return false;
     }
     double budgetMillis =
@@ -79,13 +86,16 @@ final class CheckpointTrigger {
     Measurement current = measurement;
     if (current == null) {
       addSample(superstepSamples, millis, SUPERSTEP_SAMPLE_COUNT);
+      lastSampleMillis = millis;
+      recentUploadMillis = 0;
       return;
     }
-    current.delayMillis += millis - getLowerMedian(superstepSamples);
+    // The median lags while supersteps get shorter.
+    current.delayMillis += millis - Math.min(lastSampleMillis, getLowerMedian(superstepSamples));
     if (current.uploadMillis >= 0) {
-      double costMillis =
-          Math.clamp(
-              current.delayMillis, MIN_DELAY_FRACTION * current.uploadMillis, current.uploadMillis);
+      // The delay may exceed the upload time, since the checkpoint's superstep logs whole values.
+      double costMillis = Math.max(current.delayMillis, MIN_DELAY_FRACTION * current.uploadMillis);
+      recentUploadMillis = current.uploadMillis;
       addSample(costSamples, costMillis, COST_SAMPLE_COUNT);
       measurement = null;
     }

@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.proto.EventTotals;
 import org.lorvik.engine.proto.RunSpec;
@@ -67,7 +68,24 @@ class CheckpointTriggerTest {
     assertThat(measureCheckpoint(800, 100, 90)).isEqualTo(300);
     assertThat(measureCheckpoint(800, 100, 90)).isEqualTo(100);
     assertThat(measureCheckpoint(60_000, 30_000, 30_000)).isEqualTo(100);
-    assertThat(measureCheckpoint(800, 5000, 5000)).isEqualTo(800);
+    assertThat(measureCheckpoint(800, 5000, 5000)).isEqualTo(9800);
+  }
+
+  @Test
+  void measuresDelayBeyondUploadWhileSuperstepsGetShorter() {
+    List.of(1000, 1000, 1000, 1000, 100).forEach(trigger::addSuperstepTime);
+    assertThat(measureCheckpoint(50, 500, 100)).isEqualTo(400);
+  }
+
+  @Test
+  void leavesOneNormalSuperstepBetweenCheckpoints() {
+    trigger.addSuperstepTime(1000);
+    measureCheckpoint(50, 500, 500);
+    RedoPredictor.Work work = new RedoPredictor.Work(1000, 1000, 300);
+
+    assertThat(trigger.isDue(work, NO_LOSSES)).isFalse();
+    trigger.addSuperstepTime(100);
+    assertThat(trigger.isDue(work, NO_LOSSES)).isTrue();
   }
 
   /** Returns the cost after a checkpoint whose upload ends in the second superstep. */
