@@ -130,7 +130,7 @@ final class LayoutPlanner {
 
   private NextStep planStage(PreparationPhase phase, String name, LayoutKey key)
       throws IOException {
-    PreparedGraphs.checkMinimumMemory(context, graph, /* minImportCount= */ 0);
+    PreparedGraphs.checkMinimumMemory(context, graph, /* minGhostCount= */ 0);
     ManifestReference destination =
         isStoredInput() && isSharedDirectoryWritable()
             ? Manifests.createSharedReference(name, getSharedDirectory()).toBuilder()
