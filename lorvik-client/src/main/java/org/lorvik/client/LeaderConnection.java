@@ -41,9 +41,9 @@ final class LeaderConnection {
     }
   }
 
-  /** {@code status} is an HTTP status, or UNANSWERED with the cause in {@code body}. */
+  /** {@code status} is an HTTP status, or NO_RESPONSE with the cause in {@code body}. */
   private record Response(Coordinator coordinator, int status, String body) {
-    static final int UNANSWERED = -1;
+    static final int NO_RESPONSE = -1;
 
     boolean isFromLeader() {
       return status > 0
@@ -193,7 +193,7 @@ final class LeaderConnection {
           status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
         byte[] body = input == null ? new byte[0] : input.readAllBytes();
         if (body.length < connection.getContentLengthLong()) {
-          return new Response(coordinator, Response.UNANSWERED, "the response is truncated");
+          return new Response(coordinator, Response.NO_RESPONSE, "the response is truncated");
         }
         return new Response(coordinator, status, new String(body, UTF_8));
       }
@@ -206,7 +206,7 @@ final class LeaderConnection {
       }
       String cause =
           exception instanceof UnknownHostException ? "unknown host" : exception.getMessage();
-      return new Response(coordinator, Response.UNANSWERED, String.valueOf(cause));
+      return new Response(coordinator, Response.NO_RESPONSE, String.valueOf(cause));
     }
   }
 }

@@ -202,9 +202,7 @@ final class InProcessCluster implements AutoCloseable {
                 targets.add(workers.get(target.getId()));
               });
       for (int index = 0; index < targets.size(); index++) {
-        targets
-            .get(index)
-            .answerIndexRequests(configuration.build(), List.of(responses.get(index)));
+        targets.get(index).serveIndexRequests(configuration.build(), List.of(responses.get(index)));
       }
       supersteps.applyIndexes(lookup, responses::get);
     } catch (IOException exception) {

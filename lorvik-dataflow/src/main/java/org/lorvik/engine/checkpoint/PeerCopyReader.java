@@ -68,7 +68,7 @@ public final class PeerCopyReader implements AutoCloseable {
     return false;
   }
 
-  /** Removes the next block to request. Each needs a call of {@link #addAnswer}. */
+  /** Removes the next block to request. Each needs a call of {@link #addResponse}. */
   public StripeLayout.@Nullable Block pollRequest() {
     return unsentRequests.poll();
   }
@@ -78,7 +78,7 @@ public final class PeerCopyReader implements AutoCloseable {
   }
 
   /** Takes a block's {@code content}, which is null if it is unavailable. Ignores a repetition. */
-  public void addAnswer(int blockIndex, @Nullable NativeBuffer content) {
+  public void addResponse(int blockIndex, @Nullable NativeBuffer content) {
     StripeLayout.Stripe stripe = awaitedStripes.remove(blockIndex);
     if (content == null) {
       if (stripe != null) {
@@ -92,7 +92,7 @@ public final class PeerCopyReader implements AutoCloseable {
     }
   }
 
-  public boolean hasAllAnswers() {
+  public boolean hasAllResponses() {
     return awaitedStripes.isEmpty();
   }
 

@@ -26,7 +26,7 @@ final class IdRangeCache {
   }
 
   /** Turns each request into its response. A failed read leaves all requests unchanged. */
-  void answerRequests(List<NativeBuffer> requests) {
+  void serveRequests(List<NativeBuffer> requests) {
     loadRanges(requests);
     context.runLoop(
         requests.size(),

@@ -233,12 +233,12 @@ public final class ShardSet implements AutoCloseable {
   }
 
   /** Turns each request of an index lookup into its response. */
-  public void answerIndexRequests(Configure configuration, List<NativeBuffer> requests)
+  public void serveIndexRequests(Configure configuration, List<NativeBuffer> requests)
       throws IOException {
     if (idRanges == null) {
       idRanges = new IdRangeCache(openContext(configuration));
     }
-    idRanges.answerRequests(requests);
+    idRanges.serveRequests(requests);
   }
 
   /**

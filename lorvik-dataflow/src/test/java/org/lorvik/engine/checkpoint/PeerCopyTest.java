@@ -150,11 +150,11 @@ class PeerCopyTest {
       for (var request = reader.pollRequest(); request != null; request = reader.pollRequest()) {
         SentBlock block = Objects.requireNonNull(blocks.get(request.index()));
         requestCount++;
-        reader.addAnswer(
+        reader.addResponse(
             request.index(),
             lostHolders.contains(block.holder) ? null : createBuffer(block.content));
       }
-      assertThat(reader.hasAllAnswers()).isTrue();
+      assertThat(reader.hasAllResponses()).isTrue();
       reader.readStates(pool, (partition, state) -> restored.put(partition, takeBytes(state)));
     } finally {
       pool.freeUnusedBuffers();

@@ -113,12 +113,13 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
     LeaderContext context = getLeader().context;
     CompletableFuture<String> request = openRequest();
     context.proposeCommand(
-        Command.newBuilder().setSubmitJob(submitted), () -> answerSubmission(submitted, request));
+        Command.newBuilder().setSubmitJob(submitted),
+        () -> respondToSubmission(submitted, request));
     return request;
   }
 
   /** Runs after the command is applied, so the log's order decides between concurrent requests. */
-  private void answerSubmission(JobSpec submitted, CompletableFuture<String> request) {
+  private void respondToSubmission(JobSpec submitted, CompletableFuture<String> request) {
     var job = Objects.requireNonNull(state.findSubmission(submitted.getSubmissionKey())).getData();
     if (job.getSpec().equals(submitted)) {
       completeRequest(request, job.getId());

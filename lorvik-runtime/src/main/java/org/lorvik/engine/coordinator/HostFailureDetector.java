@@ -35,7 +35,7 @@ final class HostFailureDetector {
   private static final class Target {
     final WorkerInfo worker;
     final int timeoutFactor;
-    long lastAnswerMillis;
+    long lastResponseMillis;
     long overdueDelayMillis;
     @Nullable Suspicion suspicion;
 
@@ -77,7 +77,7 @@ final class HostFailureDetector {
   void addWorker(WorkerInfo worker, int timeoutFactor) {
     if (context.config.probesHosts()) {
       Target target = new Target(worker, timeoutFactor);
-      target.lastAnswerMillis = context.getNowMillis();
+      target.lastResponseMillis = context.getNowMillis();
       targets.putIfAbsent(worker.getIncarnation(), target);
     }
   }
@@ -162,7 +162,7 @@ final class HostFailureDetector {
 
   private void clearSuspicion(Target target, long overdueDelayMillis) {
     target.suspicion = null;
-    target.lastAnswerMillis = context.getNowMillis();
+    target.lastResponseMillis = context.getNowMillis();
     target.overdueDelayMillis = overdueDelayMillis;
   }
 
@@ -170,7 +170,7 @@ final class HostFailureDetector {
     // Workers without keepalives must count as silent before the first suspect is evicted.
     long delayMillis = hasSuspicion ? KEEPALIVE_OVERDUE_MILLIS : target.overdueDelayMillis;
     // The factor also limits the probes that wait in a paused process's accept queue.
-    return context.getNowMillis() - target.lastAnswerMillis > delayMillis * target.timeoutFactor;
+    return context.getNowMillis() - target.lastResponseMillis > delayMillis * target.timeoutFactor;
   }
 
   private void probeHost(Target target) {

@@ -49,7 +49,7 @@ final class Leader {
     } else if (worker == null) {
       return;
     } else if (message.hasHeartbeat()) {
-      membership.answerHeartbeat(connectionId, message);
+      membership.acknowledgeHeartbeat(connectionId, message);
       return;
     } else if (message.hasKeepalive()) {
       membership.hostDetector.recordMessage(worker.getIncarnation(), /* sendsKeepalives= */ true);

@@ -36,14 +36,14 @@ final class Membership {
     final WorkerInfo info;
     final BusyProcessDetector busyDetector;
     long connectionId = NO_CONNECTION;
-    long lastHeardMillis;
+    long lastMessageMillis;
     boolean isLeaving;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
-    Member(LeaderContext context, WorkerInfo info, long lastHeardMillis) {
+    Member(LeaderContext context, WorkerInfo info, long lastMessageMillis) {
       this.info = info;
       this.busyDetector = new BusyProcessDetector(context, info);
-      this.lastHeardMillis = lastHeardMillis;
+      this.lastMessageMillis = lastMessageMillis;
     }
   }
 
@@ -174,15 +174,15 @@ final class Membership {
       closeConnection(member);
       member.connectionId = connectionId;
       // The worker may have left this connection, so it keeps a new leader's additional timeout.
-      member.lastHeardMillis = Math.max(member.lastHeardMillis, context.getNowMillis());
+      member.lastMessageMillis = Math.max(member.lastMessageMillis, context.getNowMillis());
       membersByConnection.put(connectionId, member);
     }
   }
 
-  void answerHeartbeat(long connectionId, WorkerMessage message) {
+  void acknowledgeHeartbeat(long connectionId, WorkerMessage message) {
     Member member = membersByConnection.get(connectionId);
     if (member != null) {
-      member.lastHeardMillis = context.getNowMillis();
+      member.lastMessageMillis = context.getNowMillis();
       member.metrics = message.getHeartbeat();
       hostDetector.recordMessage(member.info.getIncarnation(), message.getSendsKeepalives());
       context.network.sendToWorker(connectionId, unreachableHosts.createHeartbeat());
@@ -334,20 +334,20 @@ final class Membership {
     long timeout = context.config.heartbeatTimeoutMillis();
     long shortestSilence = Long.MAX_VALUE;
     for (Member member : members.values()) {
-      if (member.lastHeardMillis < now) {
+      if (member.lastMessageMillis < now) {
         // After a long pause, a worker may be trying the other members, which takes a new timeout.
-        member.lastHeardMillis =
+        member.lastMessageMillis =
             pausedMillis > timeout / LONG_PAUSE_DIVISOR
                 ? now
-                : Math.min(now, member.lastHeardMillis + pausedMillis);
+                : Math.min(now, member.lastMessageMillis + pausedMillis);
       }
-      shortestSilence = Math.min(shortestSilence, now - member.lastHeardMillis);
+      shortestSilence = Math.min(shortestSilence, now - member.lastMessageMillis);
     }
     boolean areAllSilent = members.size() > 1 && shortestSilence > timeout / 2;
     long limit = areAllSilent ? TOTAL_SILENCE_FACTOR * timeout : timeout;
     for (Member member : List.copyOf(members.values())) {
       long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
-      long silenceMillis = now - member.lastHeardMillis;
+      long silenceMillis = now - member.lastMessageMillis;
       if (silenceMillis <= memberLimit || member.busyDetector.shouldDelayEviction(silenceMillis)) {
         member.busyDetector.probeIfSilent(silenceMillis);
       } else {

@@ -31,7 +31,7 @@ final class IndexServer {
   /** Takes the frame's payload. */
   void receiveRequest(Frame frame) {
     requests.add(frame);
-    answerRequests();
+    serveRequests();
   }
 
   void dropRequests() {
@@ -41,10 +41,10 @@ final class IndexServer {
 
   private void startNextBatch() {
     isIdle = true;
-    answerRequests();
+    serveRequests();
   }
 
-  private void answerRequests() {
+  private void serveRequests() {
     if (!isIdle || requests.isEmpty()) {
       return;
     }
@@ -53,8 +53,7 @@ final class IndexServer {
     requests = new ArrayList<>();
     job.runOnShards(
         () -> {
-          job.shards.answerIndexRequests(
-              configuration, batch.stream().map(Frame::payload).toList());
+          job.shards.serveIndexRequests(configuration, batch.stream().map(Frame::payload).toList());
           batch.forEach(this::sendResponse);
           return true;
         },

@@ -26,7 +26,7 @@ final class PeerCopySender {
   private final Configure configuration;
   private final EpochPeers peers;
   private final EpochSteps steps;
-  private final Map<Long, Frame.Kind> answersByHolder = new HashMap<>();
+  private final Map<Long, Frame.Kind> responsesByHolder = new HashMap<>();
   private int superstep = -1;
   private @Nullable PeerCopy unreportedCopy;
 
@@ -41,7 +41,7 @@ final class PeerCopySender {
   void takeCheckpoint(int newSuperstep, boolean isIncremental) {
     int baseSuperstep = isIncremental ? superstep : PartitionCodec.NO_BASE;
     superstep = newSuperstep;
-    answersByHolder.clear();
+    responsesByHolder.clear();
     steps.runStep(
         () ->
             job.shards
@@ -51,21 +51,21 @@ final class PeerCopySender {
             job.channel.submitWork(
                 Scheduler.ExecutorKind.CONCURRENT,
                 () -> sendSnapshot(snapshot, newSuperstep),
-                this::awaitAnswers,
+                this::awaitResponses,
                 throwable -> {
                   LOGGER.warn(
                       "{} skips a peer checkpoint: {}",
                       job.channel.logPrefix,
                       Failures.classifyFailure(throwable).getMessage());
-                  awaitAnswers(PeerCopy.getDefaultInstance());
+                  awaitResponses(PeerCopy.getDefaultInstance());
                 }));
   }
 
-  void receiveAnswer(Frame frame) {
+  void handleResponse(Frame frame) {
     frame.payload().close();
     if (frame.round() == superstep) {
-      answersByHolder.put(frame.senderIncarnation(), frame.kind());
-      reportIfAnswered();
+      responsesByHolder.put(frame.senderIncarnation(), frame.kind());
+      reportIfComplete();
     }
   }
 
@@ -91,16 +91,16 @@ final class PeerCopySender {
     }
   }
 
-  private void awaitAnswers(PeerCopy copy) {
+  private void awaitResponses(PeerCopy copy) {
     unreportedCopy = copy;
-    reportIfAnswered();
+    reportIfComplete();
   }
 
-  private void reportIfAnswered() {
+  private void reportIfComplete() {
     PeerCopy copy = unreportedCopy;
-    if (copy != null && answersByHolder.size() >= copy.getSlicesCount()) {
+    if (copy != null && responsesByHolder.size() >= copy.getSlicesCount()) {
       unreportedCopy = null;
-      boolean isRefused = answersByHolder.containsValue(Frame.Kind.BLOCKS_REFUSED);
+      boolean isRefused = responsesByHolder.containsValue(Frame.Kind.BLOCKS_REFUSED);
       steps.sendMessage(
           WorkerMessage.newBuilder()
               .setPeerCopyWritten(isRefused ? PeerCopy.getDefaultInstance() : copy));

@@ -75,7 +75,7 @@ final class PeerRestore {
     return states;
   }
 
-  void receiveAnswer(Frame frame) {
+  void handleResponse(Frame frame) {
     BlockKey key = PeerFrames.getKey(frame);
     PeerCopyReader reader = readersByCopy.get(new CopyKey(key.superstep(), key.copyId()));
     boolean isMissing = frame.kind() == Frame.Kind.BLOCK_MISSING;
@@ -83,9 +83,9 @@ final class PeerRestore {
       frame.payload().close();
     }
     if (reader != null) {
-      reader.addAnswer(key.blockIndex(), isMissing ? null : frame.payload());
+      reader.addResponse(key.blockIndex(), isMissing ? null : frame.payload());
       sendRequests(key.superstep(), reader);
-      decodeIfAnswered();
+      decodeIfComplete();
     }
   }
 
@@ -102,7 +102,7 @@ final class PeerRestore {
   private void requestStates(BitSet partitions) {
     checkpoint.getBasesList().forEach(base -> requestCopies(base, partitions));
     requestCopies(checkpoint, partitions);
-    decodeIfAnswered();
+    decodeIfComplete();
   }
 
   private void requestCopies(PeerCheckpoint link, BitSet partitions) {
@@ -121,14 +121,14 @@ final class PeerRestore {
         BlockKey key = new BlockKey(superstep, copy.getId(), block.index());
         new PeerFrames(peers).sendHeader(holder, Frame.Kind.READ_BLOCK, key);
       } else {
-        reader.addAnswer(block.index(), null);
+        reader.addResponse(block.index(), null);
       }
     }
   }
 
-  private void decodeIfAnswered() {
+  private void decodeIfComplete() {
     List<PeerCopyReader> readers = List.copyOf(readersByCopy.values());
-    if (readers.stream().allMatch(PeerCopyReader::hasAllAnswers)) {
+    if (readers.stream().allMatch(PeerCopyReader::hasAllResponses)) {
       readersByCopy.clear();
       job.channel.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,

@@ -26,7 +26,7 @@ public final class Worker implements WorkerEvents {
   private static final long DEFAULT_HEARTBEAT_TIMEOUT_MILLIS = 4000;
   private static final int HEARTBEATS_PER_TIMEOUT = 8;
   // Early enough to reach another coordinator before this worker's own heartbeat timeout.
-  private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 4;
+  private static final int MAX_UNACKNOWLEDGED_HEARTBEAT_COUNT = 4;
   private static final int IDLE_HEARTBEAT_COUNT = 3;
   private static final long LEAVE_INTERVAL_MILLIS = 100;
   // How long a worker without a job waits for the leader to remove it.
@@ -45,7 +45,7 @@ public final class Worker implements WorkerEvents {
   private ByteString nonce = ByteString.EMPTY;
   private String clusterName = "";
   private long term;
-  private int unansweredHeartbeatCount;
+  private int unacknowledgedHeartbeatCount;
   private long heartbeatsUntilCollection;
   private WorkerJobs jobs = new WorkerJobs();
   private @Nullable Runnable onLeft;
@@ -73,7 +73,7 @@ public final class Worker implements WorkerEvents {
 
   @Override
   public void onCoordinatorConnected() {
-    unansweredHeartbeatCount = 0;
+    unacknowledgedHeartbeatCount = 0;
     sendRegistration();
   }
 
@@ -92,7 +92,7 @@ public final class Worker implements WorkerEvents {
       return;
     }
     term = message.getTerm();
-    unansweredHeartbeatCount = 0;
+    unacknowledgedHeartbeatCount = 0;
     switch (message.getTypeCase()) {
       case HEARTBEAT -> {
         if (resources.storage() instanceof ReplicatedStorage storage) {
@@ -255,8 +255,8 @@ public final class Worker implements WorkerEvents {
   }
 
   private void sendHeartbeat() {
-    if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEAT_COUNT) {
-      unansweredHeartbeatCount = 0;
+    if (++unacknowledgedHeartbeatCount > MAX_UNACKNOWLEDGED_HEARTBEAT_COUNT) {
+      unacknowledgedHeartbeatCount = 0;
       network.reconnectToCoordinator();
     }
     scheduleKeepalive();

@@ -140,8 +140,8 @@ final class WorkerEpoch {
     switch (frame.kind()) {
       case STORE_BLOCK -> copyHolder.storeBlock(frame);
       case READ_BLOCK -> copyHolder.serveBlock(frame);
-      case BLOCKS_STORED, BLOCKS_REFUSED -> copySender.receiveAnswer(frame);
-      case BLOCK_CONTENT, BLOCK_MISSING -> restore.receiveAnswer(frame);
+      case BLOCKS_STORED, BLOCKS_REFUSED -> copySender.handleResponse(frame);
+      case BLOCK_CONTENT, BLOCK_MISSING -> restore.handleResponse(frame);
       case INDEX_REQUEST -> indexServer.receiveRequest(frame);
       case INDEX_RESPONSE -> indexClient.receiveResponse(frame);
       case CHUNK, BATCH, RELAY_BATCH -> {

@@ -86,7 +86,7 @@ final class Handshake extends ByteToMessageDecoder {
     } else if (isServer) {
       verifyClient(context, input);
     } else if (expectedServerProof == null) {
-      answerChallenge(context, input);
+      respondToChallenge(context, input);
     } else if (input.isReadable(DIGEST_BYTES)) {
       if (!MessageDigest.isEqual(expectedServerProof, readBytes(input, DIGEST_BYTES))) {
         throw new CorruptedFrameException(
@@ -98,7 +98,7 @@ final class Handshake extends ByteToMessageDecoder {
     }
   }
 
-  private void answerChallenge(ChannelHandlerContext context, ByteBuf input) {
+  private void respondToChallenge(ChannelHandlerContext context, ByteBuf input) {
     if (readMagic(input, NONCE_BYTES)) {
       byte[] serverNonce = readBytes(input, NONCE_BYTES);
       expectedServerProof = computeProof("server", serverNonce, localNonce);

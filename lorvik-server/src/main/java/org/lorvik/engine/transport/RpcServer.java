@@ -39,7 +39,7 @@ public final class RpcServer {
           ByteBuffer request = ByteBuffer.wrap(bytes);
           long callId = request.getLong();
           int method = request.getInt();
-          executor.execute(() -> answerCall(channel, handler, callId, method, request));
+          executor.execute(() -> respondToCall(channel, handler, callId, method, request));
         });
   }
 
@@ -49,7 +49,7 @@ public final class RpcServer {
     MessageCodec.sendMessage(channel, header, body);
   }
 
-  private static void answerCall(
+  private static void respondToCall(
       Channel channel, Handler handler, long callId, int method, ByteBuffer request) {
     try {
       sendCallMessage(channel, callId, STATUS_SUCCESS, handler.handleCall(method, request));

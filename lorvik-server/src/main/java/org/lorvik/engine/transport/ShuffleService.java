@@ -75,7 +75,7 @@ public final class ShuffleService implements ShuffleDisk {
     executor.allowCoreThreadTimeOut(true);
     transport.acceptRpcClients(
         channel ->
-            RpcServer.receiveCalls(channel, executor, (_, request) -> answerRequest(request)));
+            RpcServer.receiveCalls(channel, executor, (_, request) -> serveRequest(request)));
   }
 
   @Override
@@ -171,7 +171,7 @@ public final class ShuffleService implements ShuffleDisk {
     return requests;
   }
 
-  private byte[] answerRequest(ByteBuffer request) throws IOException {
+  private byte[] serveRequest(ByteBuffer request) throws IOException {
     long offset = request.getLong();
     byte[] bytes = new byte[Objects.checkIndex(request.getInt(), MAX_REQUEST_BYTES + 1)];
     files.readFully(

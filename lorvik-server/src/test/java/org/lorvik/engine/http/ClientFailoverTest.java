@@ -36,7 +36,7 @@ final class ClientFailoverTest {
 
   @Test
   void retriedSubmissionCreatesOneJob() throws Exception {
-    coordinators.losesNextAnswer = true;
+    coordinators.dropsNextResponse = true;
     String jobId = client.submitJob(request);
     assertThat(coordinators.leaderIndex).isEqualTo(1);
     assertThat(client.listJobs()).extracting(JobStatus::id).containsExactly(jobId);

@@ -45,7 +45,7 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   volatile int pausedIndex = -1;
 
   /** The next submission is stored, but its leader steps down before it answers. */
-  volatile boolean losesNextAnswer;
+  volatile boolean dropsNextResponse;
 
   private final Map<String, JobStatus> jobs = new LinkedHashMap<>();
   private final List<JobEvent> events = new ArrayList<>();
@@ -128,8 +128,8 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
       return CompletableFuture.failedFuture(
           new SubmissionConflictException(job.getId(), job.getSpec(), spec));
     }
-    if (losesNextAnswer) {
-      losesNextAnswer = false;
+    if (dropsNextResponse) {
+      dropsNextResponse = false;
       leaderIndex = (leaderIndex + 1) % servers.size();
       return CompletableFuture.failedFuture(new NotLeaderException());
     }
