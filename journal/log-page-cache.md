@@ -24,3 +24,11 @@ Segments share files of up to 8 MiB, so a small segment costs one write and no f
 
 **Neither change was timed alone in a job, nor was a replay from evicted files.** Filling the cache still costs a projected 2 s of CPU time per job and worker with 4.6 GB of memory, because a job's end deletes the files.
 Keeping them for the next job is untried.
+
+## The segments that a recovery replays
+
+A tenth of 4.6 GB holds 16 supersteps of 29 MB, but peer checkpoints can be 40 apart, and an evicted segment takes a computed 145 ms to read. Segments since the last peer checkpoint may now use three tenths.
+All files have 8 MiB, and a segment spans them, since a reused file otherwise grows to the largest segment that it ever held. Neither change was timed alone.
+
+Keeping those segments in the worker's own memory was considered. It would save an estimated 1.3% of a superstep, but an adoption could not reclaim that memory as the kernel reclaims its cache.
+In a profile of PageRank with 125M edges per machine, the log thread took 2.6 s of 131 s of CPU time, and 1.7 s of that were writes, mostly to new pages.

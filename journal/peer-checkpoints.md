@@ -77,3 +77,29 @@ rollback lasted until the job's end. A review found that; the random seeds allow
 | Send only changes since the previous peer checkpoint | Little for PageRank before it converges; much for `cdlp` |
 | Skip the renewal while the storage checkpoint is being written | About 0.5 s per loss, but the next loss would read storage |
 | Move partitions at a peer checkpoint | The restore already works for any new shard. The barrier would wait for peers instead of storage. |
+
+## The second comparison
+
+This ran at `78a5f6c`, with [incremental checkpoints](incremental-peer-checkpoints.md), a [paced upload](checkpoint-after-recovery.md), [speculative loads](speculative-loads.md) and the new [adopter map](adopter-map.md).
+10 two-core virtual machines with HDFS, and PageRank on a prefixed crawl with 62M vertices and 1.25B edges. An adopter here takes three times its share on 30 machines. There was one job per cell unless it has two figures.
+
+| Seconds | With peers | Storage only |
+|---|---|---|
+| 120 iterations without a fault; 55.3 and 55.1 without logs, alternating | 65.4, 63.1 | Not measured |
+| 200 iterations, a machine cut off every 60 s and replaced after 20 s | 119.5 | 113.1 |
+| Supersteps redone in its two losses | 19, 13 | 20, 48 |
+| Reload | 0.7, 0.6 | 1.2, 1.1 |
+| Excess of the interrupted superstep and the next three | 3.7, 3.0 | 3.0, 4.3 |
+| Excess at its two moves | 1.9, 1.2 | 2.2, 2.9 |
+| A regular checkpoint | 0.3 to 0.8 | 1.5, 1.6 |
+| One loss in 120 iterations: supersteps redone, and the excess as above | 16; 2.8 | 48; 7.2 |
+
+Jobs of equal length had one output hash, except the last storage-only job, which was stopped after its recovery and has none.
+
+Peers shorten the worst stall, and **do not shorten the job**. Both kinds spend the same share of the time, and a recovery or move from peers pays for a storage checkpoint as well.
+
+**The overhead is 15 to 18%, against a target of 4%.** Of its 8 to 10 s, a straggler's move, which the unlogged job cannot make, took 1.9 s, and three peer checkpoints 1.5 s. The rest is spread over all supersteps. One profiled
+worker spent 2.6 s of CPU time on the log and on holding copies, and 1.3 s on background reads and uploads. A machine's system time rose by about 9 s, most of it for the traffic of checkpoints and standby copies.
+At 14 ns per byte, 4% of a superstep pays for the log and for 1.5 MB. A checkpoint every 30 supersteps alone takes that much.
+
+With 420M edges and one pair each, `cdlp` took 32.4 s against 24.6, with two straggler moves, and a `bfs` of 87 supersteps 1.7 s against 1.8.

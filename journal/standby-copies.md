@@ -87,3 +87,11 @@ a new worker starts without copies, and a reload lasts as long as its slowest ad
 | The layout stage keeps what it writes | It would cost no traffic, but each task would have to run on its partitions' adopter, and so be about six times smaller |
 | Copies kept across jobs | A cluster's first job gains nothing |
 | Degrees in the file of the ids | It would remove four of five requests, but only for new graphs. This is the next candidate. |
+
+## A slower pace
+
+With 125M edges per machine, the traffic of the copies costs an estimated 4 s per job, from a measured 14 ns per byte and the DataNode's share. They save about 0.5 s per loss, and
+[speculative loads](speculative-loads.md) hide 0.3 s of that for a dead machine. The delay after a chunk is now 16 times its duration, up to 1 s, so a fast network still completes the copies early.
+
+On 10 two-core virtual machines with 420M edges, PageRank's overhead was 12% before and 8% after, in one pair each and with other changes in between. The price is a longer reload for an early kill: 589 and 932 ms against 578.
+Copies that are kept across jobs remain untried.
