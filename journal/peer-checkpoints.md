@@ -103,3 +103,6 @@ worker spent 2.6 s of CPU time on the log and on holding copies, and 1.3 s on ba
 At 14 ns per byte, 4% of a superstep pays for the log and for 1.5 MB. A checkpoint every 30 supersteps alone takes that much.
 
 With 420M edges and one pair each, `cdlp` took 32.4 s against 24.6, with two straggler moves, and a `bfs` of 87 supersteps 1.7 s against 1.8.
+
+16 workers on one four-core virtual machine, with 120M edges and one job each, had an overhead of 28%. Two kills stalled that job for 12 and 22 supersteps. With four workers per core, that is not the setting of
+the targets of 5% and 4 supersteps, which were not measured on 16 cores.
