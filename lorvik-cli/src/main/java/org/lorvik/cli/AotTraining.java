@@ -21,7 +21,20 @@ import org.lorvik.storage.RoutingStorage;
  * common commands in one JVM, so that one cache holds the classes of every kind of process.
  */
 public final class AotTraining {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration PROFILING_DURATION = Duration.ofSeconds(20);
+
+  /** Jobs that are large enough to give the workers' hot methods profiles. */
+  private static final List<String> PROFILED_COMMANDS =
+      List.of(
+          "generate crawl --vertices 100000 --edges 2000000 --ids hashed --compressed --files 4"
+              + " --output /hashed",
+          "run pagerank --input /hashed --output /hashed-ranks --partitions 16 --iterations 100",
+          "generate crawl --vertices 100000 --edges 2000000 --ids prefixed --compressed --files 4"
+              + " --output /prefixed",
+          "run cdlp --input /prefixed --output /labels --partitions 16 --iterations 30",
+          "generate road --vertices 400000 --edges 1000000 --weighted --output /roads",
+          "run sssp --input /roads --output /distances --partitions 16 --source 0");
 
   private AotTraining() {}
 
@@ -58,12 +71,21 @@ public final class AotTraining {
     if (IntStream.range(0, 5).noneMatch(_ -> runCommand(directory, "job list") == 0)) {
       return false;
     }
-    return Stream.of(
-            "run pagerank --input /edges --output /ranks --partitions 4 --iterations 3"
-                + " --checkpoint-interval 2 --min-workers 2",
-            "run bfs --input /edges --output /hops --partitions 4 --source 1",
-            "job list --json",
-            "cluster status --json")
+    return runProfiledCommands(directory)
+        && Stream.of(
+                "run pagerank --input /edges --output /ranks --partitions 4 --iterations 3"
+                    + " --checkpoint-interval 2 --min-workers 2",
+                "run bfs --input /edges --output /hops --partitions 4 --source 1",
+                "job list --json",
+                "cluster status --json")
+            .allMatch(command -> runCommand(directory, command) == 0);
+  }
+
+  /** A slow machine skips the commands that would start after {@link #PROFILING_DURATION}. */
+  private static boolean runProfiledCommands(Path directory) {
+    long startNanos = System.nanoTime();
+    return PROFILED_COMMANDS.stream()
+        .takeWhile(_ -> System.nanoTime() - startNanos < PROFILING_DURATION.toNanos())
         .allMatch(command -> runCommand(directory, command) == 0);
   }
 

@@ -137,6 +137,7 @@ public final class JavaCommands {
     command.addAll(
         List.of(
             "-XX:CompilerDirectivesFile=" + directivesFile,
+            "-XX:-AOTReplayTraining",
             "-Xms8m",
             "-Xmn4m",
             "-XX:-ShrinkHeapInSteps",
