@@ -26,7 +26,7 @@ import org.lorvik.formats.generator.SplitMix;
  * superset.
  */
 public final class LocalitySample implements AutoCloseable {
-  /** On a smaller graph, the stages take longer than the supersteps can gain. */
+  /** Bounds the sampling rate while a task has seen few edges. */
   private static final long MIN_EDGE_COUNT = 1 << 20;
 
   /** The expected number of edges whose source and target are both sampled. */
@@ -89,9 +89,6 @@ public final class LocalitySample implements AutoCloseable {
   /** Returns whether the id order lacks locality although adjacent vertices share neighbors. */
   public static boolean shouldCluster(SortContext planner, List<SortedRun> runs, long edgeCount)
       throws IOException {
-    if (edgeCount < MIN_EDGE_COUNT) {
-      return false;
-    }
     long hashLimit = getHashLimit(edgeCount);
     long[] firstHashes = {0, hashLimit / LOCALITY_SAMPLE_DIVISOR, hashLimit};
     try (RecordSorter sample = new RecordSorter(planner, 8)) {
