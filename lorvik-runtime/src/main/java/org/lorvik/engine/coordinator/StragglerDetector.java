@@ -9,7 +9,7 @@ import java.util.Set;
 /** Decides which tasks of a stage get a second attempt while the first one still runs. */
 final class StragglerDetector {
   // An attempt is slow if it exceeds the median duration by both this factor and this time.
-  private static final double MIN_SLOWDOWN = 1.5;
+  private static final long MIN_SLOWDOWN = 2;
   private static final long MIN_DELAY_MILLIS = 2000;
 
   private final List<Long> sortedDurationsMillis = new ArrayList<>();
@@ -27,8 +27,7 @@ final class StragglerDetector {
       return false;
     }
     long medianMillis = sortedDurationsMillis.get(sortedDurationsMillis.size() / 2);
-    return elapsedMillis
-        > Math.max((long) (MIN_SLOWDOWN * (double) medianMillis), medianMillis + MIN_DELAY_MILLIS);
+    return elapsedMillis > Math.max(MIN_SLOWDOWN * medianMillis, medianMillis + MIN_DELAY_MILLIS);
   }
 
   void recordSecondAttempt(int taskIndex) {
