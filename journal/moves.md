@@ -1,5 +1,7 @@
 # The time that a crash costs after its stall
 
+[A shorter barrier](move-barrier.md) and [shares by speed](load-balancing.md) continue this design.
+
 ## Problem
 
 On 30 two-core machines, supersteps after six crashes took 1.59 times as long, where capacity explains 1.25. The move to the replacements stalled the

@@ -1,0 +1,47 @@
+# Shares in proportion to speed
+
+## Problem
+
+Equal virtual machines are not equally fast. In a profile of 30, the median machine was idle for 48% of a PageRank superstep, while two needed 1.8 times the CPU time for the same work.
+The planner waited for 20 supersteps, required slowness in 17 of them, and gave a fast worker at most 1.2 shares.
+
+## How long a speed lasts
+
+We recorded each worker's busy time in unlogged PageRank jobs on 8 two-core virtual machines. Over 525 supersteps of three jobs, the busy times stayed at about 0.43, 0.93, 0.94,
+0.97, 1.10, 1.13, 1.37 and 1.65 times their geometric mean. Single supersteps varied by about 20%. Earlier, one of the fastest machines had become the slowest within four minutes.
+So a move must repay itself within 90 s, and a host's speed is remembered for five minutes.
+
+## The estimate
+
+This table replays that trace. It shows by how much the slowest worker's busy time would fall in the next 100 supersteps. It is a projection, which ignores the network and the cost of more shards.
+
+| Samples | At most 1.3 shares | **1.6** | 3 |
+|---|---|---|---|
+| **5** | 24% | 27% | 33% |
+| 30 | 25% | 28% | 34% |
+| 90 | 26% | 29% | 35% |
+
+Five samples are nearly as good as 90. Shrinking each mean by 1.5 or 2.5 standard errors cost at most 1.4 points, and keeps noise from moving partitions between equal machines, so the estimate uses 2.
+The limit is 1.6 shares, because the loss of a larger share takes longer to recover.
+
+The planner predicts a superstep as a p-norm of the workers' times, with the exponent from the measured noise. That is the expected maximum under Gumbel noise, and replaces a fixed charge for noise.
+
+## The first placement
+
+| Source of speeds | Outcome |
+|---|---|
+| **The previous job's supersteps** | Kept. It also balances jobs without a log, which cannot move. |
+| The task durations of one import stage | Too noisy, with about four tasks per worker |
+| **The same over five or more stages** | Kept. In one import of six stages, it found the slowest and the two fastest of seven workers. In an earlier one of four stages it misjudged a fast worker as slow. Its gain was not timed. |
+| A fixed loop, timed in CPU seconds | It followed the concurrent busy times, but with a smaller spread. Not built. |
+
+## Result
+
+**The gain is not established.** In three jobs on 7 machines, the first move came at superstep 12 to 16, in a superstep of 3.4 to 4.0 s. In the traced one, 1.8 s of that was the processes' first peer
+checkpoint, which the job takes anyway. The later supersteps were not clearly shorter than those of the previous build, which made no such move ([the jobs](move-barrier.md#result)).
+On 30 machines, one job's supersteps fell from about 1,380 to 940 ms across its move, but PageRank also speeds up by itself there. No build was timed with and without these moves.
+
+Wrong guess: that the mean of the recent supersteps predicts the later ones. `cdlp` falls from 1,000 to 130 ms in 15 supersteps. On 10 machines it moved twice, sent 27% more bytes, and took
+32.4 s against 24.6 s without logs. A decline now discounts the gain, and a move is also charged its storage checkpoint. That job was not repeated.
+
+A slow worker still rebuilds its inbox when it gives up partitions, which delays two to four supersteps by 0.5 to 2 s in all. Deriving the new inbox from the old one is untried.
