@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
 import org.lorvik.formats.output.ResultColumn;
@@ -19,11 +20,20 @@ import org.lorvik.storage.Storage;
 public final class StringDictionary implements ResultColumn.StringDecoder {
   private static final long MAX_WINDOW_BYTES = 1 << 20;
 
+  // Bounds the heap of the cached strings, each of which takes its length and an entry.
+  private static final long MAX_CACHE_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final int CACHE_ENTRY_BYTES = 80;
+
   private final Storage storage;
   private final String directory;
   private final List<StringFile> files;
   private final long[] firstIds;
   private final Map<Integer, SoftReference<StringIndex>> indexesByFile = new ConcurrentHashMap<>();
+
+  // The strings that were read without their predecessor, each at the cost of a whole block.
+  private final Map<Long, byte[]> isolatedStrings = new ConcurrentHashMap<>();
+  private final AtomicLong cacheBytes = new AtomicLong();
 
   StringDictionary(Storage storage, String directory, List<StringFile> allFiles) {
     this.storage = storage;
@@ -65,13 +75,16 @@ public final class StringDictionary implements ResultColumn.StringDecoder {
   }
 
   /**
-   * Returns the UTF-8 text of each id, which is empty for a number that is not a vertex id. Equal
-   * ids share one array.
+   * Returns the UTF-8 text of each id, which is empty for a number that is not a vertex id. The
+   * arrays are shared and read-only.
    */
   @Override
   public byte[][] readStrings(long[] ids) throws IOException {
     long[] sortedIds = sortDistinctIds(ids);
     byte[][] sortedStrings = new byte[sortedIds.length][];
+    Arrays.setAll(
+        sortedStrings,
+        index -> isIsolated(sortedIds, index) ? isolatedStrings.get(sortedIds[index]) : null);
     for (int start = 0; start < sortedIds.length; ) {
       start = readFromFile(sortedIds, start, sortedStrings);
     }
@@ -108,15 +121,32 @@ public final class StringDictionary implements ResultColumn.StringDecoder {
     StringCursor cursor = openCursor(file);
     int end = start;
     for (long blockEnd = 0; end < sortedIds.length && sortedIds[end] < firstIds[file + 1]; end++) {
-      if (sortedIds[end] - firstIds[file] >= blockEnd) {
+      if (strings[end] == null && sortedIds[end] - firstIds[file] >= blockEnd) {
         blockEnd = cursor.selectBlock(sortedIds[end] - firstIds[file]);
       }
     }
     for (int index = start; index < end; index++) {
-      cursor.advanceToPosition(sortedIds[index] - firstIds[file]);
-      strings[index] = Arrays.copyOf(cursor.getBytes(), cursor.getLength());
+      if (strings[index] == null) {
+        cursor.advanceToPosition(sortedIds[index] - firstIds[file]);
+        strings[index] = Arrays.copyOf(cursor.getBytes(), cursor.getLength());
+        if (isIsolated(sortedIds, index)) {
+          cacheString(sortedIds[index], strings[index]);
+        }
+      }
     }
     return end;
+  }
+
+  private static boolean isIsolated(long[] sortedIds, int index) {
+    return index == 0 || sortedIds[index - 1] + 1 < sortedIds[index];
+  }
+
+  private void cacheString(long id, byte[] string) {
+    if (cacheBytes.addAndGet((long) string.length + CACHE_ENTRY_BYTES) > MAX_CACHE_BYTES) {
+      isolatedStrings.clear();
+      cacheBytes.set(0);
+    }
+    isolatedStrings.put(id, string);
   }
 
   private StringCursor openCursor(int file) throws IOException {
