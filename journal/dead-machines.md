@@ -50,6 +50,6 @@ The target of a 1.5 s stall is missed. The slow next superstep was not profiled;
 
 ## Not solved
 
-- Reads and pipelines that are open when the machine dies still wait for Hadoop's timeouts. That probably explains the 13 s during the output, since an epoch waits for the previous one's running write.
+- Reads and pipelines that are open when the machine dies still wait for Hadoop's timeouts. That explained the 13 s during the output, whose writes [are now interrupted](output-files.md#a-machine-lost-during-the-output).
 - While a coordinator is down, each commit waits for the high-water mark, whose write can be such a pipeline. A second temporary file after 250 ms, of which only the first complete one is renamed, would bound that.
 - With an explicit heartbeat timeout, and during an import, no host is listed as unreachable.

@@ -49,3 +49,54 @@ An idle machine, four workers with four threads, three alternating runs, ms from
 | To memory, `58f22be` | 155, 157, 145 | 147, 134, 144 | 150, 149, 144 |
 
 `dd` wrote the same files in 83 to 117 ms. A faster printer of doubles is the untried next step.
+
+## Rows as frames
+
+In a [clustered graph](vertex-ids.md) almost every row belongs to another worker's file. Through HDFS, that shuffle would write 48 bytes per row and a file per pair of worker
+and output file. So rows now travel as frames in both orders, and the rows files and the second barrier are gone. They use an ordinary round, which has the routing grid;
+requests from each file's writer would have needed a connection per pair of workers. A row takes 16 bytes. Packing them would save about 0.2 s (computed), and was not built.
+
+The writer copies its own rows too, so that a recovery can change the shards during a write. That costs 16 to 32 bytes of pooled memory per row, which can spill.
+
+## The limit on HDFS
+
+Four two-core virtual machines, each with a DataNode; three replicas; 27M rows, or 6.7M per machine. Seconds from the last superstep to `COMPLETED`, with every run listed.
+The builds ran one after the other, not alternately, and the spread of equal runs hides any gain below about a third.
+
+| Output | Size, GB | `6ef1007` | After |
+|---|---|---|---|
+| Prefixed ids and ranks | 1.13 | 12.3, 8.6, 13.9; first runs 14.8, 16.4 | 8.0, 8.3, 10.2 |
+| URLs and ranks | 2.52 | 29.6 | 18.4 |
+| The same, clustered | | | 19.8 |
+| URLs and URL labels | 3.88 | 44.4 | 33.8; with the cache below 32.7 |
+| The same as Parquet | 0.56 | | 22.4, 20.1; with the cache 20.4, 13.9 |
+
+The first estimate of the roofline was 2.4 s, from 21 ns of CPU per stored byte. It was wrong by a factor of three: a program that only writes 1.13 GB from memory,
+in as many files and through the same client, needs 7 s. The network tunnels and the DataNodes use most of both cores.
+
+| Concurrent files per machine | That program's slowest machine | The engine |
+|---|---|---|
+| 2 | 9.4 | 10.4, 10.5 |
+| 4 | 7.1, 8.2; first run 10.4 | 9.4, 9.9; first run 10.2 |
+| 16, as before | 6.1, but some of its files failed | 8.0, 8.3, 10.2 |
+
+The engine is within about 1.3 times that limit, so only fewer bytes can gain much more. Fewer threads were expected to help the JIT compiler, and were slower.
+With 16, the NameNode sometimes found no DataNode for a block, which pauses the job until a retry. It reserves 128 MB for each open replica, and the disks had about 10 GB
+free, so that is the probable cause.
+
+Labels were expected to be slow because they are scattered over the dictionary, but the time per byte was the same as for ranks. Three changes still reduce the reads. A batch decodes
+ids and labels in one call, it reads exactly the blocks that it needs, and up to 32 MiB of labels from other blocks are cached. In 6.7M rows of `cdlp`, the cache
+cuts those blocks from 7,536 to 3,824 (counted at 2,000 strings per block).
+
+## A machine lost during the output
+
+The write ran on the compute executor, so the next epoch waited until Hadoop gave up on the dead DataNode. It then wrote every file again. Now writes run beside the shards, the end of an
+epoch interrupts them, and the leader remembers each reported file. A new leader knows none, and starts the output again.
+
+One of the four machines was cut off 3 s into the first output above. The outputs after the change had the bytes of the old build's failure-free run.
+
+| | Reload, s | First `WRITING_OUTPUT` to `COMPLETED`, s |
+|---|---|---|
+| `6ef1007`, one run | 13.8 | 46.5 |
+| After, 16 concurrent files | 2.1 | 17.8 |
+| After, 4 concurrent files | 1.8 | 14.3 |
