@@ -64,6 +64,29 @@ branch has run. `CompileCommand=inline` for `VertexCursor` cut the loop's sample
 The pattern also covered the cursor's constructor, and C2 then spent 2.1 s on four compilations of `PartitionRunner.runSuperstep`, with the hot loops queued behind it.
 Excluding the constructor made that 0.17 s. Together with unpacked frontiers, a new cluster's first `bfs` jobs on the web graph went from 1,156, 717 and 532 ms to 948, 451 and 419.
 
+## A cluster's first job
+
+On a two-core machine, superstep 1 of a new process took 5 to 6 s instead of 1. The single C2 thread was busy with library code, and off-heap loops run many times slower until it reaches them.
+The variants below ran PageRank for 200 iterations from raw files with 20M edges, on two workers with one thread. Each ran once on every machine of a series, in rotating order.
+The figures are geometric means in seconds, over the 26 and 15 two-core machines that had completed all variants.
+
+| Variant | To superstep 0 | Supersteps | Job |
+|---|---|---|---|
+| First series: defaults | 11.3 | 12.6 | 24.6 |
+| C2 only after 100,000 invocations | 11.0 | 12.9 | 24.5 |
+| Also C1 only after 1,500 | 10.6 | 13.7 | 25.0 |
+| C2 only after 1,000,000 | 11.1 | 13.5 | 25.3 |
+| No loop unrolling, predication or unswitching | 11.0 | 12.6 | 24.3 |
+| `malloc` keeps freed memory | 11.3 | 12.7 | 24.7 |
+| Second series: defaults | 9.0 | 9.9 | 19.5 |
+| `sun.misc.Unsafe` | 8.2 | 9.7 | 18.5 |
+| **Method profiles in the AOT cache** | 8.4 | 9.0 | 17.9 |
+
+The guess that higher thresholds would shorten the job was wrong, although they cut C2's CPU time during a recovery from 350-500 to 55-105 ms. `Unsafe` gains 5%, but is deprecated for removal.
+
+The profiles were kept. Five scoreboard rows with 100M edges on 16 cores took 80.7, 80.0 and 76.8 s with them, and 93.5, 87.1 and 87.2 s without, in alternating runs with equal hashes.
+The training has no URLs and no R-MAT graph, and those two rows gained only 3 to 4%. Creating the cache takes about 25 s instead of 10.
+
 ## A trap that never recompiles
 
 In the comparison with the peers, `sssp` took 2,173, 1,504 and 1,278 ms on the three graphs, although a new cluster's second job took 1,243, 981 and 1,062. We first blamed cache

@@ -19,8 +19,8 @@ A command that parses its options and fails on a missing cluster file, with C1 o
 | **An AOT cache** | 0.37 s |
 | An AOT cache without bytecode verification | 0.33 s; rejected, since the same cache serves workers that load users' jars |
 
-One cache serves the command line, the coordinator and the workers, because the training run (`AotTraining`) runs all three in one JVM. It
-records no method profiles: those of a four-edge graph could mislead C2 about the kernels. That risk was not measured.
+One cache serves the command line, the coordinator and the workers, because the training run (`AotTraining`) runs all three in one JVM. Its
+method profiles came later (`jit-compilation.md`).
 
 With real transport and Raft, but a stub in place of the state machines:
 

@@ -100,6 +100,11 @@ Of the CPU time, 14% was JIT compilation and 12% the zeroing of new pages; no ot
 Between those two profiles, "count degrees" stopped translating targets, the samples were prefetched, and a chunk's tasks were sent to the worker that wrote it.
 They saved 2 CPU seconds together, and the machines' variation hid any change of wall time.
 
+## The smallest clustered graph
+
+The minimum was 2^20 edges at first, so that web-Google was clustered. That made the import of 5M edges take 6.7 to 9.8 s instead of 2.4, mostly for 29 stages in cold code, which no job on such a graph repays.
+At 30M edges a PageRank job gains 28%. The minimum is now 2^24; the sizes in between were not measured.
+
 ## What remains
 
 - There is one range per thread, and most stages are too short for a second attempt. Smaller ranges would let fast machines take over.

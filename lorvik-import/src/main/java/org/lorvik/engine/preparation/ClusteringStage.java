@@ -21,6 +21,9 @@ import org.lorvik.storage.Durability;
  * so a clustered graph's edges are shuffled and stored only once.
  */
 final class ClusteringStage implements PreparationStage {
+  /** On a smaller graph, the stages take longer than the supersteps can gain. */
+  private static final long MIN_EDGE_COUNT = 1 << 24;
+
   /** Exceeds the affinity key of every task that writes chunks. */
   private static final int FIRST_RANGE_KEY = 1 << 20;
 
@@ -146,8 +149,10 @@ final class ClusteringStage implements PreparationStage {
   private static boolean shouldCluster(
       PreparationTask planner, PreparationResult results, PreparationState.Builder next)
       throws IOException {
+    long minEdgeCount = InputStage.getInput(planner.getContext().spec()).getMinClusteredEdgeCount();
     return isOrderAutomatic(planner.getContext())
         ? countPartitions(next) > 1
+            && next.getEdgeCount() >= (minEdgeCount > 0 ? minEdgeCount : MIN_EDGE_COUNT)
             && LocalitySample.shouldCluster(
                 planner, results.getLocalitySampleRunsList(), next.getEdgeCount())
         : isClusteringForced(planner.getContext());

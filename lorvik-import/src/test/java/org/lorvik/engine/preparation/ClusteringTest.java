@@ -105,7 +105,10 @@ class ClusteringTest {
   void hashedCrawlRegainsTheLocalityOfHostOrder() throws IOException {
     TestCluster cluster = new TestCluster();
     InputSpec.Builder hostOrder = generateText(cluster, "crawl", "dense", 20).setPartitionCount(30);
-    InputSpec.Builder hashed = generateText(cluster, "crawl", "hashed", 20).setPartitionCount(30);
+    InputSpec.Builder hashed =
+        generateText(cluster, "crawl", "hashed", 20)
+            .setMinClusteredEdgeCount(1 << 20)
+            .setPartitionCount(30);
 
     assertThat((double) countGhosts(cluster, hashed.build()))
         .isLessThan(1.25 * countGhosts(cluster, hostOrder.build()));
@@ -123,11 +126,22 @@ class ClusteringTest {
   void automaticOrderClustersOnlyIfLocalityImproves(
       String model, String idKind, int degree, String expectedOrder) throws IOException {
     TestCluster cluster = new TestCluster();
-    InputSpec input = generateText(cluster, model, idKind, degree).build();
+    InputSpec input =
+        generateText(cluster, model, idKind, degree).setMinClusteredEdgeCount(1 << 20).build();
 
     PreparedGraph graph = prepareGraph(cluster, input, VERTEX_ORDER_AUTO);
 
     assertThat(cluster.openGraph(graph).getVertexOrderName()).isEqualTo(expectedOrder);
+  }
+
+  @Test
+  void automaticOrderKeepsIdOrderOfSmallGraph() throws IOException {
+    TestCluster cluster = new TestCluster();
+    InputSpec input = generateText(cluster, "grid", "hashed", 4).build();
+
+    PreparedGraph graph = prepareGraph(cluster, input, VERTEX_ORDER_AUTO);
+
+    assertThat(cluster.openGraph(graph).getVertexOrderName()).isEqualTo("id");
   }
 
   @Test
@@ -167,7 +181,6 @@ class ClusteringTest {
         input.toBuilder().setVertexOrder(order).build(), GraphRequirements.getDefaultInstance());
   }
 
-  /** Generates just enough edges for the automatic order to consider clustering. */
   private static InputSpec.Builder generateText(
       TestCluster cluster, String model, String idKind, int degree) throws IOException {
     int edgeCount = 1_100_000;
