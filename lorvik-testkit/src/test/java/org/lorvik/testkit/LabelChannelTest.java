@@ -66,7 +66,7 @@ class LabelChannelTest {
     /** Returns whether the vertex halts. */
     boolean updateLabel(Vertex vertex, boolean hasMode, long mode) {
       int superstep = vertex.getSuperstep();
-      vertex.setValue(hash, 31 * vertex.getValue(hash) + mode + superstep * (hasMode ? 3 : 5));
+      vertex.setValue(hash, 31 * vertex.getValue(hash) + mode + superstep * (hasMode ? 3L : 5L));
       long[] values = MostFrequentValueTest.VALUES;
       boolean deviates = superstep == 0 || vertex.getRandom().nextInt(6) == 0;
       vertex.setValue(label, deviates ? values[vertex.getRandom().nextInt(values.length)] : mode);
