@@ -24,6 +24,9 @@ class ArchitectureTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("org.lorvik");
 
+  private static final String CHANNEL_SUBPACKAGES = "org.lorvik.engine.channel.*..";
+  private static final String CHANNEL_REGISTRY = "org.lorvik.engine.channel.registry";
+
   /** Members that read the system clock, start a thread or produce unseeded randomness. */
   private static final Pattern NONDETERMINISTIC_MEMBER =
       Pattern.compile(
@@ -126,6 +129,29 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.lorvik.engine.coordinator..", "org.lorvik.engine.worker..")
+        .check(MAIN_CLASSES);
+  }
+
+  /** Every subpackage of {@code channel} but the registry is a kind, so this covers a new one. */
+  @Test
+  void onlyTheRegistryAndOtherKindsUseAChannelKind() {
+    DescribedPredicate<JavaClass> isInKind =
+        JavaClass.Predicates.resideInAPackage(CHANNEL_SUBPACKAGES)
+            .and(JavaClass.Predicates.resideOutsideOfPackage(CHANNEL_REGISTRY));
+    classes()
+        .that(isInKind)
+        .should()
+        .onlyHaveDependentClassesThat()
+        .resideInAPackage(CHANNEL_SUBPACKAGES)
+        .check(MAIN_CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage(CHANNEL_REGISTRY)
+        .should()
+        .dependOnClassesThat(
+            isInKind.and(
+                DescribedPredicate.not(
+                    JavaClass.Predicates.implement("org.lorvik.engine.channel.ChannelKind"))))
         .check(MAIN_CLASSES);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
@@ -142,7 +143,7 @@ public final class LocalJob {
         new TaskContext(
             storage,
             spec,
-            programClass.createInstance().schema().getRequirements(),
+            ChannelKinds.collectRequirements(programClass.createInstance().schema()),
             JobLocations.forJob("mem:/cluster", "job", spec.getOutputLocation()),
             "attempt",
             1,

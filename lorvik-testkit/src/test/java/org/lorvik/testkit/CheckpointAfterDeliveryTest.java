@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.lorvik.algorithms.PageRank;
-import org.lorvik.engine.program.RecordBuilder;
+import org.lorvik.engine.master.RecordBuilder;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.lorvik.algorithms.BreadthFirstSearch;
-import org.lorvik.engine.program.InProcessMaster;
+import org.lorvik.engine.master.InProcessMaster;
 import org.lorvik.engine.proto.SuperstepRecord;
 
 /** The records of 0.1.0's bfs have no aggregates and no globals. */

@@ -1,50 +1,98 @@
 package org.lorvik.engine.compute;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.program.ChannelSpec;
-import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
 
-/**
- * A declared channel on a particular graph.
- *
- * @param layoutKey normalized for the graph, or null if the channel is monotone or has no direction
- * @param edgeFunction applied on each edge of a weighted graph
- * @param sourceFunction the edge function on an unweighted graph, applied once by the sender
- */
-public record BoundChannel(
-    int index,
-    ChannelSpec spec,
-    @Nullable LayoutKey layoutKey,
-    @Nullable DoubleBinaryOperator edgeFunction,
-    @Nullable DoubleBinaryOperator sourceFunction,
-    @Nullable MonotoneChannel monotone) {
+/** A declared channel on a particular graph. Its kind's subclass creates what a partition needs. */
+public abstract class BoundChannel {
+  private final int index;
+  private final ChannelSpec spec;
+  private final List<EdgeDirection> directions;
+  private final @Nullable DoubleBinaryOperator edgeFunction;
+  private final @Nullable DoubleBinaryOperator sourceFunction;
 
-  /** Binds each channel of {@code schema} to {@code graph}. */
-  public static List<BoundChannel> bindChannels(ProgramSchema schema, StoredGraph graph) {
-    BoundChannel[] channels = new BoundChannel[schema.getChannels().size()];
-    for (int index = 0; index < channels.length; index++) {
-      ChannelSpec spec = schema.getChannels().get(index);
-      LayoutKey key = spec.layoutKey();
-      channels[index] =
-          new BoundChannel(
-              index,
-              spec,
-              key == null ? null : graph.normalizeKey(key),
-              graph.isWeighted() ? spec.edgeFunction() : null,
-              graph.isWeighted() ? null : spec.edgeFunction(),
-              spec.monotone() == null ? null : new MonotoneChannel(spec, graph));
-    }
-    return List.of(channels);
+  protected BoundChannel(int index, ChannelSpec spec, StoredGraph graph) {
+    LayoutKey edges = spec.edges();
+    this.index = index;
+    this.spec = spec;
+    this.directions =
+        edges == null
+            ? List.of()
+            : StoredGraph.splitDirection(graph.normalizeKey(edges).getDirection());
+    this.edgeFunction = graph.isWeighted() ? spec.edgeFunction() : null;
+    this.sourceFunction = graph.isWeighted() ? null : spec.edgeFunction();
+  }
+
+  /** Loads the sections that a shard needs to subscribe, unless an earlier call has. */
+  public void loadGhosts(PartitionTopology topology) throws IOException {}
+
+  /** Loads the other sections that the channel is known to need, unless an earlier call has. */
+  public void loadSections(PartitionTopology topology) throws IOException {}
+
+  /** Returns the number of int64 that a partition allocates for {@link #createOutbox}. */
+  public long getOutboxLongCount(int vertexCount) {
+    return 0;
+  }
+
+  /**
+   * Creates an empty outbox.
+   *
+   * @param partition has only its topology and its properties yet
+   * @param address uninitialized memory that {@code partition} owns
+   */
+  public abstract Outbox createOutbox(Partition partition, long address, BufferPool pool);
+
+  /** Creates the reader of one thread. */
+  public abstract ChannelReader createReader();
+
+  /** Returns the rule for changes of the spec's property after superstep 0, if there is one. */
+  public @Nullable PropertyConstraint getPropertyConstraint() {
+    return null;
+  }
+
+  /** Returns whether shards subscribe to export slots, which a dense superstep sends. */
+  public boolean hasExportVector() {
+    return false;
+  }
+
+  public final int getIndex() {
+    return index;
+  }
+
+  public final ChannelSpec getSpec() {
+    return spec;
+  }
+
+  /** Returns the edge lists, OUT or IN, along which sendToNeighbors delivers. */
+  public final List<EdgeDirection> getEdgeDirections() {
+    return directions;
+  }
+
+  /** Returns the function that is applied on each edge of a weighted graph. */
+  public final @Nullable DoubleBinaryOperator getEdgeFunction() {
+    return edgeFunction;
+  }
+
+  /** Returns the edge function on an unweighted graph, which the sender applies once. */
+  final @Nullable DoubleBinaryOperator getSourceFunction() {
+    return sourceFunction;
+  }
+
+  /** Returns whether a record with {@code denseChannels} selects this channel's dense encoding. */
+  public final boolean isDense(long denseChannels) {
+    return (denseChannels >>> index & 1) != 0;
   }
 
   /** Returns the reducer of a channel that has a combiner. */
-  public Reducer getReducer() {
+  public final Reducer getReducer() {
     Reducer reducer = spec.reducer();
     if (reducer == null) {
       throw spec.createException("has no combiner");
@@ -52,26 +100,8 @@ public record BoundChannel(
     return reducer;
   }
 
-  /** Returns the layout key of a channel that has a direction. */
-  public LayoutKey getLayoutKey() {
-    if (layoutKey == null) {
-      throw spec.createException("has no direction");
-    }
-    return layoutKey;
-  }
-
-  /** Returns the edge lists, OUT or IN, along which sendToNeighbors delivers. */
-  List<EdgeDirection> getEdgeDirections() {
-    return StoredGraph.splitDirection(getLayoutKey().getDirection());
-  }
-
-  /** Returns whether a superstep whose record has {@code denseChannels} uses export vectors. */
-  public boolean isDense(long denseChannels) {
-    return layoutKey != null && (denseChannels >>> index & 1) != 0;
-  }
-
   /** Returns the message for one edge, or the absent bits if {@code function} suppresses it. */
-  long applyFunction(DoubleBinaryOperator function, long bits, double weight) {
+  public final long applyFunction(DoubleBinaryOperator function, long bits, double weight) {
     double message = function.applyAsDouble(Double.longBitsToDouble(bits), weight);
     return Double.doubleToLongBits(getReducer().normalizeEdgeMessage(message));
   }

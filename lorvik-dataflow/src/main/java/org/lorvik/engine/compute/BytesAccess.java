@@ -9,8 +9,6 @@ import org.lorvik.api.BytesChannel;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.program.FailureLatch;
 import org.lorvik.engine.program.ProgramSchema;
-import org.lorvik.engine.proto.EdgeDirection;
-import org.lorvik.engine.proto.LayoutKey;
 
 /** One thread's buffers for a program's bytes properties and bytes channels. */
 final class BytesAccess {
@@ -26,12 +24,7 @@ final class BytesAccess {
     this.endpoints = new BytesEndpoint[readers.length];
     for (int channel = 0; channel < readers.length; channel++) {
       if (readers[channel] instanceof UncombinedReader reader) {
-        LayoutKey key = schema.getBytesEdgeLists().get(channel);
-        List<EdgeDirection> directions =
-            key == null
-                ? List.of()
-                : StoredGraph.splitDirection(graph.normalizeKey(key).getDirection());
-        endpoints[channel] = new BytesEndpoint(reader, directions, latch);
+        endpoints[channel] = new BytesEndpoint(reader, reader.channel.getEdgeDirections(), latch);
       }
     }
   }

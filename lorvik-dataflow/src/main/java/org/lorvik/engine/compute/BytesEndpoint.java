@@ -30,7 +30,7 @@ final class BytesEndpoint implements BytesMessages {
   BytesEndpoint(UncombinedReader reader, List<EdgeDirection> directions, FailureLatch latch) {
     this.latch = latch;
     this.reader = reader;
-    this.spec = reader.channel.spec();
+    this.spec = reader.channel.getSpec();
     this.directions = directions.toArray(new EdgeDirection[0]);
   }
 

@@ -4,22 +4,19 @@ import static org.lorvik.engine.memory.NativeMemory.fillLongs;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
-import java.util.function.LongConsumer;
-import org.lorvik.engine.graph.PartitionLayout;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.ScratchBuffer;
 
 /** One thread's view of the current partition's incoming messages on one channel. */
-abstract sealed class ChannelReader implements AutoCloseable
-    permits CombinedReader, ModeReader, UncombinedReader {
-  final BoundChannel channel;
-  final long absentBits;
-  final ScratchBuffer gatherScratch = new ScratchBuffer();
+public abstract class ChannelReader implements AutoCloseable {
+  protected final BoundChannel channel;
+  protected final long absentBits;
   private final ScratchBuffer receivedScratch = new ScratchBuffer();
-  long receivedBits;
+  protected long receivedBits;
 
-  ChannelReader(BoundChannel channel) {
+  protected ChannelReader(BoundChannel channel) {
     this.channel = channel;
-    this.absentBits = channel.spec().getAbsentBits();
+    this.absentBits = channel.getSpec().getAbsentBits();
   }
 
   /** Reads the input and the partition's old outbox, and activates the vertices with a message. */
@@ -27,17 +24,16 @@ abstract sealed class ChannelReader implements AutoCloseable
     int wordCount = partition.getWordCount();
     receivedBits = receivedScratch.reserveLongs(wordCount);
     fillLongs(receivedBits, wordCount, 0);
-    LongConsumer ghosts = input.ghosts();
-    readInput(
-        partition,
-        input,
-        ghosts != null && needsValues(partition, input) ? collectValues(partition, ghosts) : 0);
+    readInput(partition, input);
     if (partition.hasHaltedVertex()) {
-      activateReceivers(partition, ghosts != null);
+      activateReceivers(partition, channel.hasExportVector() && input.neighborValues() != null);
     }
   }
 
-  void activateReceivers(Partition partition, boolean isDense) {
+  /**
+   * Activates the vertices with a message. Only if {@code isDense} can one be a gathered message.
+   */
+  protected void activateReceivers(Partition partition, boolean isDense) {
     int wordCount = partition.getWordCount();
     long activeBits = partition.getActiveBitsAddress();
     int vertexCount = partition.getTopology().getVertexCount();
@@ -53,46 +49,48 @@ abstract sealed class ChannelReader implements AutoCloseable
     }
   }
 
-  final boolean hasMessage(int vertex) {
+  protected final boolean hasMessage(int vertex) {
     return hasGatheredMessage(vertex) || hasPointToPointMessage(vertex);
   }
 
-  final boolean hasPointToPointMessage(int vertex) {
+  protected final boolean hasPointToPointMessage(int vertex) {
     return (getLong(receivedBits, vertex >>> 6) >>> vertex & 1) != 0;
   }
 
-  final void markReceived(int vertex) {
+  protected final void markReceived(int vertex) {
     setLong(receivedBits, vertex >>> 6, getLong(receivedBits, vertex >>> 6) | 1L << vertex);
   }
 
   final IllegalArgumentException rejectRead(String problem) {
-    return channel.spec().createException(problem);
+    return channel.getSpec().createException(problem);
   }
 
-  /** Called once in a dense superstep. Returns whether {@link #readInput} reads the values. */
-  boolean needsValues(Partition partition, ChannelInput input) {
-    return true;
+  final IllegalArgumentException rejectCombinedRead() {
+    return rejectRead("has no combiner, so use getMessages");
   }
 
-  /**
-   * Prepares the messages. {@code values} is the array that rows index, or 0 if it is not needed.
-   */
-  abstract void readInput(Partition partition, ChannelInput input, long values);
+  /** Prepares the messages of {@code partition}. */
+  protected abstract void readInput(Partition partition, ChannelInput input);
 
-  abstract boolean hasGatheredMessage(int vertex);
+  /** Returns true if a vertex has a message for which {@link #markReceived} was not called. */
+  protected abstract boolean hasGatheredMessage(int vertex);
+
+  /** Answers getCombinedMessage on a channel that reduces its messages without a combiner. */
+  protected long getReducedLong(int vertex) {
+    throw rejectCombinedRead();
+  }
+
+  /** Returns null if the channel does not support sendToNeighborsEagerly. */
+  protected @Nullable EagerQueue getEagerQueue() {
+    return null;
+  }
+
+  /** Called after the last vertex of an opened partition. */
+  protected void closePartition(Partition partition, int superstep) {}
 
   @Override
   public void close() {
-    gatherScratch.close();
-    receivedScratch.close();
-  }
 
-  /** Copies the own and the ghost values to one array that fits in the CPU cache. */
-  final long collectValues(Partition partition, LongConsumer ghosts) {
-    PartitionLayout layout = partition.getTopology().getLayout(channel.getLayoutKey());
-    int ghostCount = layout.getGhostCount();
-    long values = partition.getOutbox(channel.index()).copyOwnValues(gatherScratch, ghostCount);
-    ghosts.accept(values + (1L + partition.getTopology().getVertexCount()) * Long.BYTES);
-    return values;
+    receivedScratch.close();
   }
 }

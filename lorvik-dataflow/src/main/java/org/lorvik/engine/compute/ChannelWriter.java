@@ -3,20 +3,23 @@ package org.lorvik.engine.compute;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.List;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
-import org.lorvik.engine.proto.LayoutKey;
 
 /** Fills one partition's outbox on one channel in one superstep, and hashes what is sent. */
 final class ChannelWriter {
+  final @Nullable EagerQueue eagerQueue;
   private final BoundChannel channel;
   private final Outbox outbox;
   // The JIT compiler does not inline the accessor while its return type is unloaded.
   private final @Nullable DoubleBinaryOperator sourceFunction;
-  private final @Nullable SenderSet senders;
+  private final @Nullable SenderSink senders;
+  private final @Nullable LongToIntFunction copyCounter;
   private final long values;
   private final long absentBits;
   private final boolean usesOnlyOutEdges;
@@ -24,21 +27,17 @@ final class ChannelWriter {
   private long frontierSize;
   private long digest;
 
-  ChannelWriter(BoundChannel channel, Outbox outbox) {
-    LayoutKey key = channel.layoutKey();
+  ChannelWriter(BoundChannel channel, Outbox outbox, @Nullable EagerQueue eagerQueue) {
+    this.eagerQueue = eagerQueue;
     this.channel = channel;
     this.outbox = outbox;
-    this.sourceFunction = channel.sourceFunction();
-    this.senders = channel.monotone() == null ? null : outbox.getSenders();
-    // Without a column, every send reaches the check in getCopyCount.
-    this.values = channel.spec().isLabel() ? 0 : outbox.getValuesAddress();
-    this.absentBits = channel.spec().getAbsentBits();
-    this.usesOnlyOutEdges =
-        channel.monotone() != null
-            ? channel.monotone().usesOnlyOutEdges()
-            : key != null && key.getDirection() == EdgeDirection.OUT;
-    this.needsPositiveValues = channel.spec().reducer() == Reducer.LONG_SUM;
-    outbox.clearMessages();
+    this.sourceFunction = channel.getSourceFunction();
+    this.senders = outbox.getSenderSink();
+    this.copyCounter = outbox.getCopyCounter();
+    this.values = outbox.getWritableColumn();
+    this.absentBits = channel.getSpec().getAbsentBits();
+    this.usesOnlyOutEdges = channel.getEdgeDirections().equals(List.of(EdgeDirection.OUT));
+    this.needsPositiveValues = channel.getSpec().reducer() == Reducer.LONG_SUM;
   }
 
   void sendToNeighbors(int vertex, int outDegree, long value) {
@@ -72,14 +71,14 @@ final class ChannelWriter {
     }
   }
 
-  void sendEagerly(int vertex, int outDegree, long value, EagerDelivery delivery) {
+  void sendEagerly(int vertex, int outDegree, long value, EagerQueue queue) {
     DoubleBinaryOperator function = sourceFunction;
     long bits = function == null ? value : channel.applyFunction(function, value, 1);
     if (function != null && bits == absentBits) {
       return;
     }
     // The outbox keeps the first call, so that the job does not end in a superstep that sent.
-    if (delivery.deliverMessages(vertex, bits) && frontierSize > 0) {
+    if (queue.deliverMessages(vertex, bits) && frontierSize > 0) {
       digest = Digests.addToHash(digest, bits + vertex);
     } else {
       sendToNeighbors(vertex, outDegree, value);
@@ -93,24 +92,12 @@ final class ChannelWriter {
     }
   }
 
-  /** On a mode channel, the absent bits start a partial unless they are repeated. */
-  private int getCopyCount(long bits) {
-    if (channel.spec().isLabel()) {
-      throw channel.spec().createException("sends its label property, so use setValue instead");
-    }
-    return bits == absentBits && channel.spec().isMode() ? 2 : 1;
-  }
-
   /** Completes the outbox and returns its digest. */
   long finishOutbox() {
-    if (channel.spec().isLabel()) {
-      return outbox.finishLabels();
-    }
-    MonotoneChannel monotone = channel.monotone();
-    boolean mustPush =
-        monotone != null
-            && (outbox.getSenders().getOtherSenders().getCount() > 0 || monotone.hasEdgeFunction());
-    outbox.setFrontierSize(mustPush ? 0 : frontierSize);
-    return digest;
+    return outbox.finishSuperstep(frontierSize, digest);
+  }
+
+  private int getCopyCount(long bits) {
+    return copyCounter == null ? 1 : copyCounter.applyAsInt(bits);
   }
 }

@@ -3,41 +3,46 @@ package org.lorvik.engine.compute;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
 import java.util.Objects;
 
 /**
  * Defines private copies of a class. The JIT compiler profiles each copy separately and treats its
  * class data as a constant, so one source file gives a monomorphic loop per program or combiner.
  */
-final class ClassSpecializer {
+public final class ClassSpecializer {
   private ClassSpecializer() {}
 
-  /** Returns an instance of a new copy of {@code template}, which must have no lambdas. */
-  static <T> T createCopy(Class<T> type, Class<? extends T> template, Object classData) {
+  /**
+   * Returns an instance of a new copy of {@code template}, which must have no lambdas and be in the
+   * package of {@code lookup}.
+   */
+  public static <T> T createCopy(
+      MethodHandles.Lookup lookup, Class<T> type, Class<? extends T> template, Object classData) {
     try (InputStream input = template.getResourceAsStream(template.getSimpleName() + ".class")) {
       byte[] bytes = Objects.requireNonNull(input).readAllBytes();
-      Class<?> copy =
-          MethodHandles.lookup()
-              .defineHiddenClassWithClassData(bytes, classData, true)
-              .lookupClass();
-      return type.cast(copy.getDeclaredConstructor().newInstance());
+      MethodHandles.Lookup copy = lookup.defineHiddenClassWithClassData(bytes, classData, true);
+      Constructor<?> constructor = copy.lookupClass().getDeclaredConstructor();
+      constructor.setAccessible(true);
+      return type.cast(constructor.newInstance());
     } catch (IOException | ReflectiveOperationException exception) {
       throw new LinkageError("cannot copy " + template, exception);
     }
   }
 
   /** Returns one copy of {@code template} per class, which is unloaded with that class. */
-  static <T> ClassValue<T> createCopyPerClass(Class<T> type, Class<? extends T> template) {
+  public static <T> ClassValue<T> createCopyPerClass(
+      MethodHandles.Lookup lookup, Class<T> type, Class<? extends T> template) {
     return new ClassValue<>() {
       @Override
       protected T computeValue(Class<?> key) {
-        return createCopy(type, template, key.getName());
+        return createCopy(lookup, type, template, key.getName());
       }
     };
   }
 
   /** Returns the class data of the copy that {@code lookup} belongs to. */
-  static <T> T getClassData(MethodHandles.Lookup lookup, Class<T> type) {
+  public static <T> T getClassData(MethodHandles.Lookup lookup, Class<T> type) {
     try {
       return MethodHandles.classData(lookup, "_", type);
     } catch (IllegalAccessException exception) {

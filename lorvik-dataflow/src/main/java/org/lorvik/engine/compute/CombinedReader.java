@@ -11,18 +11,18 @@ import org.lorvik.engine.program.Reducer;
 /**
  * Reduces a channel's messages to one value per vertex: gathered ones, then point-to-point ones.
  */
-sealed class CombinedReader extends ChannelReader permits MonotoneReader {
+public class CombinedReader extends ChannelReader {
   private final Reducer reducer;
   // Adding 0.0 turns a sum's absent -0.0 into its identity. Adding -0.0 changes nothing.
   private final double zero;
   private final ScratchBuffer resultScratch = new ScratchBuffer();
-  long results;
+  protected long results;
   // The first clearedLength results are absent, except those of the listed vertices.
   private final int[] writtenVertices = new int[256];
   private int writtenCount;
   private int clearedLength;
 
-  CombinedReader(BoundChannel channel) {
+  public CombinedReader(BoundChannel channel) {
     super(channel);
     this.reducer = channel.getReducer();
     this.zero = reducer == Reducer.DOUBLE_SUM ? 0.0 : -0.0;
@@ -37,23 +37,15 @@ sealed class CombinedReader extends ChannelReader permits MonotoneReader {
   }
 
   @Override
-  void readInput(Partition partition, ChannelInput input, long values) {
-    PartitionTopology topology = partition.getTopology();
-    if (values == 0) {
-      clearResults(topology.getVertexCount());
-    } else {
-      clearedLength = 0;
-      results = resultScratch.reserveLongs(topology.getVertexCount());
-      GatherKernel.gatherRows(
-          topology.getLayout(channel.getLayoutKey()).getSlicedRows(), channel, values, results);
-    }
+  protected void readInput(Partition partition, ChannelInput input) {
+    initializeResults(partition, input);
     for (MessageRun run : input.runs()) {
-      combineRun(run, topology.getFirstVertexIndex());
+      combineRun(run, partition.getTopology().getFirstVertexIndex());
     }
   }
 
   @Override
-  boolean hasGatheredMessage(int vertex) {
+  protected final boolean hasGatheredMessage(int vertex) {
     return getLong(results, vertex) != absentBits;
   }
 
@@ -63,8 +55,19 @@ sealed class CombinedReader extends ChannelReader permits MonotoneReader {
     resultScratch.close();
   }
 
+  /** Sets the results to which the point-to-point messages are then added. */
+  protected void initializeResults(Partition partition, ChannelInput input) {
+    clearResults(partition.getTopology().getVertexCount());
+  }
+
+  /** Reserves {@code count} results, all of which the caller writes. */
+  protected final void reserveResults(int count) {
+    clearedLength = 0;
+    results = resultScratch.reserveLongs(count);
+  }
+
   /** Makes {@code count} results absent. If it throws, the earlier results have been freed. */
-  final void fillResults(int count) {
+  protected final void fillResults(int count) {
     results = resultScratch.reserveLongs(count);
     NativeMemory.fillLongs(results, count, absentBits);
   }

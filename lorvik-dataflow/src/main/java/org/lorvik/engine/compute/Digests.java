@@ -4,7 +4,7 @@ import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.formats.generator.SplitMix;
 
 /** Hashes what a superstep produced, so that a redo with another result is detected. */
-final class Digests {
+public final class Digests {
   private Digests() {}
 
   /** A fast, order-dependent step of a hash that {@link SplitMix#mixBits} finishes. */
@@ -13,7 +13,7 @@ final class Digests {
   }
 
   /** Returns the hash of one sendToNeighbors call for each of the int64 {@code values}. */
-  static long hashColumn(long values, int vertexCount) {
+  public static long hashColumn(long values, int vertexCount) {
     long hash = 0;
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       hash = addToHash(hash, NativeMemory.getLong(values, vertex) + vertex);

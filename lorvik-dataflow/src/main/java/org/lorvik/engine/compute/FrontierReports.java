@@ -11,12 +11,14 @@ public final class FrontierReports {
   private FrontierReports() {}
 
   /**
-   * Returns whether a shard's outboxes need no encoding from the coordinator. A monotone channel
-   * may always push, and a bitmap would save little with fewer messages than vertices.
+   * Returns whether a shard's outboxes need no encoding from the coordinator. A channel without
+   * export slots may always use its sparse encoding, and the dense one would save little with fewer
+   * messages than vertices.
    */
-  public static boolean hasSmallOutboxes(Partition[] partitions) {
-    for (Outbox outbox : partitions[0].getOutboxes()) {
-      if (outbox.hasExportVector()) {
+  public static boolean hasSmallOutboxes(
+      List<? extends BoundChannel> channels, Partition[] partitions) {
+    for (BoundChannel channel : channels) {
+      if (channel.hasExportVector()) {
         return false;
       }
     }
@@ -38,7 +40,7 @@ public final class FrontierReports {
 
   /** Adds each channel's frontier to {@code report}. */
   public static void addFrontiers(
-      List<BoundChannel> channels, Partition[] partitions, ShardReport.Builder report) {
+      List<? extends BoundChannel> channels, Partition[] partitions, ShardReport.Builder report) {
     for (BoundChannel channel : channels) {
       long frontierSize = 0;
       long commonValue = 0;
@@ -48,9 +50,9 @@ public final class FrontierReports {
         if (partition.wasIdle()) {
           continue;
         }
-        Outbox outbox = partition.getOutbox(channel.index());
-        if (!outbox.getSenders().isEmpty()) {
-          long value = outbox.getSenders().getCommonValue();
+        Outbox outbox = partition.getOutbox(channel.getIndex());
+        if (outbox.hasCommonValue()) {
+          long value = outbox.getCommonValue();
           commonValue = frontierSize == 0 ? value : commonValue;
           isMixed |= value != commonValue || outbox.getFrontierSize() == 0;
         }
@@ -60,7 +62,7 @@ public final class FrontierReports {
       report
           .addFrontierSizes(frontierSize)
           .addCommonValues(commonValue)
-          .setMixedChannels(report.getMixedChannels() | (isMixed ? 1L : 0) << channel.index())
+          .setMixedChannels(report.getMixedChannels() | (isMixed ? 1L : 0) << channel.getIndex())
           .setHasOutbox(report.getHasOutbox() || hasOutbox);
     }
   }

@@ -9,13 +9,13 @@ import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.ScratchBuffer;
 
 /** One partition's point-to-point values, grouped by target with a stable counting sort. */
-final class MessagesByVertex implements AutoCloseable {
+public final class MessagesByVertex implements AutoCloseable {
   private final ScratchBuffer scratch = new ScratchBuffer();
   private long values;
   private int[] offsets = new int[0];
 
   /** Groups {@code runs}, and marks their targets as received in {@code reader}. */
-  void sortRuns(List<MessageRun> runs, PartitionTopology topology, ChannelReader reader) {
+  public void sortRuns(List<MessageRun> runs, PartitionTopology topology, ChannelReader reader) {
     int vertexCount = topology.getVertexCount();
     long firstVertexIndex = topology.getFirstVertexIndex();
     if (offsets.length < vertexCount + 2) {
@@ -42,11 +42,11 @@ final class MessagesByVertex implements AutoCloseable {
   }
 
   /** Returns the address of a vertex's values, which end at the next vertex's. */
-  long getAddress(int vertex) {
+  public long getAddress(int vertex) {
     return values + (long) offsets[vertex] * Long.BYTES;
   }
 
-  int getCount(int vertex) {
+  public int getCount(int vertex) {
     return offsets[vertex + 1] - offsets[vertex];
   }
 

@@ -1,225 +1,143 @@
 package org.lorvik.engine.compute;
 
-import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
-import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
-import org.lorvik.engine.compute.mode.CountedPartials;
-import org.lorvik.engine.graph.Adjacency;
-import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.BufferPool;
-import org.lorvik.engine.memory.ChangeColumn;
-import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.memory.ScratchBuffer;
-import org.lorvik.engine.program.Reducer;
-import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.program.ChannelSpec;
 
 /**
- * What one partition sent on one channel in its last superstep, before an encoding is chosen: one
- * value per vertex for sendToNeighbors, and a list of the other messages.
+ * What one partition sent on one channel in its last superstep, before an encoding is chosen. This
+ * class has the point-to-point messages. A kind's subclass adds the sendToNeighbors calls, and any
+ * other state that it keeps per partition.
  */
-public final class Outbox {
-  private final BoundChannel channel;
-  private final PartitionTopology topology;
-  private final long values;
-  private final long absentBits;
-  private final SenderSet senders;
+public class Outbox {
+  protected final PartitionTopology topology;
+
+  /** A list that the subclass may use, and that is part of the checkpoint state. */
+  protected final MessageList senderList;
+
+  private final ChannelSpec spec;
   private final MessageList localMessages;
   private final MessageList indexMessages;
   private final MessageList idMessages;
-  private long frontierSize;
+  protected long frontierSize;
 
-  private @Nullable LabelActivity labelActivity;
-
-  /**
-   * Creates an empty outbox.
-   *
-   * @param values a column, which for a label channel is its property, or 0 for a channel without a
-   *     layout
-   * @param senderBits a bitmap of the vertices, or 0 for a channel that is not monotone
-   */
-  Outbox(
-      BoundChannel channel,
-      PartitionTopology topology,
-      long values,
-      long senderBits,
-      BufferPool pool) {
-    this.channel = channel;
+  public Outbox(ChannelSpec spec, PartitionTopology topology, BufferPool pool) {
+    this.spec = spec;
     this.topology = topology;
-    this.values = values;
-    this.absentBits = channel.spec().getAbsentBits();
-    this.senders =
-        new SenderSet(
-            senderBits,
-            senderBits == 0 ? 0 : Math.ceilDiv(topology.getVertexCount(), Long.SIZE),
-            pool);
+    this.senderList = new MessageList(pool);
     this.localMessages = new MessageList(pool);
     this.indexMessages = new MessageList(pool);
     this.idMessages = new MessageList(pool);
-    if (values != 0 && !channel.spec().isLabel()) {
-      NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
-    }
   }
 
-  /**
-   * Returns the number of vertices with a value plus their out-degrees. On a monotone channel it is
-   * 0 unless the partition can join a frontier bitmap.
-   */
-  public long getFrontierSize() {
+  /** Returns the number of senders that a dense encoding can carry, plus their out-degrees. */
+  public final long getFrontierSize() {
     return frontierSize;
   }
 
-  public boolean isEmpty() {
+  public final boolean isEmpty() {
     return frontierSize == 0
-        && senders.isEmpty()
+        && !hasCommonValue()
         && localMessages.getCount() == 0
         && !hasRemoteMessages();
   }
 
-  boolean hasExportVector() {
-    return channel.layoutKey() != null;
-  }
-
-  /** Counts the messages. A sender that cannot join a frontier bitmap counts as at most one. */
-  long estimateMessageCount() {
-    return frontierSize
-        + senders.getOtherSenders().getCount()
-        + indexMessages.getCount()
-        + idMessages.getCount();
-  }
-
-  public boolean hasRemoteMessages() {
+  public final boolean hasRemoteMessages() {
     return indexMessages.getCount() > 0 || idMessages.getCount() > 0;
   }
 
-  /** Returns the sendToNeighbors calls on a monotone channel. */
-  public SenderSet getSenders() {
-    return senders;
-  }
-
   /** Returns the messages that were sent by index to this partition. */
-  public MessageList getLocalMessages() {
+  public final MessageList getLocalMessages() {
     return localMessages;
   }
 
   /** Returns the other messages. */
-  public MessageList getMessages(KeySpace keySpace) {
+  public final MessageList getMessages(KeySpace keySpace) {
     return keySpace == KeySpace.INDEX ? indexMessages : idMessages;
   }
 
-  /** Writes the export vector: the direct values, then the partials. */
-  public void writeExportVector(long target, ScratchBuffer scratch) {
-    PartitionLayout layout = topology.getLayout(channel.getLayoutKey());
-    long directVertices = layout.getDirectVerticesAddress();
-    int directCount = layout.getDirectCount();
-    for (int slot = 0; slot < directCount; slot++) {
-      setLong(target, slot, getLong(values, getInt(directVertices, slot)));
-    }
-    if (channel.spec().reducer() != null && layout.getPartials().getRowCount() > 0) {
-      long partials = target + (long) directCount * Long.BYTES;
-      GatherKernel.gatherRows(layout.getPartials(), channel, copyOwnValues(scratch, 0), partials);
-      if (channel.getReducer().isDouble()) {
-        canonicalizeNans(partials, layout.getPartials().getRowCount());
-      }
-    }
+  /** Returns the address of a column with each vertex's value, or 0 if there is none. */
+  public long getValuesAddress() {
+    return 0;
+  }
+
+  /** Returns the column in which sendToNeighbors stores a value, or 0 if there is none. */
+  protected long getWritableColumn() {
+    return getValuesAddress();
+  }
+
+  /** Returns what takes every sendToNeighbors call instead of a column. */
+  protected @Nullable SenderSink getSenderSink() {
+    return null;
+  }
+
+  /** Takes a sendToNeighbors call that neither a sink nor the column can take. */
+  protected void sendAlongEdges(int vertex, long bits) {
+    throw spec.createException("has no direction");
+  }
+
+  /** Returns how many point-to-point messages stand for given bits, or null if always one. */
+  protected @Nullable LongToIntFunction getCopyCounter() {
+    return null;
+  }
+
+  /** Returns whether a vertex has sent, in an outbox that reports {@link #getCommonValue}. */
+  protected boolean hasCommonValue() {
+    return false;
+  }
+
+  /** Returns the first sender's value. The frontier size is 0 unless all senders share it. */
+  protected long getCommonValue() {
+    return 0;
   }
 
   /**
-   * Updates {@code previous}, a mode channel's export vector of the superstep before the last, and
-   * adds the differences to {@code changes}.
+   * Empties the outbox for a superstep that computes the vertices of a bitmap, or any if {@code
+   * activeBits} is 0.
    */
-  public void findChanges(long previous, ChangeColumn changes) {
-    PartitionLayout layout = topology.getLayout(channel.getLayoutKey());
-    long column = values;
-    if (channel.spec().isLabel() && layout.getDirectCount() == topology.getVertexCount()) {
-      long[] computed = getLabelActivity().getLastVertices();
-      for (int word = 0; word < computed.length; word++) {
-        for (long bits = computed[word]; bits != 0; bits &= bits - 1) {
-          int vertex = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-          changes.updateValue(previous, vertex, getLong(column, vertex));
-        }
-      }
-      return;
-    }
-    long directVertices = layout.getDirectVerticesAddress();
-    for (int slot = 0, end = layout.getDirectCount(); slot < end; slot++) {
-      changes.updateValue(previous, slot, getLong(column, getInt(directVertices, slot)));
-    }
+  protected void beginSuperstep(long activeBits) {
+    frontierSize = 0;
+    localMessages.clearMessages();
+    indexMessages.clearMessages();
+    idMessages.clearMessages();
   }
 
-  /** Adds the partials of a mode channel, which accompany its export vector. */
-  public void addCountedPartials(ScratchBuffer scratch, MessageList remoteList) {
-    CountedPartials.addPartials(
-        topology.getLayout(channel.getLayoutKey()),
-        values,
-        !channel.spec().isLabel(),
-        scratch,
-        remoteList);
+  /** Completes the outbox, given the frontier size and digest of the calls. Returns its digest. */
+  protected long finishSuperstep(long sentFrontierSize, long digest) {
+    frontierSize = sentFrontierSize;
+    return digest;
   }
 
-  /** Turns each vertex's value into one message per edge, for this partition or for others. */
-  public void expandValues(MessageList localList, MessageList remoteList) {
-    if (frontierSize == 0) {
-      return;
-    }
-    for (EdgeDirection direction : channel.getEdgeDirections()) {
-      Adjacency edges = topology.getEdges(direction, channel.edgeFunction() != null);
-      channel.spec().runEdgeLoop(() -> expandColumn(edges, localList, remoteList));
-    }
+  protected long getMaxEncodedValuesSize() {
+    return 0;
   }
 
-  /** Adds one point-to-point message per edge of {@code vertex}. */
-  void sendAlongEdges(int vertex, long bits) {
-    for (EdgeDirection direction : channel.getEdgeDirections()) {
-      Adjacency edges = topology.getEdges(direction, channel.edgeFunction() != null);
-      expandValue(edges, vertex, bits, localMessages, indexMessages);
-    }
+  /** Returns the frontier size that a checkpoint holds. */
+  protected long getStoredFrontierSize() {
+    return frontierSize;
   }
 
-  /** Returns an array that a layout's rows index: padding, the own values, space for ghosts. */
-  long copyOwnValues(ScratchBuffer scratch, int ghostCount) {
-    int vertexCount = topology.getVertexCount();
-    long array = scratch.reserveLongs(1L + vertexCount + ghostCount);
-    setLong(array, 0, absentBits);
-    NativeMemory.copyBytes(values, array + Long.BYTES, (long) vertexCount * Long.BYTES);
-    return array;
+  /** Writes the subclass's checkpoint state, and returns the number of bytes. */
+  protected long encodeValues(long target, OutboxValuesCodec valuesCodec) {
+    return 0;
   }
 
-  void addMessage(KeySpace keySpace, long key, long bits) {
-    boolean isLocal = keySpace == KeySpace.INDEX && topology.containsIndex(key);
-    (isLocal ? localMessages : getMessages(keySpace)).addMessage(key, bits);
+  /** Reverses {@link #encodeValues}, after the frontier size was restored. */
+  protected long decodeValues(long source, OutboxValuesCodec valuesCodec) {
+    return 0;
   }
 
-  long getMaxEncodedSize() {
-    long size =
-        Long.BYTES
-            + (hasValues()
-                ? OutboxValuesCodec.getMaxEncodedSize(topology.getVertexCount())
-                : senders.getMaxBitmapSize());
-    for (MessageList list : getLists()) {
-      size += list.getMaxEncodedSize();
-    }
-    return size;
-  }
-
-  /**
-   * Writes the frontier size, the vertices' values or the senders' bitmap, and the message lists.
-   * Returns the number of bytes.
-   */
-  long encodeState(long target, OutboxValuesCodec valuesCodec) {
-    // A label channel's column is a property, which the state already holds.
-    setLong(target, 0, channel.spec().isLabel() ? 0 : frontierSize);
-    long size = Long.BYTES;
-    if (hasValues() && !channel.spec().isLabel()) {
-      size += valuesCodec.encodeValues(values, absentBits, target + size);
-    } else if (channel.monotone() != null) {
-      size += senders.encodeBitmap(target + size);
-    }
+  /** Writes the frontier size, the subclass's state and the lists. Returns the number of bytes. */
+  final long encodeState(long target, OutboxValuesCodec valuesCodec) {
+    setLong(target, 0, getStoredFrontierSize());
+    long size = Long.BYTES + encodeValues(target + Long.BYTES, valuesCodec);
     for (MessageList list : getLists()) {
       size += list.encodeMessages(target + size);
     }
@@ -227,104 +145,43 @@ public final class Outbox {
   }
 
   /** Reverses {@link #encodeState}, and returns the number of bytes. */
-  long decodeState(long source, OutboxValuesCodec valuesCodec) {
+  protected long decodeState(long source, OutboxValuesCodec valuesCodec) {
     frontierSize = getLong(source, 0);
-    long size = Long.BYTES;
-    if (hasValues()) {
-      size += valuesCodec.decodeValues(source + size, absentBits, values);
-    } else if (channel.monotone() != null) {
-      size += senders.decodeBitmap(source + size);
-    }
+    long size = Long.BYTES + decodeValues(source + Long.BYTES, valuesCodec);
     for (MessageList list : getLists()) {
       size += list.decodeMessages(source + size);
-    }
-    if (channel.spec().isLabel()) {
-      // The cdlp of Lorvik 0.1.0 sent a label with the absent bits as messages.
-      freeLists();
-      labelActivity = null;
-      frontierSize = topology.getVertexCount();
     }
     return size;
   }
 
-  void freeLists() {
+  /** Called when the partition closes. */
+  protected void freeMemory() {
+    freeLists();
+  }
+
+  protected final void freeLists() {
     getLists().forEach(MessageList::clearMessages);
   }
 
-  long getValuesAddress() {
-    return values;
-  }
-
-  void setFrontierSize(long newFrontierSize) {
-    frontierSize = newFrontierSize;
-  }
-
-  /** Makes every label a sent value, and returns the digest of sending each. */
-  long finishLabels() {
-    frontierSize = topology.getVertexCount();
-    return getLabelActivity().computeDigest(values);
-  }
-
-  LabelActivity getLabelActivity() {
-    if (labelActivity == null) {
-      labelActivity = new LabelActivity(topology.getVertexCount());
+  final long getMaxEncodedSize() {
+    long size = Long.BYTES + getMaxEncodedValuesSize();
+    for (MessageList list : getLists()) {
+      size += list.getMaxEncodedSize();
     }
-    return labelActivity;
+    return size;
   }
 
-  void clearMessages() {
-    if (hasValues() && !channel.spec().isLabel()) {
-      NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
-    }
-    frontierSize = 0;
-    senders.clearSenders();
-    localMessages.clearMessages();
-    indexMessages.clearMessages();
-    idMessages.clearMessages();
+  /** Counts the messages. A sender that no dense encoding can carry counts as at most one. */
+  final long estimateMessageCount() {
+    return frontierSize + senderList.getCount() + indexMessages.getCount() + idMessages.getCount();
   }
 
-  /**
-   * Receivers add differences to the partials that they hold, so a redo must reproduce their bits.
-   * See {@link Reducer#canonicalizeNan}.
-   */
-  private static void canonicalizeNans(long partials, int count) {
-    for (int index = 0; index < count; index++) {
-      if (Double.isNaN(NativeMemory.getDouble(partials, index))) {
-        NativeMemory.setDouble(partials, index, Double.NaN);
-      }
-    }
+  final void addMessage(KeySpace keySpace, long key, long bits) {
+    boolean isLocal = keySpace == KeySpace.INDEX && topology.containsIndex(key);
+    (isLocal ? localMessages : getMessages(keySpace)).addMessage(key, bits);
   }
 
   private List<MessageList> getLists() {
-    return List.of(senders.getOtherSenders(), localMessages, indexMessages, idMessages);
-  }
-
-  /** Returns whether the column holds a value. */
-  private boolean hasValues() {
-    return values != 0 && frontierSize > 0;
-  }
-
-  private void expandColumn(Adjacency edges, MessageList localList, MessageList remoteList) {
-    int vertexCount = topology.getVertexCount();
-    for (int vertex = 0; vertex < vertexCount; vertex++) {
-      long bits = getLong(values, vertex);
-      if (bits != absentBits) {
-        expandValue(edges, vertex, bits, localList, remoteList);
-      }
-    }
-  }
-
-  private void expandValue(
-      Adjacency edges, int vertex, long bits, MessageList localList, MessageList remoteList) {
-    DoubleBinaryOperator function = channel.edgeFunction();
-    int end = edges.getFirstEdge(vertex + 1);
-    for (int edge = edges.getFirstEdge(vertex); edge < end; edge++) {
-      long message =
-          function == null ? bits : channel.applyFunction(function, bits, edges.getWeight(edge));
-      if (function == null || message != absentBits) {
-        long target = edges.getTarget(edge);
-        (topology.containsIndex(target) ? localList : remoteList).addMessage(target, message);
-      }
-    }
+    return List.of(senderList, localMessages, indexMessages, idMessages);
   }
 }

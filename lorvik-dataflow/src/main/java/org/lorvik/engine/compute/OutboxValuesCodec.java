@@ -12,7 +12,7 @@ import org.lorvik.engine.memory.ColumnCodec;
  * property's index (int64) and a bitmap of the vertices that sent nothing. Otherwise it is -1 and
  * the column. Version 1 has only the column.
  */
-final class OutboxValuesCodec {
+public final class OutboxValuesCodec {
   private static final long NO_PROPERTY = -1;
 
   private final long[] properties;
@@ -32,7 +32,7 @@ final class OutboxValuesCodec {
     this.version = version;
   }
 
-  static long getMaxEncodedSize(int vertexCount) {
+  public static long getMaxEncodedSize(int vertexCount) {
     return Long.BYTES + ColumnCodec.getMaxEncodedSize(vertexCount);
   }
 
@@ -47,7 +47,7 @@ final class OutboxValuesCodec {
   }
 
   /** Returns the encoded size. */
-  long encodeValues(long values, long absentBits, long target) {
+  public long encodeValues(long values, long absentBits, long target) {
     long data = target + Long.BYTES;
     for (int property = 0; property < properties.length; property++) {
       if (matchProperty(values, absentBits, properties[property])) {
@@ -63,7 +63,7 @@ final class OutboxValuesCodec {
   }
 
   /** Reverses {@link #encodeValues}, after the properties were restored. */
-  long decodeValues(long source, long absentBits, long values) {
+  public long decodeValues(long source, long absentBits, long values) {
     long property = version == 1 ? NO_PROPERTY : getLong(source, 0);
     long data = version == 1 ? source : source + Long.BYTES;
     if (property == NO_PROPERTY) {

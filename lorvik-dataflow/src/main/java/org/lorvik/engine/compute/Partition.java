@@ -5,9 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.compute.mode.ModeHistory;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -24,8 +22,6 @@ public final class Partition implements AutoCloseable {
   private final BufferPool pool;
   private final Outbox[] outboxes;
   private final List<BytesColumn> bytesColumns = new ArrayList<>();
-  private final @Nullable ModeHistory[] modeHistories;
-  private final @Nullable SettledVertices[] settledVertices;
   private PartitionResult result = new PartitionResult(new long[0], 0, 0);
   private int activeVertexCount;
   private int computeCount;
@@ -36,29 +32,22 @@ public final class Partition implements AutoCloseable {
   public Partition(
       PartitionTopology topology,
       ProgramSchema schema,
-      List<BoundChannel> channels,
+      List<? extends BoundChannel> channels,
       BufferPool pool) {
     this.topology = topology;
     this.vertexCount = topology.getVertexCount();
     this.propertyCount = schema.getPropertyCount();
     int bytesPropertyCount = schema.getBytesPropertyNames().size();
-    long columnCount =
-        propertyCount
-            + 2L * bytesPropertyCount
-            + channels.stream()
-                .filter(channel -> channel.layoutKey() != null && !channel.spec().isLabel())
-                .count();
-    long bitmapCount =
-        ChangedBlocks.LONGS_PER_WORD
-            + 1
-            + channels.stream().filter(channel -> channel.monotone() != null).count();
+    int columnCount = schema.getColumnCount();
+    long outboxLongCount =
+        channels.stream().mapToLong(channel -> channel.getOutboxLongCount(vertexCount)).sum();
+    long bitmapLongCount = (1L + ChangedBlocks.LONGS_PER_WORD) * getWordCount();
     this.columns =
         NativeBuffer.allocate(
-            (1 + columnCount * vertexCount + bitmapCount * getWordCount()) * Long.BYTES);
-    this.activeBits = getColumnAddress((int) columnCount);
+            (1 + (long) columnCount * vertexCount + outboxLongCount + bitmapLongCount)
+                * Long.BYTES);
+    this.activeBits = getColumnAddress(columnCount) + outboxLongCount * Long.BYTES;
     this.pool = pool;
-    this.modeHistories = new ModeHistory[channels.size()];
-    this.settledVertices = new SettledVertices[channels.size()];
     this.outboxes = new Outbox[channels.size()];
     for (int property = 0; property < propertyCount; property++) {
       NativeMemory.fillLongs(getColumnAddress(property), vertexCount, 0);
@@ -67,22 +56,13 @@ public final class Partition implements AutoCloseable {
     for (; bytesColumns.size() < bytesPropertyCount; column += 2) {
       bytesColumns.add(new BytesColumn(getColumnAddress(column), vertexCount));
     }
-    long lastBitmap = activeBits;
+    long outboxAddress = getColumnAddress(columnCount);
     for (BoundChannel channel : channels) {
-      long values =
-          channel.layoutKey() == null
-              ? 0
-              : getColumnAddress(
-                  channel.spec().isLabel() ? channel.spec().labelProperty() : column++);
-      long senderBits = 0;
-      if (channel.monotone() != null) {
-        lastBitmap += (long) getWordCount() * Long.BYTES;
-        senderBits = lastBitmap;
-      }
-      outboxes[channel.index()] = new Outbox(channel, topology, values, senderBits, pool);
+      outboxes[channel.getIndex()] = channel.createOutbox(this, outboxAddress, pool);
+      outboxAddress += channel.getOutboxLongCount(vertexCount) * Long.BYTES;
     }
     this.changedBlocks =
-        new ChangedBlocks(lastBitmap + (long) getWordCount() * Long.BYTES, vertexCount);
+        new ChangedBlocks(activeBits + (long) getWordCount() * Long.BYTES, vertexCount);
     activateAllVertices();
   }
 
@@ -148,14 +128,9 @@ public final class Partition implements AutoCloseable {
   @Override
   public void close() {
     for (Outbox outbox : outboxes) {
-      outbox.freeLists();
+      outbox.freeMemory();
     }
     bytesColumns.forEach(BytesColumn::close);
-    for (ModeHistory history : modeHistories) {
-      if (history != null) {
-        history.close();
-      }
-    }
     if (incrementalCodec != null) {
       incrementalCodec.freeHistory();
     }
@@ -184,29 +159,11 @@ public final class Partition implements AutoCloseable {
     return bytesColumns.get(property);
   }
 
-  ModeHistory getModeHistory(int channel, Supplier<ModeHistory> factory) {
-    ModeHistory history = modeHistories[channel];
-    if (history == null) {
-      history = factory.get();
-      modeHistories[channel] = history;
-    }
-    return history;
-  }
-
-  SettledVertices getSettledVertices(int channel) {
-    SettledVertices settled = settledVertices[channel];
-    if (settled == null) {
-      settled = new SettledVertices(getWordCount());
-      settledVertices[channel] = settled;
-    }
-    return settled;
-  }
-
-  long getActiveBitsAddress() {
+  public long getActiveBitsAddress() {
     return activeBits;
   }
 
-  int getWordCount() {
+  public int getWordCount() {
     return Math.ceilDiv(vertexCount, Long.SIZE);
   }
 

@@ -17,6 +17,7 @@ public final class PartitionRunner implements AutoCloseable {
   private final long jobSeed;
   private final VertexLoop loop;
   private final ChannelReader[] readers;
+  private final boolean hasEagerQueue;
   private final BytesAccess bytesAccess;
   private final FailureLatch latch;
 
@@ -24,16 +25,14 @@ public final class PartitionRunner implements AutoCloseable {
   public PartitionRunner(
       StoredGraph graph,
       ProgramClass.Instance instance,
-      List<BoundChannel> channels,
+      List<? extends BoundChannel> channels,
       long jobSeed) {
     this.graph = graph;
     this.instance = instance;
     this.jobSeed = jobSeed;
     this.loop = VertexLoop.COPIES.get(instance.program().getClass());
-    this.readers =
-        channels.stream()
-            .map(channel -> createReader(channel, graph))
-            .toArray(ChannelReader[]::new);
+    this.readers = channels.stream().map(BoundChannel::createReader).toArray(ChannelReader[]::new);
+    this.hasEagerQueue = Arrays.stream(readers).anyMatch(reader -> reader.getEagerQueue() != null);
     this.latch = new FailureLatch(instance.program());
     this.bytesAccess = new BytesAccess(graph, instance.schema(), readers, latch);
   }
@@ -61,7 +60,12 @@ public final class PartitionRunner implements AutoCloseable {
       readInputs(partition, inputs);
       computedVertexCount = partition.countActiveVertices();
     }
-    recordLabelActivity(partition);
+    for (int channel = 0; channel < readers.length; channel++) {
+      // Eager messages compute further vertices.
+      partition
+          .getOutbox(channel)
+          .beginSuperstep(hasEagerQueue ? 0 : partition.getActiveBitsAddress());
+    }
     VertexCursor cursor =
         new VertexCursor(
             graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess, latch);
@@ -72,9 +76,8 @@ public final class PartitionRunner implements AutoCloseable {
       computeVertices(partition, cursor);
     }
     for (ChannelReader reader : readers) {
-      if (hasWork && reader instanceof MonotoneReader monotoneReader) {
-        CompilationBarrier.runSeparately(
-            () -> monotoneReader.closePartition(partition, cursor.getSuperstep()));
+      if (hasWork) {
+        reader.closePartition(partition, cursor.getSuperstep());
       }
     }
     partition.finishSuperstep(cursor.finishPartition(computedVertexCount));
@@ -93,31 +96,6 @@ public final class PartitionRunner implements AutoCloseable {
   public void close() {
     for (ChannelReader reader : readers) {
       reader.close();
-    }
-  }
-
-  private static ChannelReader createReader(BoundChannel channel, StoredGraph graph) {
-    if (channel.monotone() != null) {
-      return new MonotoneReader(channel);
-    } else if (channel.spec().isMode()) {
-      return new ModeReader(channel, graph);
-    }
-    return channel.spec().reducer() == null
-        ? new UncombinedReader(channel)
-        : new CombinedReader(channel);
-  }
-
-  private void recordLabelActivity(Partition partition) {
-    for (ChannelReader reader : readers) {
-      if (reader.channel.spec().isLabel()) {
-        // Eager messages compute further vertices.
-        boolean mayComputeOthers =
-            Arrays.stream(readers).anyMatch(MonotoneReader.class::isInstance);
-        partition
-            .getOutbox(reader.channel.index())
-            .getLabelActivity()
-            .beginSuperstep(mayComputeOthers ? 0 : partition.getActiveBitsAddress());
-      }
     }
   }
 

@@ -32,7 +32,7 @@ public final class PartitionTopology implements AutoCloseable {
   private ReadRetryPolicy retryPolicy = ReadRetryPolicy.NONE;
 
   /** Loads only the ghosts of {@code channels}, which suffice to subscribe. */
-  public PartitionTopology(StoredGraph graph, int partition, List<BoundChannel> channels)
+  public PartitionTopology(StoredGraph graph, int partition, List<? extends BoundChannel> channels)
       throws IOException {
     this.graph = graph;
     this.partition = partition;
@@ -40,10 +40,7 @@ public final class PartitionTopology implements AutoCloseable {
     this.vertexCount = (int) (graph.getFirstVertexIndexes()[partition + 1] - firstVertexIndex);
     try {
       for (BoundChannel channel : channels) {
-        LayoutKey key = channel.layoutKey();
-        if (key != null && !ghosts.containsKey(key)) {
-          ghosts.put(key, graph.loadGhosts(partition, key));
-        }
+        channel.loadGhosts(this);
       }
     } catch (IOException | RuntimeException exception) {
       close();
@@ -57,24 +54,29 @@ public final class PartitionTopology implements AutoCloseable {
    *
    * @param laterRetryPolicy applies to the edge lists that are read during a superstep
    */
-  public void loadSections(List<BoundChannel> channels, ReadRetryPolicy laterRetryPolicy)
+  public void loadSections(List<? extends BoundChannel> channels, ReadRetryPolicy laterRetryPolicy)
       throws IOException {
     if (vertices == null) {
       vertices = graph.loadVertices(partition);
     }
     for (BoundChannel channel : channels) {
-      LayoutKey key = channel.layoutKey();
-      if (key != null && !layouts.containsKey(key)) {
-        layouts.put(key, graph.loadLayout(partition, key));
-      }
-      if (channel.monotone() != null) {
-        channel.monotone().loadEdges(this);
-      }
-      if (key != null && !channel.spec().alwaysDense()) {
-        channel.getEdgeDirections().forEach(edges -> getEdges(edges, key.getWeighted()));
-      }
+      channel.loadSections(this);
     }
     retryPolicy = laterRetryPolicy;
+  }
+
+  /** Loads the ghosts of a layout, unless an earlier call has. */
+  public void loadGhosts(LayoutKey key) throws IOException {
+    if (!ghosts.containsKey(key)) {
+      ghosts.put(key, graph.loadGhosts(partition, key));
+    }
+  }
+
+  /** Loads the rest of a layout, unless an earlier call has. */
+  public void loadLayout(LayoutKey key) throws IOException {
+    if (!layouts.containsKey(key)) {
+      layouts.put(key, graph.loadLayout(partition, key));
+    }
   }
 
   /** Returns the ascending global slots that this partition reads in a layout. */
@@ -94,7 +96,7 @@ public final class PartitionTopology implements AutoCloseable {
     return vertexCount;
   }
 
-  boolean containsIndex(long vertexIndex) {
+  public boolean containsIndex(long vertexIndex) {
     return Long.compareUnsigned(vertexIndex - firstVertexIndex, getVertexCount()) < 0;
   }
 
@@ -102,7 +104,7 @@ public final class PartitionTopology implements AutoCloseable {
     return Objects.requireNonNull(vertices);
   }
 
-  PartitionLayout getLayout(LayoutKey key) {
+  public PartitionLayout getLayout(LayoutKey key) {
     return Objects.requireNonNull(layouts.get(key));
   }
 
@@ -116,12 +118,12 @@ public final class PartitionTopology implements AutoCloseable {
     return firstVertexIndex + vertex;
   }
 
-  String formatId(long id) {
+  public String formatId(long id) {
     return graph.formatIntegerId(id);
   }
 
   /** Returns the OUT or IN edges, which are read from storage on first use. */
-  Adjacency getEdges(EdgeDirection direction, boolean needsWeights) {
+  public Adjacency getEdges(EdgeDirection direction, boolean needsWeights) {
     int weightedIndex = direction == EdgeDirection.OUT ? 1 : 3;
     boolean withWeights = needsWeights && graph.isWeighted();
     int index = withWeights || edgeLists[weightedIndex] != null ? weightedIndex : weightedIndex - 1;

@@ -46,8 +46,8 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private final long outDegrees;
   private final long activeBits;
   private final long[] properties;
-  // By property, the channel that forbids worsening it in this superstep.
-  private final @Nullable MonotoneChannel[] monotoneChannels;
+  // By property, the rule for its changes in this superstep.
+  private final @Nullable PropertyConstraint[] constraints;
   private final ChannelReader[] readers;
   private final ChannelWriter[] writers;
   private final Reducer[] reducers;
@@ -62,7 +62,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private int vertex;
   private int eagerRunCount;
 
-  /** Clears the partition's outboxes, so {@code readers} must have opened it already. */
+  /** {@code readers} have opened {@code partition}, and its outboxes are empty. */
   VertexCursor(
       StoredGraph graph,
       ProgramSchema schema,
@@ -80,14 +80,16 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     this.activeBits = partition.getActiveBitsAddress();
     this.properties = new long[schema.getPropertyCount()];
     Arrays.setAll(properties, partition::getColumnAddress);
-    this.monotoneChannels = new MonotoneChannel[properties.length];
+    this.constraints = new PropertyConstraint[properties.length];
     this.readers = readers;
     this.writers = new ChannelWriter[readers.length];
     for (int channel = 0; channel < writers.length; channel++) {
-      writers[channel] = new ChannelWriter(readers[channel].channel, partition.getOutbox(channel));
-      MonotoneChannel monotone = readers[channel].channel.monotone();
-      if (monotone != null && previous != null) {
-        monotoneChannels[monotone.getProperty()] = monotone;
+      BoundChannel bound = readers[channel].channel;
+      writers[channel] =
+          new ChannelWriter(bound, partition.getOutbox(channel), readers[channel].getEagerQueue());
+      PropertyConstraint constraint = bound.getPropertyConstraint();
+      if (constraint != null && previous != null) {
+        constraints[bound.getSpec().property()] = constraint;
       }
     }
     this.reducers = schema.getAggregators().toArray(new Reducer[0]);
@@ -104,9 +106,8 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   /** Activates the next receiver of an eager message. Returns false if none is left. */
   boolean moveToEagerReceiver() {
-    for (ChannelReader reader : readers) {
-      int receiver =
-          reader instanceof MonotoneReader monotone ? monotone.eagerDelivery.takeReceiver() : -1;
+    for (ChannelWriter writer : writers) {
+      int receiver = writer.eagerQueue == null ? -1 : writer.eagerQueue.takeReceiver();
       if (receiver >= 0) {
         vertex = receiver;
         long bits = NativeMemory.getLong(activeBits, receiver >>> 6);
@@ -177,13 +178,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public void setValue(DoubleProperty property, double value) {
-    checkImprovement(property.index(), doubleToRawLongBits(value));
+    checkChange(property.index(), doubleToRawLongBits(value));
     NativeMemory.setDouble(properties[property.index()], vertex, value);
   }
 
   @Override
   public void setValue(LongProperty property, long value) {
-    checkImprovement(property.index(), value);
+    checkChange(property.index(), value);
     NativeMemory.setLong(properties[property.index()], vertex, value);
   }
 
@@ -210,9 +211,10 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   @Override
   public long getCombinedMessage(LongChannel channel) {
-    return readers[channel.index()] instanceof ModeReader reader
-        ? reader.getMode(vertex)
-        : getCombinedReader(channel.index()).getCombinedLong(vertex);
+    ChannelReader reader = readers[channel.index()];
+    return reader instanceof CombinedReader combined
+        ? combined.getCombinedLong(vertex)
+        : reader.getReducedLong(vertex);
   }
 
   @Override
@@ -385,14 +387,15 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   private void sendEagerly(int channel, long bits) {
     try {
-      if (!(readers[channel] instanceof MonotoneReader reader)) {
+      EagerQueue queue = writers[channel].eagerQueue;
+      if (queue == null) {
         throw readers[channel].rejectRead("is not monotone, so use sendToNeighbors");
       }
       // Superstep 0 initializes the property, so it cannot tell which messages improve it.
       if (getSuperstep() == 0) {
         writers[channel].sendToNeighbors(vertex, getOutDegree(), bits);
       } else {
-        writers[channel].sendEagerly(vertex, getOutDegree(), bits, reader.eagerDelivery);
+        writers[channel].sendEagerly(vertex, getOutDegree(), bits, queue);
       }
     } catch (Throwable failure) {
       recordFailure(failure);
@@ -400,14 +403,13 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     }
   }
 
-  private void checkImprovement(int property, long bits) {
-    MonotoneChannel channel = monotoneChannels[property];
-    if (channel != null) {
+  private void checkChange(int property, long bits) {
+    PropertyConstraint constraint = constraints[property];
+    if (constraint != null) {
       long oldBits = NativeMemory.getLong(properties[property], vertex);
-      if (channel.isBetter(oldBits, bits)) {
+      if (constraint.forbidsChange(oldBits, bits)) {
         RuntimeException violation =
-            channel.describeViolation(
-                topology, vertex, getSuperstep(), bits, "its previous value", oldBits);
+            constraint.describeChange(topology, vertex, getSuperstep(), oldBits, bits);
         recordFailure(violation);
         throw violation;
       }
@@ -418,7 +420,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     if (readers[channel] instanceof CombinedReader reader) {
       return reader;
     }
-    throw readers[channel].rejectRead("has no combiner, so use getMessages");
+    throw readers[channel].rejectCombinedRead();
   }
 
   private UncombinedReader listMessages(int channel) {

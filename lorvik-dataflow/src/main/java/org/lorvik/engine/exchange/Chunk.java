@@ -12,19 +12,19 @@ import org.lorvik.engine.memory.NativeBuffer;
  * @param offset the position of the first value in the target shard's inbox
  * @param data the address after the header
  */
-record Chunk(Type type, int channel, int offset, int count, long data) {
-  static final int HEADER_BYTES = 16;
+public record Chunk(Type type, int channel, int offset, int count, long data) {
+  public static final int HEADER_BYTES = 16;
 
   /** The most values in a chunk, chosen so that it fits in a 256 KiB buffer. */
-  static final int MAX_VALUE_COUNT = 30_720;
+  public static final int MAX_VALUE_COUNT = 30_720;
 
   /** The same for a chunk of {@link Type#CHANGES}. */
-  static final int MAX_CHANGE_COUNT = 28_672;
+  public static final int MAX_CHANGE_COUNT = 28_672;
 
   private static final Type[] TYPES = Type.values();
 
   /** What the data holds. Also the kind of a log entry. */
-  enum Type {
+  public enum Type {
 
     /** The low 32 bits of each subscribed slot, ascending. */
     SLOTS,
@@ -36,42 +36,38 @@ record Chunk(Type type, int channel, int offset, int count, long data) {
     VALUES,
     /** The same, less each slot's value in the previous superstep. */
     DIFFERENCES,
-    /** The same differences on a mode channel, as a {@code ChangeCodec} list. */
+    /** The same differences where few are not 0, as a {@code ChangeCodec} list. */
     CHANGES,
     /** A packed list of the targets' indexes and the values. */
     INDEX_MESSAGES,
     /** The same with the targets' ids. */
     ID_MESSAGES,
-    /** The same as INDEX_MESSAGES, from sendToNeighbors on a monotone channel. */
-    CANDIDATES,
-    /**
-     * A bitmap of the vertices that sent one value on a monotone channel; see {@link BitmapStream}.
-     */
-    FRONTIER,
-    /** The same for the vertices that they reach. */
-    TARGETS;
+    /** The first of the types whose data the channel's kind defines. */
+    KIND_DEFINED_0,
+    KIND_DEFINED_1,
+    KIND_DEFINED_2;
 
-    boolean hasSlotValues() {
+    public boolean hasSlotValues() {
       return this == PLAIN_VALUES || this == VALUES || hasDifferences();
     }
 
-    boolean hasDifferences() {
+    public boolean hasDifferences() {
       return this == DIFFERENCES || this == CHANGES;
     }
 
     /** Returns the key of a log entry of this type. */
-    long getEntryKey(int partitionIndex, int channel) {
+    public long getEntryKey(int partitionIndex, int channel) {
       return ((long) partitionIndex * Long.SIZE + channel) * TYPES.length + ordinal();
     }
   }
 
   /** Writes one payload on a compute thread. */
   @FunctionalInterface
-  interface Builder {
+  public interface Builder {
     NativeBuffer buildPayload();
   }
 
-  static Chunk parsePayload(NativeBuffer payload) {
+  public static Chunk parsePayload(NativeBuffer payload) {
     long address = payload.getAddress();
     return new Chunk(
         TYPES[getInt(address, 0)],
@@ -82,7 +78,7 @@ record Chunk(Type type, int channel, int offset, int count, long data) {
   }
 
   /** Returns a payload with its header written and capacity for {@code dataBytes}. */
-  static NativeBuffer createPayload(
+  public static NativeBuffer createPayload(
       BufferPool pool, Type type, int channel, int offset, int count, long dataBytes) {
     NativeBuffer payload = pool.acquireBuffer(HEADER_BYTES + dataBytes);
     setInt(payload.getAddress(), 0, type.ordinal());

@@ -5,7 +5,7 @@ import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** What one shard sends on one channel in chunks of one type, in one delivery. */
-interface ChunkStream {
+public interface ChunkStream {
   /** Restores the messages that an earlier delivery logged in {@code segment}. */
   void restoreMessages(LogSegment segment);
 

@@ -40,7 +40,7 @@ public record Delivery(
   }
 
   /** Returns the slots that {@code target} still needs on one channel, in slot order. */
-  List<Chunk> getSubscription(ShardAssignment target, int channel) {
+  public List<Chunk> getSubscription(ShardAssignment target, int channel) {
     List<NativeBuffer> payloads = subscriptions.getOrDefault(target.getId(), List.of());
     List<Chunk> chunks = new ArrayList<>(payloads.size());
     for (NativeBuffer payload : payloads) {

@@ -2,30 +2,37 @@ package org.lorvik.engine.exchange;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
 
 /** What the shards of one job on one worker share for their exchange. */
 public final class ExchangeContext implements AutoCloseable {
-  final StoredGraph graph;
-  final List<BoundChannel> channels;
-  final BufferPool pool;
-  final ParallelExecutor executor;
-  final ScratchBuffer[] scratches;
-  final ScratchBuffer[] secondScratches;
-  final MessageSorter[] sorters;
+  public final StoredGraph graph;
+  public final List<ShardChannel> channels;
+  public final BufferPool pool;
+  public final ParallelExecutor executor;
+  public final ScratchBuffer[] scratches;
+  public final ScratchBuffer[] secondScratches;
+  public final MessageSorter[] sorters;
   private final long[] firstVertexIndexes;
   private final long[] firstVertexIds;
+  private final boolean canSendEarly;
 
   /** Allocates scratch space for each thread of {@code executor}. */
   public ExchangeContext(
-      StoredGraph graph, List<BoundChannel> channels, BufferPool pool, ParallelExecutor executor) {
+      StoredGraph graph, List<ShardChannel> channels, BufferPool pool, ParallelExecutor executor) {
     this.graph = graph;
     this.channels = channels;
+    this.canSendEarly =
+        channels.stream().anyMatch(ShardChannel::hasExportVector)
+            && channels.stream().allMatch(ShardChannel::allowsEarlyDelivery);
     this.pool = pool;
     this.executor = executor;
     int threadCount = executor.getThreadCount();
@@ -39,27 +46,18 @@ public final class ExchangeContext implements AutoCloseable {
     this.firstVertexIds = graph.getIdMap().getFirstIds();
   }
 
-  /** Returns whether some channel sends to neighbors, and every such channel is always dense. */
+  /** Returns whether some channel has an export vector, and every channel allows early delivery. */
   public boolean canSendEarly() {
-    boolean hasExportVector = false;
-    for (BoundChannel channel : channels) {
-      if (channel.layoutKey() == null
-          ? channel.monotone() != null
-          : !channel.spec().alwaysDense()) {
-        return false;
-      }
-      hasExportVector |= channel.layoutKey() != null;
-    }
-    return hasExportVector;
+    return canSendEarly;
   }
 
   /** Returns each partition's smallest key. A key belongs to the last bound at or below it. */
-  long[] getFirstKeys(KeySpace keySpace) {
+  public long[] getFirstKeys(KeySpace keySpace) {
     return keySpace == KeySpace.INDEX ? firstVertexIndexes : firstVertexIds;
   }
 
   /** Returns the partition of {@code key} among the {@code count} from {@code firstPartition}. */
-  static int findPartition(long[] firstKeys, int firstPartition, int count, long key) {
+  public static int findPartition(long[] firstKeys, int firstPartition, int count, long key) {
     int low = firstPartition;
     for (int length = count; length > 1; ) {
       int half = length >>> 1;
@@ -67,6 +65,16 @@ public final class ExchangeContext implements AutoCloseable {
       length -= half;
     }
     return low;
+  }
+
+  /** Returns the messages of a sorted list whose keys belong to {@code target}. */
+  public static MessageRun selectRun(MessageList list, long[] firstKeys, ShardAssignment target) {
+    PartitionRange range = PartitionRange.of(target);
+    return list.getRun(
+        list.findFirstIndex(firstKeys[range.first()]),
+        range.end() == firstKeys.length
+            ? list.getCount()
+            : list.findFirstIndex(firstKeys[range.end()]));
   }
 
   @Override

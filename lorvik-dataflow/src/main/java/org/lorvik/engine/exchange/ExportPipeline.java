@@ -18,17 +18,14 @@ public final class ExportPipeline implements AutoCloseable {
   final ExportRequest request;
   final TransferSender transfers;
 
-  private final List<ExportVector.Export> exports;
+  private final List<SlotExport> exports;
   private final List<Range> ranges = new ArrayList<>();
   private final AtomicIntegerArray isComputed;
   // A bit for each of the exports that has no value yet.
   private final AtomicLong emptyExports;
 
   ExportPipeline(
-      ExportRequest request,
-      TransferSender transfers,
-      List<ExportVector.Export> exports,
-      int threadCount) {
+      ExportRequest request, TransferSender transfers, List<SlotExport> exports, int threadCount) {
     this.request = request;
     this.transfers = transfers;
     this.exports = exports;
@@ -78,12 +75,12 @@ public final class ExportPipeline implements AutoCloseable {
     executor.runLoop(
         unsent.size(),
         (threadIndex, index) -> unsent.get(index).sendComputedPartitions(threadIndex));
-    exports.forEach(ExportVector.Export::finishExport);
+    exports.forEach(SlotExport::finishExport);
   }
 
   @Override
   public void close() {
-    ranges.forEach(range -> range.senders.forEach(RangeSender::close));
+    ranges.forEach(range -> range.senders.forEach(SlotExport.RangeExport::close));
   }
 
   private void markComputed(int partitionIndex) {
@@ -100,7 +97,7 @@ public final class ExportPipeline implements AutoCloseable {
     final int end;
     final AtomicInteger nextComputedIndex;
     final ReentrantLock lock = new ReentrantLock();
-    final List<RangeSender> senders = new ArrayList<>();
+    final List<SlotExport.RangeExport> senders = new ArrayList<>();
     int nextSentIndex;
 
     Range(int start, int end) {
@@ -117,9 +114,9 @@ public final class ExportPipeline implements AutoCloseable {
         for (; nextSentIndex < end && isComputed.get(nextSentIndex) != 0; nextSentIndex++) {
           for (int index = 0; index < exports.size(); index++) {
             if (index == senders.size()) {
-              senders.add(exports.get(index).openRange(nextSentIndex, end));
+              senders.add(exports.get(index).startRange(nextSentIndex, end));
             }
-            exports.get(index).sendPartition(threadIndex, nextSentIndex, senders.get(index));
+            senders.get(index).sendPartition(threadIndex, nextSentIndex);
           }
         }
       } finally {

@@ -44,7 +44,7 @@ public final class IndexLookup {
     long[] firstIds = context.getFirstKeys(KeySpace.ID);
     for (ShardAssignment shard : shards) {
       List<MessageRun> runs =
-          lists.stream().map(list -> MessageStream.selectRun(list, firstIds, shard)).toList();
+          lists.stream().map(list -> ExchangeContext.selectRun(list, firstIds, shard)).toList();
       MessageRun.groupRuns(runs, MAX_REQUEST_ID_COUNT)
           .forEach(messages -> requests.add(new Request(shard, messages)));
     }
@@ -120,8 +120,8 @@ public final class IndexLookup {
     for (BoundChannel channel : context.channels) {
       for (Partition partition : partitions) {
         if (!partition.wasIdle()
-            && partition.getOutbox(channel.index()).getMessages(KeySpace.ID).getCount() > 0) {
-          outboxes.add(partition.getOutbox(channel.index()));
+            && partition.getOutbox(channel.getIndex()).getMessages(KeySpace.ID).getCount() > 0) {
+          outboxes.add(partition.getOutbox(channel.getIndex()));
         }
       }
     }

@@ -50,8 +50,7 @@ public final class LoopbackExchange implements PayloadSink, AutoCloseable {
     chunks.forEach(chunk -> entryCounts[chunk.channel()] += chunk.count());
     PartitionRange range = PartitionRange.of(shard);
     for (Chunk chunk : chunks) {
-      long[] firstSlots =
-          context.graph.getFirstSlots(context.channels.get(chunk.channel()).getLayoutKey());
+      long[] firstSlots = context.channels.get(chunk.channel()).getFirstSlots();
       long slotCount = firstSlots[range.end()] - firstSlots[range.first()];
       if (slotCount == 0) {
         return false;

@@ -3,11 +3,9 @@ package org.lorvik.engine.exchange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionTopology;
@@ -21,9 +19,10 @@ import org.lorvik.engine.proto.ShardAssignment;
 public final class ShardExchange implements AutoCloseable {
   private final ExchangeContext context;
 
-  // By channel index. Only the channels with a layout have one.
-  private final Map<Integer, DenseExchange> denseExchanges = new LinkedHashMap<>();
-  private final List<SparseExchange> sparseExchanges = new ArrayList<>();
+  // By channel index.
+  private final List<ChannelExchange> exchanges = new ArrayList<>();
+  private final List<SlotExchange> slotExchanges = new ArrayList<>();
+  private final List<ChunkStream> streams = new ArrayList<>();
   private ShardAssignment shard;
 
   /**
@@ -34,11 +33,14 @@ public final class ShardExchange implements AutoCloseable {
     this.context = context;
     this.shard = shard;
     try {
-      for (BoundChannel channel : context.channels) {
-        if (channel.layoutKey() != null) {
-          denseExchanges.put(channel.index(), new DenseExchange(context, channel, shard));
+      for (ShardChannel channel : context.channels) {
+        ChannelExchange exchange = channel.createExchange(context, shard);
+        exchanges.add(exchange);
+        streams.addAll(exchange.getStreams());
+        SlotExchange slots = exchange.getSlotExchange();
+        if (slots != null) {
+          slotExchanges.add(slots);
         }
-        sparseExchanges.add(new SparseExchange(context, channel, shard));
       }
     } catch (RuntimeException exception) {
       close();
@@ -50,22 +52,20 @@ public final class ShardExchange implements AutoCloseable {
   public void addPartition(int partitionIndex, PartitionTopology topology) {
     // Channels with the same layout share one list of ghosts.
     Map<LayoutKey, long[]> ghosts = new HashMap<>();
-    for (DenseExchange dense : denseExchanges.values()) {
-      dense.inbox.addPartition(
-          partitionIndex,
-          ghosts.computeIfAbsent(dense.inbox.getLayoutKey(), topology::decodeGhosts));
+    for (SlotExchange slots : slotExchanges) {
+      slots.addPartition(
+          partitionIndex, key -> ghosts.computeIfAbsent(key, topology::decodeGhosts));
     }
   }
 
   /** Takes the identity of another shard with the same range, and drops undelivered input. */
   public void setShard(ShardAssignment newShard) {
     shard = newShard;
-    denseExchanges.values().forEach(DenseExchange::clearHistory);
-    sparseExchanges.forEach(SparseExchange::resetState);
+    exchanges.forEach(ChannelExchange::resetState);
   }
 
   public void buildInboxes(ParallelExecutor executor) {
-    denseExchanges.values().forEach(dense -> dense.inbox.buildIndex(executor));
+    slotExchanges.forEach(slots -> slots.buildInbox(executor));
   }
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */
@@ -74,8 +74,8 @@ public final class ShardExchange implements AutoCloseable {
     for (ShardAssignment source : transfers.rotateTargets(sources)) {
       transfers.addTransfer(
           source,
-          denseExchanges.values().stream()
-              .flatMap(dense -> dense.inbox.planSubscription(source).stream())
+          slotExchanges.stream()
+              .flatMap(slots -> slots.planSubscription(source).stream())
               .toList());
     }
     transfers.sendChunks();
@@ -85,7 +85,7 @@ public final class ShardExchange implements AutoCloseable {
   public long sendOutboxes(ExportRequest request) {
     encodeMessages(request);
     return sendTransfers(
-        request.delivery(), (dense, transfers) -> dense.sendOutboxes(request, transfers));
+        request.delivery(), (slots, transfers) -> slots.sendSlots(request, transfers));
   }
 
   /**
@@ -94,10 +94,8 @@ public final class ShardExchange implements AutoCloseable {
    */
   public ExportPipeline openPipeline(ExportRequest request) {
     TransferSender transfers = new TransferSender(context, shard, request.delivery().sink());
-    List<ExportVector.Export> exports =
-        denseExchanges.values().stream()
-            .map(dense -> dense.createExport(request, transfers))
-            .toList();
+    List<SlotExport> exports =
+        slotExchanges.stream().map(slots -> slots.createExport(request, transfers)).toList();
     return new ExportPipeline(request, transfers, exports, context.executor.getThreadCount());
   }
 
@@ -112,17 +110,16 @@ public final class ShardExchange implements AutoCloseable {
    * Repeats {@link #sendOutboxes} after an epoch change. {@code segment} has the logged outboxes.
    */
   public long resendOutboxes(Partition[] partitions, Delivery delivery, LogSegment segment) {
-    sparseExchanges.forEach(
-        sparse -> sparse.encodeOutboxes(partitions, delivery.denseChannels(), null));
+    exchanges.forEach(
+        exchange -> exchange.encodeOutboxes(partitions, delivery.denseChannels(), null));
     return sendTransfers(
-        delivery, (dense, transfers) -> dense.replaySegment(segment, delivery, transfers));
+        delivery, (slots, transfers) -> slots.replaySlots(segment, delivery, transfers));
   }
 
   /** Sends an earlier superstep's outboxes from the log. */
   public void replayOutboxes(Delivery delivery, LogSegment segment) {
-    sparseExchanges.forEach(sparse -> sparse.replayOutboxes(segment));
-    sendTransfers(
-        delivery, (dense, transfers) -> dense.replaySegment(segment, delivery, transfers));
+    streams.forEach(stream -> stream.restoreMessages(segment));
+    sendTransfers(delivery, (slots, transfers) -> slots.replaySlots(segment, delivery, transfers));
   }
 
   /**
@@ -131,8 +128,7 @@ public final class ShardExchange implements AutoCloseable {
    */
   public void receivePayloads(List<NativeBuffer> payloads) {
     List<Chunk> chunks = payloads.stream().map(Chunk::parsePayload).toList();
-    denseExchanges.values().forEach(dense -> dense.receiveChunks(chunks));
-    sparseExchanges.forEach(sparse -> sparse.receiveChunks(chunks));
+    exchanges.forEach(exchange -> exchange.receiveChunks(chunks));
     payloads.removeIf(
         payload -> {
           boolean hasSlotValues = Chunk.parsePayload(payload).type().hasSlotValues();
@@ -146,8 +142,8 @@ public final class ShardExchange implements AutoCloseable {
   /** Returns the indexes of the partitions that may have messages from others, except slots. */
   public BitSet findSparseReceivers() {
     BitSet partitionIndexes = new BitSet();
-    for (SparseExchange sparse : sparseExchanges) {
-      sparse.markReceivers(partitionIndexes);
+    for (ChannelExchange exchange : exchanges) {
+      exchange.markReceivers(partitionIndexes);
     }
     return partitionIndexes;
   }
@@ -155,59 +151,50 @@ public final class ShardExchange implements AutoCloseable {
   /** Returns a partition's input on each channel, valid until {@link #clearInputs}. */
   public ChannelInput[] getInputs(int partitionIndex, Partition partition, long denseChannels) {
     ChannelInput[] inputs = new ChannelInput[context.channels.size()];
-    for (BoundChannel channel : context.channels) {
-      DenseExchange dense =
-          channel.isDense(denseChannels) ? denseExchanges.get(channel.index()) : null;
-      SparseExchange sparse = sparseExchanges.get(channel.index());
-      inputs[channel.index()] =
-          new ChannelInput(
-              dense == null ? null : target -> dense.inbox.copyGhosts(partitionIndex, target),
-              dense == null ? null : dense.inbox.trackGhosts(partitionIndex),
-              sparse.collectRuns(partitionIndex, partition),
-              sparse.findCandidates(partition));
+    for (int channel = 0; channel < inputs.length; channel++) {
+      inputs[channel] = exchanges.get(channel).getInput(partitionIndex, partition, denseChannels);
     }
     return inputs;
   }
 
   /** Frees a partition's point-to-point input. */
   public void clearInputs(int partitionIndex) {
-    for (SparseExchange sparse : sparseExchanges) {
-      sparse.clearInput(partitionIndex);
+    for (ChannelExchange exchange : exchanges) {
+      exchange.clearInput(partitionIndex);
     }
   }
 
   @Override
   public void close() {
-    denseExchanges.values().forEach(DenseExchange::close);
-    sparseExchanges.forEach(SparseExchange::close);
+    exchanges.forEach(ChannelExchange::close);
   }
 
   private void encodeMessages(ExportRequest request) {
-    for (SparseExchange sparse : sparseExchanges) {
-      sparse.encodeOutboxes(
+    for (ChannelExchange exchange : exchanges) {
+      exchange.encodeOutboxes(
           request.partitions(), request.delivery().denseChannels(), request.segment());
     }
   }
 
   /** Sends the export slots, and then the encoded point-to-point messages. */
   private long sendTransfers(
-      Delivery delivery, BiConsumer<DenseExchange, TransferSender> sendSlots) {
+      Delivery delivery, BiConsumer<SlotExchange, TransferSender> sendSlots) {
     TransferSender transfers = new TransferSender(context, shard, delivery.sink());
-    denseExchanges.values().forEach(dense -> sendSlots.accept(dense, transfers));
+    slotExchanges.forEach(slots -> sendSlots.accept(slots, transfers));
     return sendMessages(delivery, transfers);
   }
 
   private long sendMessages(Delivery delivery, TransferSender transfers) {
     List<Chunk.Builder> chunks = new ArrayList<>();
     for (ShardAssignment target : transfers.rotateTargets(delivery.targets())) {
-      for (SparseExchange sparse : sparseExchanges) {
-        sparse.planChunks(target, chunks);
+      for (ChunkStream stream : streams) {
+        stream.planChunks(target, chunks);
       }
       transfers.addTransfer(target, chunks);
       chunks.clear();
     }
     long remoteBytes = transfers.sendChunks();
-    sparseExchanges.forEach(SparseExchange::clearOutgoingMessages);
+    streams.forEach(ChunkStream::clearMessages);
     return remoteBytes;
   }
 }

@@ -11,7 +11,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 /**
  * One shard's outgoing transfers. Unordered chunks are sent at once, and the others in parallel.
  */
-final class TransferSender {
+public final class TransferSender {
   private record PlannedChunk(ShardAssignment target, Chunk.Builder builder) {}
 
   private final ExchangeContext context;
@@ -21,7 +21,7 @@ final class TransferSender {
   private final AtomicInteger nextChunkIndex = new AtomicInteger();
   private final LongAdder remoteBytes = new LongAdder();
 
-  TransferSender(ExchangeContext context, ShardAssignment source, PayloadSink sink) {
+  public TransferSender(ExchangeContext context, ShardAssignment source, PayloadSink sink) {
     this.context = context;
     this.source = source;
     this.sink = sink;
@@ -30,7 +30,7 @@ final class TransferSender {
   /**
    * Returns {@code targets}, starting after the source, so that senders begin with different ones.
    */
-  List<ShardAssignment> rotateTargets(List<ShardAssignment> targets) {
+  public List<ShardAssignment> rotateTargets(List<ShardAssignment> targets) {
     int earlierCount = 0;
     while (earlierCount < targets.size()
         && targets.get(earlierCount).getFirstPartition() <= source.getFirstPartition()) {
@@ -41,12 +41,12 @@ final class TransferSender {
     return rotated;
   }
 
-  boolean isAbandoned() {
+  public boolean isAbandoned() {
     return sink.isAbandoned();
   }
 
   /** Sends a chunk that the receiver may read in any order. Thread-safe. */
-  void sendUnorderedChunk(ShardAssignment target, NativeBuffer payload) {
+  public void sendUnorderedChunk(ShardAssignment target, NativeBuffer payload) {
     sendChunk(target, nextChunkIndex.getAndIncrement(), payload);
   }
 

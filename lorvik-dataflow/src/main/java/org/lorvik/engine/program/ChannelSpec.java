@@ -11,28 +11,19 @@ import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
 
 /**
- * A declared channel.
+ * What a program declared for one channel. The engine selects the channel's kind from it.
  *
- * @param layoutKey the in-edge layout that it needs, or null if it is monotone or has no direction
- * @param labelProperty the index of the property that a label channel sends, and else -1
+ * @param edges the edges along which sendToNeighbors delivers, or null without a direction
+ * @param property the index of the property that the channel sends or must improve, and else -1
  */
 public record ChannelSpec(
     String name,
     @Nullable Reducer reducer,
-    @Nullable LayoutKey layoutKey,
+    @Nullable LayoutKey edges,
     @Nullable DoubleBinaryOperator edgeFunction,
     boolean alwaysDense,
-    @Nullable Monotone monotone,
-    int labelProperty) {
-
-  /**
-   * What a monotone channel has instead of a layout.
-   *
-   * @param property the index of the property that a message must improve
-   * @param edges the direction of sendToNeighbors, and whether it reads weights
-   */
-  public record Monotone(int property, LayoutKey edges) {}
-
+    boolean carriesBytes,
+    int property) {
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
   public static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
 
@@ -41,7 +32,7 @@ public record ChannelSpec(
   static ChannelSpec forLabels(String name, Direction direction, int property) {
     ChannelOptions options = ChannelOptions.toNeighbors(direction).withMostFrequentValue();
     return new ChannelSpec(
-        name, null, forNumbers(name, options, false).layoutKey, null, true, null, property);
+        name, null, forNumbers(name, options, false).edges, null, true, false, property);
   }
 
   static ChannelSpec forNumbers(String name, ChannelOptions options, boolean isDouble) {
@@ -54,7 +45,7 @@ public record ChannelSpec(
             createLayoutKey(options),
             options.edgeFunction(),
             options.alwaysDense(),
-            null,
+            false,
             NO_PROPERTY);
     if (options.edgeFunction() != null && (!isDouble || combiner == null)) {
       throw channel.createException("has an edge function, so it needs doubles and a combiner");
@@ -66,9 +57,9 @@ public record ChannelSpec(
     return channel;
   }
 
-  /** Its messages are always point-to-point, so it has no layout. */
   static ChannelSpec forBytes(String name, ChannelOptions options) {
-    ChannelSpec channel = forNumbers(name, ChannelOptions.toVertices(), false);
+    ChannelSpec channel =
+        new ChannelSpec(name, null, createLayoutKey(options), null, false, true, NO_PROPERTY);
     if (options.combiner() != null || options.edgeFunction() != null || options.mostFrequent()) {
       throw channel.createException(
           "carries bytes, so it cannot have a combiner, an edge function or a most frequent value");
@@ -76,20 +67,9 @@ public record ChannelSpec(
     return channel;
   }
 
-  /** Returns null if {@code options} has no direction. */
-  static @Nullable LayoutKey createLayoutKey(ChannelOptions options) {
-    return options.direction() == null
-        ? null
-        : LayoutKey.newBuilder()
-            .setDirection(EdgeDirection.valueOf(options.direction().name()))
-            .setCombined(options.combiner() != null)
-            .setCounted(options.mostFrequent())
-            .setWeighted(options.edgeFunction() != null)
-            .build();
-  }
-
-  ChannelSpec toMonotone(int property) {
-    if (layoutKey == null
+  /** Returns this channel with a property that its messages must improve. */
+  ChannelSpec withImprovedProperty(int improvedProperty) {
+    if (edges == null
         || reducer == null
         || reducer == Reducer.DOUBLE_SUM
         || reducer == Reducer.LONG_SUM
@@ -98,8 +78,24 @@ public record ChannelSpec(
           "is monotone, so it needs a direction and a MIN or MAX combiner, and cannot be always"
               + " dense");
     }
-    return new ChannelSpec(
-        name, reducer, null, edgeFunction, false, new Monotone(property, layoutKey), NO_PROPERTY);
+    return new ChannelSpec(name, reducer, edges, edgeFunction, false, false, improvedProperty);
+  }
+
+  public boolean hasProperty() {
+    return property != NO_PROPERTY;
+  }
+
+  /** Returns whether a message must improve {@link #property} to be delivered. */
+  public boolean improvesProperty() {
+    return hasProperty() && reducer != null;
+  }
+
+  /** Returns the edges of a channel that has a direction. */
+  public LayoutKey requireEdges() {
+    if (edges == null) {
+      throw createException("has no direction");
+    }
+    return edges;
   }
 
   /** Returns an exception whose message is the channel's name followed by {@code problem}. */
@@ -119,23 +115,20 @@ public record ChannelSpec(
     }
   }
 
-  /** Returns whether a vertex receives the most frequent of its messages. */
-  public boolean isMode() {
-    return layoutKey != null && layoutKey.getCounted();
-  }
-
-  /** Returns whether this is a mode channel whose values are those of a property. */
-  public boolean isLabel() {
-    return labelProperty != NO_PROPERTY;
-  }
-
-  /** Returns whether only the values that changed since the previous superstep travel. */
-  public boolean sendsChanges() {
-    return isMode() && alwaysDense;
-  }
-
   /** Returns the bits that stand for "no message" in outboxes, export vectors and inboxes. */
   public long getAbsentBits() {
     return reducer == null ? UNCOMBINED_ABSENT_BITS : reducer.getAbsentBits();
+  }
+
+  /** Returns null if {@code options} has no direction. */
+  private static @Nullable LayoutKey createLayoutKey(ChannelOptions options) {
+    return options.direction() == null
+        ? null
+        : LayoutKey.newBuilder()
+            .setDirection(EdgeDirection.valueOf(options.direction().name()))
+            .setCombined(options.combiner() != null)
+            .setCounted(options.mostFrequent())
+            .setWeighted(options.edgeFunction() != null)
+            .build();
   }
 }

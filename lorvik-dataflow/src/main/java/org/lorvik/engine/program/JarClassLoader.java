@@ -23,14 +23,14 @@ import org.lorvik.engine.job.JobFailedException;
  * Loads a user's jar from memory. The jar sees the JDK and the vertex program API, but none of the
  * engine's libraries, so it can bundle other versions of them.
  */
-final class JarClassLoader extends ClassLoader {
+public final class JarClassLoader extends ClassLoader {
   private static final String API_PREFIX = VertexProgram.class.getPackageName() + ".";
 
   private final Map<String, byte[]> entries = new HashMap<>();
   private final MutableCallSite loopCheck =
       new MutableCallSite(MethodHandles.empty(MethodType.methodType(void.class)));
 
-  JarClassLoader(byte[] jar) throws IOException {
+  public JarClassLoader(byte[] jar) throws IOException {
     super(ClassLoader.getPlatformClassLoader());
     try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(jar))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {

@@ -19,7 +19,7 @@ public final class ProgramClass {
   /** One instance, for use by one thread, and what its constructor declared. */
   public record Instance(VertexProgram program, ProgramSchema schema) {}
 
-  static final int MAX_CONSTRUCTOR_SECONDS = 300;
+  public static final int MAX_CONSTRUCTOR_SECONDS = 300;
 
   private final ProgramSpec spec;
   private final Constructor<? extends VertexProgram> constructor;
@@ -38,7 +38,7 @@ public final class ProgramClass {
             : new JarClassLoader(storage.readFile(spec.getJarLocation())));
   }
 
-  static ProgramClass load(ProgramSpec spec, ClassLoader loader) {
+  public static ProgramClass load(ProgramSpec spec, ClassLoader loader) {
     String name = spec.getClassName();
     try {
       return new ProgramClass(
@@ -91,7 +91,7 @@ public final class ProgramClass {
     return new Instance(program, schema);
   }
 
-  static String describeConstructor(ProgramSpec spec) {
+  public static String describeConstructor(ProgramSpec spec) {
     return "the constructor of " + spec.getClassName();
   }
 

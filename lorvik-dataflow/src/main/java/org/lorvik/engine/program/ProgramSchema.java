@@ -3,12 +3,8 @@ package org.lorvik.engine.program;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
@@ -24,10 +20,8 @@ import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Schema;
 import org.lorvik.api.VertexSet;
-import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphRequirements;
-import org.lorvik.engine.proto.LayoutKey;
 
 /** The declarations of one program instance. */
 public final class ProgramSchema implements Schema {
@@ -36,7 +30,6 @@ public final class ProgramSchema implements Schema {
 
   private final List<ChannelSpec> channels = new ArrayList<>();
   private final List<String> bytesPropertyNames = new ArrayList<>();
-  private final Map<Integer, LayoutKey> bytesEdgeLists = new TreeMap<>();
   private final List<Reducer> aggregators = new ArrayList<>();
   private final GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
   private final List<RequiredVertices> unresolvedSets = new ArrayList<>();
@@ -77,14 +70,16 @@ public final class ProgramSchema implements Schema {
   public DoubleChannel addMonotoneChannel(
       String name, ChannelOptions options, DoubleProperty property) {
     return new DoubleChannel(
-        addChannel(ChannelSpec.forNumbers(name, options, true).toMonotone(property.index())));
+        addChannel(
+            ChannelSpec.forNumbers(name, options, true).withImprovedProperty(property.index())));
   }
 
   @Override
   public LongChannel addMonotoneChannel(
       String name, ChannelOptions options, LongProperty property) {
     return new LongChannel(
-        addChannel(ChannelSpec.forNumbers(name, options, false).toMonotone(property.index())));
+        addChannel(
+            ChannelSpec.forNumbers(name, options, false).withImprovedProperty(property.index())));
   }
 
   @Override
@@ -97,12 +92,7 @@ public final class ProgramSchema implements Schema {
 
   @Override
   public BytesChannel addBytesChannel(String name, ChannelOptions options) {
-    int index = addChannel(ChannelSpec.forBytes(name, options));
-    LayoutKey edges = ChannelSpec.createLayoutKey(options);
-    if (edges != null) {
-      bytesEdgeLists.put(index, edges);
-    }
-    return new BytesChannel(index);
+    return new BytesChannel(addChannel(ChannelSpec.forBytes(name, options)));
   }
 
   @Override
@@ -181,11 +171,6 @@ public final class ProgramSchema implements Schema {
     return bytesPropertyNames;
   }
 
-  /** Returns the direction of each bytes channel that has one, by channel index. */
-  public Map<Integer, LayoutKey> getBytesEdgeLists() {
-    return bytesEdgeLists;
-  }
-
   public List<Reducer> getAggregators() {
     return aggregators;
   }
@@ -215,48 +200,14 @@ public final class ProgramSchema implements Schema {
     return outputIsVertexId;
   }
 
-  /** Returns what the stages must prepare and check before superstep 0. */
-  public GraphRequirements getRequirements() {
-    Set<LayoutKey> layouts = new LinkedHashSet<>();
-    Set<LayoutKey> edgeLists = new LinkedHashSet<>(bytesEdgeLists.values());
-    int columnCount = propertyCount + 2 * bytesPropertyNames.size();
-    // The first call of getEdgeWeight or sendAlongEdge loads the out-edges.
-    LayoutKey outEdges = LayoutKey.newBuilder().setDirection(EdgeDirection.OUT).build();
-    if (requirements.getNonNegativeWeights()) {
-      edgeLists.add(outEdges.toBuilder().setWeighted(true).build());
-    } else if (channels.stream()
-            .filter(channel -> channel.layoutKey() == null && channel.monotone() == null)
-            .count()
-        > bytesEdgeLists.size()) {
-      edgeLists.add(outEdges);
-    }
-    for (ChannelSpec channel : channels) {
-      ChannelSpec.Monotone monotone = channel.monotone();
-      if (monotone != null) {
-        // The shard's part of the candidate table, and the heads of each reverse edge list. No
-        // checkpoint copies them, so each count stands for two.
-        columnCount += monotone.edges().getDirection() == EdgeDirection.BOTH ? 2 : 1;
-        edgeLists.add(monotone.edges());
-      }
-      LayoutKey key = channel.layoutKey();
-      if (key != null) {
-        columnCount += channel.isLabel() ? 0 : 1;
-        // The own values and modes of two supersteps.
-        columnCount += channel.isMode() ? 2 : 0;
-        layouts.add(key);
-        if (!channel.alwaysDense()) {
-          edgeLists.add(key);
-        }
-      }
-    }
-    // A checkpoint that is being uploaded holds a second copy of each column.
-    return requirements
-        .clone()
-        .addAllLayouts(layouts)
-        .setHasOnlyLabelModes(channels.stream().allMatch(each -> each.isLabel() == each.isMode()))
-        .addAllEdgeLists(edgeLists)
-        .setStateBytesPerVertex(2 * columnCount * Long.BYTES)
-        .build();
+  /** Returns the number of int64 per vertex that a partition allocates for the properties. */
+  public int getColumnCount() {
+    return propertyCount + 2 * bytesPropertyNames.size();
+  }
+
+  /** Returns what the program requires of the graph, apart from its channels' needs. */
+  public GraphRequirements getDeclaredRequirements() {
+    return requirements.build();
   }
 
   private int addChannel(ChannelSpec channel) {
@@ -264,11 +215,10 @@ public final class ProgramSchema implements Schema {
     if (channels.size() == MAX_CHANNEL_COUNT) {
       throw channel.createException("exceeds the limit of " + MAX_CHANNEL_COUNT + " channels");
     }
-    ChannelSpec.Monotone monotone = channel.monotone();
     for (ChannelSpec other : channels) {
-      if (monotone != null
-          && other.monotone() != null
-          && other.monotone().property() == monotone.property()
+      if (channel.improvesProperty()
+          && other.improvesProperty()
+          && other.property() == channel.property()
           && other.reducer() != channel.reducer()) {
         throw new IllegalArgumentException(
             "monotone channels '%s' and '%s' have the same property, so they need the same combiner"

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** Aborts the loops of a user's jar once a condition holds. It ignores built-in programs. */
-final class ProgramWatchdog implements AutoCloseable {
+public final class ProgramWatchdog implements AutoCloseable {
   private final BooleanSupplier condition;
   private final String reason;
   private volatile boolean isClosed;
@@ -24,7 +24,7 @@ final class ProgramWatchdog implements AutoCloseable {
   }
 
   /** Counts polls instead of reading a clock, so that a paused process does not time out. */
-  static ProgramWatchdog limitDuration(Class<?> programClass, int limitSeconds) {
+  public static ProgramWatchdog limitDuration(Class<?> programClass, int limitSeconds) {
     AtomicInteger pollCount = new AtomicInteger();
     return new ProgramWatchdog(
         programClass,

@@ -30,7 +30,7 @@ public enum Reducer {
   }
 
   /** Returns what a program reads when nothing was sent. */
-  long getIdentityBits() {
+  public long getIdentityBits() {
     return identityBits;
   }
 

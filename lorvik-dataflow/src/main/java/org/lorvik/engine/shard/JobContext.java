@@ -6,11 +6,12 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.checkpoint.CheckpointReader;
-import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.PartitionRunner;
 import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.ReadAhead;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.CheckpointIntervals;
@@ -40,7 +41,7 @@ final class JobContext implements AutoCloseable {
   final RunSpec run;
   final StoredGraph graph;
   final ProgramSchema schema;
-  final List<BoundChannel> channels;
+  final List<ShardChannel> channels;
   final PartitionRunner[] runners;
   final boolean allowsWarmUp;
   final ExchangeContext exchange;
@@ -69,7 +70,7 @@ final class JobContext implements AutoCloseable {
     ProgramClass.Instance prototype = programClass.createInstance();
     this.schema = prototype.schema();
     this.allowsWarmUp = prototype.program().allowsWarmUp();
-    this.channels = BoundChannel.bindChannels(schema, graph);
+    this.channels = ChannelKinds.bindChannels(schema, graph);
     this.runners = new PartitionRunner[executor.getThreadCount()];
     for (int index = 0; index < runners.length; index++) {
       ProgramClass.Instance instance = programClass.createInstance();

@@ -166,6 +166,10 @@ final class Shard implements AutoCloseable {
     return hasSentEarly;
   }
 
+  boolean hasSmallOutboxes() {
+    return FrontierReports.hasSmallOutboxes(context.channels, partitions);
+  }
+
   void prepareCheckpoint(int superstep) {
     checkSuperstep(superstep);
     sender.prepareCheckpoint(superstep);

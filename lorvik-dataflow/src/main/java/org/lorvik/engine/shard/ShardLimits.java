@@ -1,13 +1,12 @@
 package org.lorvik.engine.shard;
 
 import java.util.List;
-import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.proto.EdgeDirection;
-import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -15,15 +14,11 @@ import org.lorvik.engine.proto.ShardAssignment;
 final class ShardLimits {
   private ShardLimits() {}
 
-  static void checkShard(StoredGraph graph, List<BoundChannel> channels, ShardAssignment shard) {
+  static void checkShard(StoredGraph graph, List<ShardChannel> channels, ShardAssignment shard) {
     SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
     checkCount(vertices, vertices.getPartitionIdKind(), "vertices", shard);
-    for (BoundChannel channel : channels) {
-      LayoutKey key = channel.layoutKey();
-      if (key != null) {
-        checkCount(graph.getLayoutTable(key), SectionKind.EXPORTS, "export slots", shard);
-        checkCount(graph.getLayoutTable(key), SectionKind.GHOSTS, "ghost values", shard);
-      }
+    for (ShardChannel channel : channels) {
+      channel.checkCounts((table, kind, name) -> checkCount(table, kind, name, shard));
     }
   }
 

@@ -6,6 +6,7 @@ import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportPipeline;
 import org.lorvik.engine.exchange.ExportRequest;
+import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.log.LogSegment;
@@ -33,8 +34,7 @@ final class ShardSender implements AutoCloseable {
     this.exchange = exchange;
     this.partitions = partitions;
     this.logSink = context.logSink;
-    this.hasExportVector =
-        context.channels.stream().anyMatch(channel -> channel.layoutKey() != null);
+    this.hasExportVector = context.channels.stream().anyMatch(ShardChannel::hasExportVector);
     this.log = new MessageLog(shardId);
   }
 

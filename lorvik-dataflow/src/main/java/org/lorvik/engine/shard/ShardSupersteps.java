@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
-import org.lorvik.engine.compute.FrontierReports;
 import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.IndexLookup;
@@ -117,7 +116,7 @@ public final class ShardSupersteps {
 
   /** Returns whether a shard can deliver its current outboxes without their superstep's record. */
   public boolean hasSmallOutboxes(int shardId) {
-    return FrontierReports.hasSmallOutboxes(getShard(shardId).getPartitions());
+    return getShard(shardId).hasSmallOutboxes();
   }
 
   /** Copies each shard's state. The caller closes the snapshots. */

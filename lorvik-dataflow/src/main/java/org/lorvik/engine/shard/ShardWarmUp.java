@@ -33,7 +33,8 @@ final class ShardWarmUp {
       BooleanSupplier isCancelled) {
     // Other channels have little work without the program's messages, or call its edge function.
     if (!context.exchange.canSendEarly()
-        || context.channels.stream().anyMatch(channel -> channel.spec().edgeFunction() != null)) {
+        || context.channels.stream()
+            .anyMatch(channel -> channel.getSpec().edgeFunction() != null)) {
       return;
     }
     long startNanos = context.clock.getAsLong();

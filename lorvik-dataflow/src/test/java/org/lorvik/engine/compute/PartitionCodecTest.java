@@ -14,6 +14,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.lorvik.api.Direction;
 import org.lorvik.api.LongProperty;
+import org.lorvik.engine.channel.registry.ChannelKinds;
+import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -101,12 +103,12 @@ class PartitionCodecTest {
   @Example
   void incrementalStateKeepsLabelsThatAnOutboxShares() throws IOException {
     schema.addLabelChannel("votes", Direction.BOTH, new LongProperty(1));
-    List<BoundChannel> channels = BoundChannel.bindChannels(schema, graph);
+    List<ShardChannel> channels = ChannelKinds.bindChannels(schema, graph);
     try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
         Partition saved = new Partition(topology, schema, channels, pool);
         Partition restored = new Partition(topology, schema, channels, pool)) {
       computeVertices(saved, 0, IntStream.range(0, VERTEX_COUNT), new Random(1));
-      saved.getOutbox(0).finishLabels();
+      saved.getOutbox(0).finishSuperstep(0, 0);
       try (NativeBuffer state =
           saved.getIncrementalCodec().encodeState(0, PartitionCodec.NO_BASE)) {
         restored.getIncrementalCodec().decodeStates(List.of(state));

@@ -1,0 +1,231 @@
+package org.lorvik.engine.channel.gather;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.exchange.Chunk;
+import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * The export slots that one shard reads on one channel, in slot order. Every source shard fills a
+ * contiguous range, so a change of placement rebuilds nothing here.
+ */
+final class DenseInbox implements AutoCloseable {
+  // A window's bitmap and ranks fit in the L2 cache.
+  private static final int MAX_WINDOW_BITS = 21;
+  private static final int MIN_WINDOW_BITS = 6;
+
+  private final ExchangeContext context;
+  private final GatherChannel channel;
+  private final long[] firstSlots;
+  private final int windowBits;
+  private final int[] firstWindowEntries;
+  private final GhostList[] ghostLists;
+  private final ScratchBuffer storage = new ScratchBuffer();
+  // One allocation for all lists, since separate ones would leave holes between the partitions.
+  private @Nullable NativeBuffer listStorage;
+  private final AtomicLong usedListBytes = new AtomicLong();
+
+  private @Nullable GhostStore store;
+  private long slots;
+  private boolean hasValues;
+
+  /** Creates an inbox for partitions with at most {@code ghostCount} ghosts in all. */
+  DenseInbox(ExchangeContext context, GatherChannel channel, int partitionCount, long ghostCount) {
+    this.context = context;
+    this.channel = channel;
+    this.firstSlots = channel.getFirstSlots();
+    long slotCount = firstSlots[firstSlots.length - 1];
+    long slotsPerWindow = slotCount / (4L * context.executor.getThreadCount());
+    this.windowBits =
+        Math.clamp(
+            Long.SIZE - Long.numberOfLeadingZeros(slotsPerWindow),
+            MIN_WINDOW_BITS,
+            MAX_WINDOW_BITS);
+    this.firstWindowEntries = new int[(int) (slotCount >>> windowBits) + 2];
+    this.ghostLists = new GhostList[partitionCount];
+    this.listStorage = NativeBuffer.allocate(ghostCount * Integer.BYTES);
+  }
+
+  /** Stores a partition's ascending ghost slots. Called once per partition, from any thread. */
+  void addPartition(int partitionIndex, long[] ghosts) {
+    long size = (long) ghosts.length * Integer.BYTES;
+    NativeBuffer entries =
+        Objects.requireNonNull(listStorage).createSlice(usedListBytes.getAndAdd(size), size);
+    ghostLists[partitionIndex] = new GhostList(entries, ghosts, windowBits, getWindowCount());
+  }
+
+  /** Computes the union of the partitions' ghosts. */
+  void buildIndex(ParallelExecutor executor) {
+    SlotWindow[] windows = new SlotWindow[executor.getThreadCount()];
+    Arrays.setAll(windows, _ -> new SlotWindow(windowBits));
+    executor.runLoop(
+        getWindowCount(),
+        (threadIndex, window) ->
+            firstWindowEntries[window + 1] = markWindow(window, windows[threadIndex]).countSlots());
+    for (int window = 0; window < getWindowCount(); window++) {
+      firstWindowEntries[window + 1] =
+          Math.addExact(firstWindowEntries[window], firstWindowEntries[window + 1]);
+    }
+    int entryCount = firstWindowEntries[getWindowCount()];
+    slots = storage.reserveExactBytes((long) entryCount * Integer.BYTES);
+    executor.runLoop(
+        getWindowCount(), (threadIndex, window) -> resolveWindow(window, windows[threadIndex]));
+    store = channel.createGhostStore(ghostLists, entryCount, executor);
+    closeGhostLists();
+  }
+
+  /** Returns a partition's ghosts of the current superstep. */
+  Ghosts getGhosts(int partitionIndex) {
+    return getStore().getGhosts(partitionIndex);
+  }
+
+  /**
+   * Returns the chunks that tell {@code source} which of its slots to send. None spans two blocks.
+   */
+  List<Chunk.Builder> planSubscription(ShardAssignment source) {
+    List<Chunk.Builder> chunks = new ArrayList<>();
+    PartitionRange range = PartitionRange.of(source);
+    int end = findEntry(firstSlots[range.end()]);
+    for (int start = findEntry(firstSlots[range.first()]); start < end; ) {
+      int offset = start;
+      int count = Math.min(getBlockLength() - offset % getBlockLength(), end - offset);
+      start += count;
+      long size = (long) count * Integer.BYTES;
+      chunks.add(
+          () -> {
+            NativeBuffer payload =
+                Chunk.createPayload(
+                    context.pool, Chunk.Type.SLOTS, channel.getIndex(), offset, count, size);
+            NativeMemory.copyBytes(
+                slots + (long) offset * Integer.BYTES,
+                payload.getAddress() + Chunk.HEADER_BYTES,
+                size);
+            return payload;
+          });
+    }
+    return chunks;
+  }
+
+  /** Stages a superstep's chunks with slot values, which cover the whole inbox. */
+  void receiveChunks(List<Chunk> chunks) {
+    if (!hasValues && chunks.stream().anyMatch(chunk -> chunk.type().hasDifferences())) {
+      throw new IllegalStateException(
+          "channel '" + channel.getSpec().name() + "' received differences before any values");
+    }
+    long valueCount = chunks.stream().mapToLong(Chunk::count).sum();
+    if (!chunks.isEmpty() && valueCount != firstWindowEntries[getWindowCount()]) {
+      throw new IllegalStateException(
+          "channel '%s' received %d values, expected %d"
+              .formatted(
+                  channel.getSpec().name(), valueCount, firstWindowEntries[getWindowCount()]));
+    }
+    boolean hadValues = hasValues;
+    hasValues = !chunks.isEmpty();
+    List<List<Chunk>> blocks =
+        List.copyOf(chunks.stream().collect(Collectors.groupingBy(this::getBlock)).values());
+    context.executor.runLoop(
+        blocks.size(),
+        (threadIndex, index) ->
+            getStore()
+                .receiveBlock(
+                    getBlock(blocks.get(index).getFirst()),
+                    blocks.get(index),
+                    hadValues,
+                    context.scratches[threadIndex]));
+    if (hasValues) {
+      getStore().finishSuperstep();
+    }
+  }
+
+  /** Rejects differences until the next whole values. */
+  void clearHistory() {
+    hasValues = false;
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+    closeGhostLists();
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private GhostStore getStore() {
+    return Objects.requireNonNull(store);
+  }
+
+  private int getBlockLength() {
+    return getStore().getBlockLength();
+  }
+
+  private int getBlock(Chunk chunk) {
+    return chunk.offset() / getBlockLength();
+  }
+
+  private void closeGhostLists() {
+    Arrays.stream(ghostLists).filter(Objects::nonNull).forEach(GhostList::close);
+    Arrays.fill(ghostLists, null);
+    if (listStorage != null) {
+      listStorage.close();
+      listStorage = null;
+    }
+  }
+
+  private int getWindowCount() {
+    return firstWindowEntries.length - 1;
+  }
+
+  private SlotWindow markWindow(int window, SlotWindow marks) {
+    marks.clearSlots();
+    for (GhostList list : ghostLists) {
+      list.markSlots(window, marks);
+    }
+    return marks;
+  }
+
+  private void resolveWindow(int window, SlotWindow marks) {
+    if (firstWindowEntries[window] < firstWindowEntries[window + 1]) {
+      markWindow(window, marks).rankSlots(window << windowBits, firstWindowEntries[window], slots);
+      for (GhostList list : ghostLists) {
+        list.resolveSlots(window, marks);
+      }
+    }
+  }
+
+  /** Returns the index of the first entry at or above a global slot. */
+  private int findEntry(long slot) {
+    int window = (int) (slot >>> windowBits);
+    return findSlot(slots, firstWindowEntries[window], firstWindowEntries[window + 1], (int) slot);
+  }
+
+  /**
+   * Returns the index of the first slot at or above {@code slot} in {@code [start, end)}. Slots are
+   * truncated to 32 bits, so all must be within 2^31 of {@code slot}.
+   */
+  static int findSlot(long slots, int start, int end, int slot) {
+    int low = start;
+    for (int high = end; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getInt(slots, middle) - slot < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

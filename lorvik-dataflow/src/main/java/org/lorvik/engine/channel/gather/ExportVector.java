@@ -1,0 +1,319 @@
+package org.lorvik.engine.channel.gather;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.exchange.Chunk;
+import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.exchange.ExportRequest;
+import org.lorvik.engine.exchange.SlotExport;
+import org.lorvik.engine.exchange.TransferSender;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.memory.ChangeCodec;
+import org.lorvik.engine.memory.ChangeColumn;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.DifferenceCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * One shard's export slots on one channel. Each partition's slots are packed from its outbox or
+ * read from the log, and then copied to every subscriber's payload while they are in the CPU cache.
+ *
+ * <p>An always-dense channel holds differences from the previous superstep, which every target
+ * either has consumed or, having just been restored, does not need: the first superstep of a shard
+ * and the log of a checkpoint's superstep hold whole values.
+ */
+final class ExportVector implements AutoCloseable {
+  private static final int NO_SUPERSTEP = Integer.MIN_VALUE;
+
+  // More ranges balance the threads better, but each ends one frame per subscriber early.
+  private static final int MAX_RANGES_PER_THREAD = 4;
+  private static final int MIN_MEAN_CHUNK_LENGTH = Chunk.MAX_VALUE_COUNT / 2;
+
+  /** Sends ranges of partitions. */
+  interface PartitionSource {
+    RangeSender openRange(int start, int end);
+
+    /** Sends the next partition of a range. */
+    void sendPartition(int threadIndex, int partitionIndex, RangeSender sender) throws IOException;
+  }
+
+  private final ExchangeContext context;
+  private final GatherChannel channel;
+  private final Chunk.Type differenceType;
+  private final boolean keepsValues;
+  private final int firstSlot;
+  private final int[] partitionOffsets;
+  private final NativeBuffer latestValues;
+  private int encodedSuperstep = NO_SUPERSTEP;
+
+  ExportVector(ExchangeContext context, GatherChannel channel, ShardAssignment shard) {
+    this.context = context;
+    this.channel = channel;
+    this.differenceType = channel.getDifferenceType();
+    this.keepsValues = differenceType.hasDifferences();
+    long[] firstSlots = channel.getFirstSlots();
+    int firstPartition = shard.getFirstPartition();
+    this.firstSlot = (int) firstSlots[firstPartition];
+    this.partitionOffsets = new int[shard.getPartitionCount() + 1];
+    for (int index = 0; index < partitionOffsets.length; index++) {
+      partitionOffsets[index] =
+          Math.toIntExact(firstSlots[firstPartition + index] - firstSlots[firstPartition]);
+    }
+    long keptCount = keepsValues ? partitionOffsets[shard.getPartitionCount()] : 0;
+    this.latestValues = NativeBuffer.allocate(keptCount * Long.BYTES);
+  }
+
+  /** Makes the next superstep hold whole values. */
+  void clearHistory() {
+    encodedSuperstep = NO_SUPERSTEP;
+  }
+
+  /** Prepares to send and log the outboxes, which may still be unfilled. */
+  Export createExport(
+      ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
+    return new Export(request, subscribers, transfers);
+  }
+
+  void sendOutboxes(ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
+    Export export = createExport(request, subscribers, transfers);
+    sendPartitions(subscribers, export);
+    export.finishExport();
+  }
+
+  /** Sends the values in {@code segment}. It reads only the entries with a subscribed slot. */
+  void replaySegment(LogSegment segment, List<Subscriber> subscribers, TransferSender transfers) {
+    int firstEntry = 0;
+    while (firstEntry < partitionOffsets.length - 2 && getSlotCount(firstEntry) == 0) {
+      firstEntry++;
+    }
+    Chunk.Type type =
+        segment.hasEntry(Chunk.Type.VALUES.getEntryKey(firstEntry, channel.getIndex()))
+            ? Chunk.Type.VALUES
+            : differenceType;
+    sendPartitions(
+        subscribers,
+        new PartitionSource() {
+          @Override
+          public RangeSender openRange(int start, int end) {
+            return new RangeSender(
+                context, subscribers, _ -> type, transfers, getFirstSlot(start), getFirstSlot(end));
+          }
+
+          @Override
+          public void sendPartition(int threadIndex, int index, RangeSender sender)
+              throws IOException {
+            if (sender.needsSlotBelow(type, getFirstSlot(index + 1))) {
+              long key = type.getEntryKey(index, channel.getIndex());
+              long column = segment.readEntry(key, context.scratches[threadIndex]);
+              if (type == Chunk.Type.CHANGES) {
+                column =
+                    ChangeCodec.decodeColumn(
+                            column, getSlotCount(index), context.secondScratches[threadIndex])
+                        .address();
+              }
+              sender.appendPartition(
+                  threadIndex, type, getFirstSlot(index), getSlotCount(index), column);
+            }
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    latestValues.close();
+  }
+
+  private void sendPartitions(List<Subscriber> subscribers, PartitionSource source) {
+    long partitionCount = partitionOffsets.length - 1L;
+    int rangeCount = (int) Math.min(partitionCount, chooseRangeCount(subscribers));
+    context.executor.runLoop(
+        rangeCount,
+        (threadIndex, range) -> {
+          int start = (int) (partitionCount * range / rangeCount);
+          int end = (int) (partitionCount * (range + 1) / rangeCount);
+          try (RangeSender sender = source.openRange(start, end)) {
+            for (int index = start; index < end; index++) {
+              source.sendPartition(threadIndex, index, sender);
+            }
+          }
+        });
+  }
+
+  private int chooseRangeCount(List<Subscriber> subscribers) {
+    int threadCount = context.executor.getThreadCount();
+    if (threadCount == 1) {
+      return 1;
+    }
+    long valueCount = 0;
+    for (Subscriber subscriber : subscribers) {
+      for (Chunk chunk : subscriber.chunks()) {
+        valueCount += chunk.count();
+      }
+    }
+    long chunkCount = valueCount / Math.max(1, subscribers.size()) / MIN_MEAN_CHUNK_LENGTH;
+    return threadCount * Math.clamp(chunkCount / threadCount, 1, MAX_RANGES_PER_THREAD);
+  }
+
+  private long getLatestValues(int partitionIndex) {
+    return latestValues.getAddress() + (long) partitionOffsets[partitionIndex] * Long.BYTES;
+  }
+
+  private int getFirstSlot(int partitionIndex) {
+    return firstSlot + partitionOffsets[partitionIndex];
+  }
+
+  private int getSlotCount(int partitionIndex) {
+    return partitionOffsets[partitionIndex + 1] - partitionOffsets[partitionIndex];
+  }
+
+  /** Encodes, logs and sends the outboxes of one superstep. */
+  final class Export implements PartitionSource, SlotExport {
+    private final ExportRequest request;
+    private final List<Subscriber> subscribers;
+    private final TransferSender transfers;
+    private final Chunk.Type sentType;
+    private final Chunk.Type loggedType;
+
+    private Export(ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
+      this.request = request;
+      this.subscribers = subscribers;
+      this.transfers = transfers;
+      boolean hasPrevious = keepsValues && request.superstep() - 1 == encodedSuperstep;
+      this.sentType = hasPrevious && !request.sendsKeyframe() ? differenceType : Chunk.Type.VALUES;
+      this.loggedType = request.logsKeyframe() ? Chunk.Type.VALUES : sentType;
+    }
+
+    @Override
+    public boolean hasValue(int partitionIndex) {
+      return getOutbox(partitionIndex).getFrontierSize() > 0;
+    }
+
+    @Override
+    public RangeExport startRange(int start, int end) {
+      RangeSender sender = openRange(start, end);
+      return new RangeExport() {
+        @Override
+        public void sendPartition(int threadIndex, int partitionIndex) {
+          Export.this.sendPartition(threadIndex, partitionIndex, sender);
+        }
+
+        @Override
+        public void close() {
+          sender.close();
+        }
+      };
+    }
+
+    @Override
+    public void finishExport() {
+      encodedSuperstep = request.superstep();
+    }
+
+    @Override
+    public RangeSender openRange(int start, int end) {
+      // Whole values are always packed, so that the code of a replay is compiled before a crash.
+      boolean allowsPlainValues = sentType == Chunk.Type.DIFFERENCES;
+      return new RangeSender(
+          context,
+          subscribers,
+          subscriber ->
+              allowsPlainValues && subscriber.isOnSameHost() ? Chunk.Type.PLAIN_VALUES : sentType,
+          transfers,
+          getFirstSlot(start),
+          getFirstSlot(end));
+    }
+
+    @Override
+    public void sendPartition(int threadIndex, int index, RangeSender sender) {
+      int count = getSlotCount(index);
+      if (count == 0) {
+        return;
+      }
+      if (sentType == Chunk.Type.CHANGES) {
+        CompilationBarrier.runSeparately(() -> sendChanges(threadIndex, index, sender));
+      } else {
+        sendValues(threadIndex, index, sender);
+      }
+      long latest = getLatestValues(index);
+      if (request.segment() != null && loggedType != sentType) {
+        packPartition(threadIndex, index, loggedType, latest, latest, sender);
+      }
+      sender.appendPartition(
+          threadIndex, Chunk.Type.PLAIN_VALUES, getFirstSlot(index), count, latest);
+    }
+
+    /** Logs and sends the packed slots where they are needed, and updates the latest values. */
+    private void sendValues(int threadIndex, int index, RangeSender sender) {
+      int count = getSlotCount(index);
+      boolean isLogged = request.segment() != null;
+      boolean isPacked =
+          !keepsValues
+              || (isLogged && loggedType == sentType)
+              || sender.needsSlotBelow(sentType, getFirstSlot(index + 1));
+      long latest = getLatestValues(index);
+      long values = isPacked ? context.secondScratches[threadIndex].reserveLongs(count) : latest;
+      CompilationBarrier.runSeparately(
+          () -> getOutbox(index).writeExportVector(values, context.scratches[threadIndex]));
+      if (!keepsValues) {
+        DifferenceCodec.swapWithZero(values, count, channel.getSpec().getAbsentBits());
+      }
+      if (isPacked) {
+        packPartition(threadIndex, index, sentType, values, keepsValues ? latest : values, sender);
+      }
+    }
+
+    /**
+     * Logs and sends {@code values} as a column of {@code type}, and copies them to {@code
+     * previous}.
+     */
+    private void packPartition(
+        int threadIndex,
+        int index,
+        Chunk.Type type,
+        long values,
+        long previous,
+        RangeSender sender) {
+      int count = getSlotCount(index);
+      long previousMask = type == Chunk.Type.DIFFERENCES ? -1 : 0;
+      try (NativeBuffer column =
+          context.pool.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count))) {
+        CompilationBarrier.runSeparately(
+            () ->
+                column.truncateSize(
+                    DifferenceCodec.encodeValues(
+                        values, count, previous, previousMask, column.getAddress())));
+        LogSegment segment = request.segment();
+        if (segment != null && type == loggedType) {
+          // A smaller copy waits for the disk, and the next partition reuses this buffer.
+          segment.addEntry(
+              type.getEntryKey(index, channel.getIndex()), context.pool.copyBuffer(column));
+        }
+        sender.appendPartition(threadIndex, type, getFirstSlot(index), count, column.getAddress());
+      }
+    }
+
+    /** Logs and sends the changes of the latest values, and applies them. */
+    private void sendChanges(int threadIndex, int index, RangeSender sender) {
+      int count = getSlotCount(index);
+      ChangeColumn column = ChangeColumn.createEmpty(context.secondScratches[threadIndex], count);
+      CompilationBarrier.runSeparately(
+          () -> getOutbox(index).findChanges(getLatestValues(index), column));
+      LogSegment segment = request.segment();
+      if (segment != null && loggedType == sentType) {
+        try (NativeBuffer list = context.pool.acquireBuffer(ChangeCodec.getMaxEncodedSize(count))) {
+          ChangeCodec changes = new ChangeCodec(list.getAddress());
+          CompilationBarrier.runSeparately(() -> changes.appendColumn(column));
+          list.truncateSize(changes.finishList());
+          segment.addEntry(
+              sentType.getEntryKey(index, channel.getIndex()), context.pool.copyBuffer(list));
+        }
+      }
+      sender.appendPartition(threadIndex, sentType, getFirstSlot(index), count, column.address());
+    }
+
+    private GatherOutbox getOutbox(int partitionIndex) {
+      return channel.getOutbox(request.partitions()[partitionIndex]);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.lorvik.engine.channel.gather;
+
+import java.lang.invoke.MethodHandles;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleBinaryOperator;
+import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.compute.ClassSpecializer;
+import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.Reducer;
+
+/** Reduces each row of a layout over an array of values, in an order that the layout fixes. */
+interface GatherKernel {
+  /** The constants of one compiled copy of the kernel. */
+  record Variant(Reducer reducer, boolean isWide, boolean isWeighted) {}
+
+  /** The copies for each edge function's class. They are unloaded with that class. */
+  ClassValue<Map<Variant, GatherKernel>> COPIES =
+      new ClassValue<>() {
+        @Override
+        protected Map<Variant, GatherKernel> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
+  /** Writes one value per row to {@code results}: the absent bits if the row has no message. */
+  static void gatherRows(SlicedRows rows, BoundChannel channel, long values, long results) {
+    Reducer reducer = channel.getReducer();
+    DoubleBinaryOperator edgeFunction = channel.getEdgeFunction();
+    GatherKernel kernel =
+        COPIES
+            .get(edgeFunction == null ? Void.class : edgeFunction.getClass())
+            .computeIfAbsent(
+                new Variant(reducer, rows.isWide(), edgeFunction != null),
+                variant ->
+                    ClassSpecializer.createCopy(
+                        MethodHandles.lookup(),
+                        GatherKernel.class,
+                        SlicedGatherKernel.class,
+                        variant));
+    NativeMemory.fillLongs(results, rows.getRowCount(), reducer.getAbsentBits());
+    DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
+    channel.getSpec().runEdgeLoop(() -> kernel.reduceRows(rows, function, values, results));
+  }
+
+  /** Reduces the non-empty rows. Only a weighted variant calls {@code edgeFunction}. */
+  void reduceRows(SlicedRows rows, DoubleBinaryOperator edgeFunction, long values, long results);
+}

@@ -1,0 +1,175 @@
+package org.lorvik.engine.channel.gather;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.function.DoubleBinaryOperator;
+import org.lorvik.engine.compute.Outbox;
+import org.lorvik.engine.compute.OutboxValuesCodec;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ChangeColumn;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.Reducer;
+import org.lorvik.engine.proto.EdgeDirection;
+
+/** An outbox with a column of one sendToNeighbors value per vertex. */
+public class GatherOutbox extends Outbox {
+  private final GatherChannel channel;
+  private final boolean ownsColumn;
+  private final long values;
+  private final long absentBits;
+
+  /**
+   * The column is the channel's property if it has one, and otherwise starts at {@code address}.
+   */
+  protected GatherOutbox(
+      GatherChannel channel, Partition partition, long address, BufferPool pool) {
+    super(channel.getSpec(), partition.getTopology(), pool);
+    this.channel = channel;
+    this.ownsColumn = !channel.getSpec().hasProperty();
+    this.values = ownsColumn ? address : partition.getColumnAddress(channel.getSpec().property());
+    this.absentBits = channel.getSpec().getAbsentBits();
+    clearColumn();
+  }
+
+  @Override
+  public final long getValuesAddress() {
+    return values;
+  }
+
+  protected final PartitionLayout getLayout() {
+    return topology.getLayout(channel.getLayoutKey());
+  }
+
+  /**
+   * Updates {@code previous}, the direct values of the superstep before the last, and adds the
+   * differences to {@code changes}.
+   */
+  protected void findChanges(long previous, ChangeColumn changes) {
+    PartitionLayout layout = getLayout();
+    long column = values;
+    long directVertices = layout.getDirectVerticesAddress();
+    for (int slot = 0, end = layout.getDirectCount(); slot < end; slot++) {
+      changes.updateValue(previous, slot, getLong(column, getInt(directVertices, slot)));
+    }
+  }
+
+  @Override
+  protected final void sendAlongEdges(int vertex, long bits) {
+    for (EdgeDirection direction : channel.getEdgeDirections()) {
+      Adjacency edges = topology.getEdges(direction, channel.getEdgeFunction() != null);
+      expandValue(edges, vertex, bits, getLocalMessages(), getMessages(KeySpace.INDEX));
+    }
+  }
+
+  @Override
+  protected void beginSuperstep(long activeBits) {
+    if (frontierSize > 0) {
+      clearColumn();
+    }
+    super.beginSuperstep(activeBits);
+  }
+
+  @Override
+  protected final long getMaxEncodedValuesSize() {
+    return getStoredFrontierSize() > 0
+        ? OutboxValuesCodec.getMaxEncodedSize(topology.getVertexCount())
+        : 0;
+  }
+
+  @Override
+  protected final long encodeValues(long target, OutboxValuesCodec valuesCodec) {
+    return getStoredFrontierSize() > 0 ? valuesCodec.encodeValues(values, absentBits, target) : 0;
+  }
+
+  @Override
+  protected final long decodeValues(long source, OutboxValuesCodec valuesCodec) {
+    return frontierSize > 0 ? valuesCodec.decodeValues(source, absentBits, values) : 0;
+  }
+
+  /** Writes the export vector: the direct values, then the partials. */
+  final void writeExportVector(long target, ScratchBuffer scratch) {
+    PartitionLayout layout = getLayout();
+    long directVertices = layout.getDirectVerticesAddress();
+    int directCount = layout.getDirectCount();
+    for (int slot = 0; slot < directCount; slot++) {
+      setLong(target, slot, getLong(values, getInt(directVertices, slot)));
+    }
+    if (channel.getSpec().reducer() != null && layout.getPartials().getRowCount() > 0) {
+      long partials = target + (long) directCount * Long.BYTES;
+      GatherKernel.gatherRows(layout.getPartials(), channel, copyOwnValues(scratch, 0), partials);
+      if (channel.getReducer().isDouble()) {
+        canonicalizeNans(partials, layout.getPartials().getRowCount());
+      }
+    }
+  }
+
+  /** Turns each vertex's value into one message per edge, for this partition or for others. */
+  final void expandValues(MessageList localList, MessageList remoteList) {
+    if (frontierSize == 0) {
+      return;
+    }
+    for (EdgeDirection direction : channel.getEdgeDirections()) {
+      Adjacency edges = topology.getEdges(direction, channel.getEdgeFunction() != null);
+      channel.getSpec().runEdgeLoop(() -> expandColumn(edges, localList, remoteList));
+    }
+  }
+
+  /** Returns an array that a layout's rows index: padding, the own values, space for ghosts. */
+  final long copyOwnValues(ScratchBuffer scratch, int ghostCount) {
+    int vertexCount = topology.getVertexCount();
+    long array = scratch.reserveLongs(1L + vertexCount + ghostCount);
+    setLong(array, 0, absentBits);
+    NativeMemory.copyBytes(values, array + Long.BYTES, (long) vertexCount * Long.BYTES);
+    return array;
+  }
+
+  /**
+   * Receivers add differences to the partials that they hold, so a redo must reproduce their bits.
+   * See {@link Reducer#canonicalizeNan}.
+   */
+  private static void canonicalizeNans(long partials, int count) {
+    for (int index = 0; index < count; index++) {
+      if (Double.isNaN(NativeMemory.getDouble(partials, index))) {
+        NativeMemory.setDouble(partials, index, Double.NaN);
+      }
+    }
+  }
+
+  private void expandColumn(Adjacency edges, MessageList localList, MessageList remoteList) {
+    int vertexCount = topology.getVertexCount();
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      long bits = getLong(values, vertex);
+      if (bits != absentBits) {
+        expandValue(edges, vertex, bits, localList, remoteList);
+      }
+    }
+  }
+
+  private void expandValue(
+      Adjacency edges, int vertex, long bits, MessageList localList, MessageList remoteList) {
+    DoubleBinaryOperator function = channel.getEdgeFunction();
+    int end = edges.getFirstEdge(vertex + 1);
+    for (int edge = edges.getFirstEdge(vertex); edge < end; edge++) {
+      long message =
+          function == null ? bits : channel.applyFunction(function, bits, edges.getWeight(edge));
+      if (function == null || message != absentBits) {
+        long target = edges.getTarget(edge);
+        (topology.containsIndex(target) ? localList : remoteList).addMessage(target, message);
+      }
+    }
+  }
+
+  private void clearColumn() {
+    if (ownsColumn) {
+      NativeMemory.fillLongs(values, topology.getVertexCount(), absentBits);
+    }
+  }
+}

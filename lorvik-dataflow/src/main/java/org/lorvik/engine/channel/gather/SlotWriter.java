@@ -1,0 +1,170 @@
+package org.lorvik.engine.channel.gather;
+
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.exchange.Chunk;
+import org.lorvik.engine.exchange.TransferSender;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ChangeCodec;
+import org.lorvik.engine.memory.ChangeColumn;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.DifferenceCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+
+/**
+ * Builds one subscriber's payloads for a range of slots, one partition at a time, and sends each
+ * once it is full. Slots are truncated to 32 bits, so they are compared by their difference.
+ */
+final class SlotWriter implements AutoCloseable {
+  private static final int FIRST_SEARCH_LENGTH = 16;
+
+  private final Subscriber subscriber;
+  private final Chunk.Type type;
+  private final TransferSender transfers;
+  private final int endSlot;
+  private int nextChunkIndex;
+  private @Nullable NativeBuffer payload;
+  private @Nullable ChangeCodec changes;
+
+  // The current payload's slots, and how many values and bytes it has so far.
+  private long slots;
+  private int count;
+  private int writtenCount;
+  private int size;
+  private int channel;
+  private int offset;
+
+  /** Creates a writer of the subscribed slots in {@code [startSlot, endSlot)}. */
+  SlotWriter(
+      Subscriber subscriber,
+      Chunk.Type type,
+      TransferSender transfers,
+      int startSlot,
+      int endSlot) {
+    this.subscriber = subscriber;
+    this.type = type;
+    this.transfers = transfers;
+    this.endSlot = endSlot;
+    selectNextChunk(startSlot);
+  }
+
+  Chunk.Type getType() {
+    return type;
+  }
+
+  boolean needsSlotBelow(int slot) {
+    return writtenCount < count && getInt(slots, writtenCount) - slot < 0;
+  }
+
+  /**
+   * Appends the subscribed values of the partition with the slots {@code [firstSlot, nextSlot)}.
+   *
+   * @param source the partition's plain values or its {@link DifferenceCodec} column. For {@code
+   *     CHANGES}, its {@link ChangeColumn}.
+   * @param columnIndex the index of that column
+   */
+  void appendValues(int firstSlot, int nextSlot, long source, long columnIndex, BufferPool pool) {
+    while (needsSlotBelow(nextSlot)) {
+      NativeBuffer current = payload;
+      if (current == null) {
+        current = Chunk.createPayload(pool, type, channel, offset, count, getCapacity());
+        changes =
+            type == Chunk.Type.CHANGES
+                ? new ChangeCodec(current.getAddress() + Chunk.HEADER_BYTES)
+                : null;
+        payload = current;
+      }
+      long target = current.getAddress() + Chunk.HEADER_BYTES;
+      int end = findEnd(nextSlot);
+      ChangeCodec list = changes;
+      if (list != null) {
+        ChangeColumn column = new ChangeColumn(source, nextSlot - firstSlot);
+        CompilationBarrier.runSeparately(
+            () -> list.appendSelection(column, slots, firstSlot, writtenCount, end));
+      } else if (isPlain()) {
+        CompilationBarrier.runSeparately(
+            () -> copyPlainValues(source, slots, firstSlot, writtenCount, end, target));
+      } else {
+        CompilationBarrier.runSeparately(
+            () ->
+                size =
+                    DifferenceCodec.copyValues(
+                        source, columnIndex, slots, firstSlot, writtenCount, end, target, size));
+      }
+      writtenCount = end;
+      if (end == count) {
+        sendPayload(current, pool);
+        selectNextChunk(firstSlot);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (payload != null) {
+      payload.close();
+    }
+  }
+
+  private long getCapacity() {
+    return switch (type) {
+      case PLAIN_VALUES -> (long) count * Long.BYTES;
+      case CHANGES -> ChangeCodec.getMaxEncodedSize(count);
+      default -> DifferenceCodec.getMaxEncodedSize(count);
+    };
+  }
+
+  private boolean isPlain() {
+    return type == Chunk.Type.PLAIN_VALUES;
+  }
+
+  private static void copyPlainValues(
+      long source, long slots, int firstSlot, int start, int end, long target) {
+    for (int index = start; index < end; index++) {
+      setLong(target, index, getLong(source, getInt(slots, index) - firstSlot));
+    }
+  }
+
+  /** Searches forwards with doubling steps, which reads only slots that are about to be used. */
+  private int findEnd(int nextSlot) {
+    int start = writtenCount;
+    int length = FIRST_SEARCH_LENGTH;
+    for (; start + length < count && getInt(slots, start + length) - nextSlot < 0; length *= 2) {
+      start += length;
+    }
+    return DenseInbox.findSlot(slots, start, Math.min(count, start + length), nextSlot);
+  }
+
+  private void sendPayload(NativeBuffer current, BufferPool pool) {
+    if (changes != null) {
+      current.truncateSize(Chunk.HEADER_BYTES + changes.finishList());
+    } else if (!isPlain()) {
+      DifferenceCodec.finishColumn(current.getAddress() + Chunk.HEADER_BYTES, count);
+      current.truncateSize((long) Chunk.HEADER_BYTES + size);
+    }
+    payload = null;
+    transfers.sendUnorderedChunk(
+        subscriber.shard(), changes == null ? current : pool.shrinkBuffer(current));
+  }
+
+  /** Moves to the next chunk of the subscription that has a slot at or above {@code startSlot}. */
+  private void selectNextChunk(int startSlot) {
+    count = 0;
+    writtenCount = 0;
+    while (nextChunkIndex < subscriber.chunks().size()) {
+      Chunk chunk = subscriber.chunks().get(nextChunkIndex++);
+      if (getInt(chunk.data(), chunk.count() - 1) - startSlot >= 0) {
+        int start = DenseInbox.findSlot(chunk.data(), 0, chunk.count(), startSlot);
+        count = DenseInbox.findSlot(chunk.data(), start, chunk.count(), endSlot) - start;
+        slots = chunk.data() + (long) start * Integer.BYTES;
+        size = DifferenceCodec.getDataOffset(count);
+        channel = chunk.channel();
+        offset = chunk.offset() + start;
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.lorvik.engine.channel.histogram;
+
+import org.lorvik.engine.channel.gather.GatherExchange;
+import org.lorvik.engine.compute.Outbox;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** Sends the counted partials of a dense superstep as messages beside the export vector. */
+final class HistogramExchange extends GatherExchange {
+  private final ScratchBuffer[] scratches;
+
+  HistogramExchange(ExchangeContext context, HistogramChannel channel, ShardAssignment shard) {
+    super(context, channel, shard);
+    this.scratches = context.scratches;
+  }
+
+  @Override
+  protected boolean expandsValues(boolean isDense) {
+    return true;
+  }
+
+  @Override
+  protected void expandValues(
+      int threadIndex,
+      Outbox outbox,
+      boolean isDense,
+      MessageList localList,
+      MessageList remoteList) {
+    if (isDense) {
+      ((HistogramOutbox) outbox).addCountedPartials(scratches[threadIndex], remoteList);
+    } else {
+      super.expandValues(threadIndex, outbox, isDense, localList, remoteList);
+    }
+  }
+}

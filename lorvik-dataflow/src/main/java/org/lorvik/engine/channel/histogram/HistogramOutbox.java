@@ -1,0 +1,47 @@
+package org.lorvik.engine.channel.histogram;
+
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.channel.gather.GatherOutbox;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+/** One partition's outbox and {@link ModeHistory} on a histogram channel. */
+sealed class HistogramOutbox extends GatherOutbox permits LabelOutbox {
+  final HistogramChannel histogram;
+  private @Nullable ModeHistory history;
+
+  HistogramOutbox(HistogramChannel channel, Partition partition, long address, BufferPool pool) {
+    super(channel, partition, address, pool);
+    this.histogram = channel;
+  }
+
+  final ModeHistory getHistory() {
+    if (history == null) {
+      history = new ModeHistory(getLayout(), histogram.isSymmetric());
+    }
+    return history;
+  }
+
+  /** Adds the partials, which accompany the export vector. */
+  final void addCountedPartials(ScratchBuffer scratch, MessageList remoteList) {
+    CountedPartials.addPartials(
+        getLayout(), getValuesAddress(), !histogram.isLabel(), scratch, remoteList);
+  }
+
+  /** The absent bits start a partial unless they are repeated. */
+  @Override
+  protected LongToIntFunction getCopyCounter() {
+    return bits -> bits == ModeGather.ABSENT_BITS ? 2 : 1;
+  }
+
+  @Override
+  protected final void freeMemory() {
+    super.freeMemory();
+    if (history != null) {
+      history.close();
+    }
+  }
+}

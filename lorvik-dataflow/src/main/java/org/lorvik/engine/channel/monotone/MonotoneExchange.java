@@ -1,0 +1,289 @@
+package org.lorvik.engine.channel.monotone;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.channel.direct.DirectExchange;
+import org.lorvik.engine.channel.direct.MessageStream;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.exchange.Chunk;
+import org.lorvik.engine.exchange.ChunkStream;
+import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.proto.EdgeDirection;
+import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * One shard's sendToNeighbors calls on a monotone channel. It pushes their values along the edges
+ * into its {@link CandidateTable}, or, if all are equal, sends a bitmap of the senders or of their
+ * targets. Each way delivers the same improving messages, so the choice may depend on the
+ * placement.
+ */
+final class MonotoneExchange extends DirectExchange {
+  // A candidate table and a bitmap have an entry for every vertex of the graph. A shard uses them
+  // only up to these ratios of the graph's vertex count to its own edge count, which bounds their
+  // size.
+  private static final int MAX_TABLE_VERTICES_PER_EDGE = 2;
+  private static final int MAX_BITMAP_VERTICES_PER_EDGE = 8;
+  // Clearing and scanning a target bitmap takes time in proportion to the graph's vertex count. So
+  // a frontier uses one only if it has at least one edge per this many vertices.
+  private static final int MAX_MARKED_VERTICES_PER_EDGE = 512;
+  // Placement does not count the table's remote part, so it must fit in the unplanned memory.
+  private static final int MIN_MEMORY_PER_TABLE = 12;
+  // Each slice costs a list and a log entry, and draining it needs 16 bytes per vertex.
+  private static final int SLICE_LENGTH = 1 << 18;
+  // Partitions that share a list and a log entry, since each alone has too few senders.
+  private static final int MAX_GROUP_LENGTH = 8;
+  private static final int MIN_GROUPS_PER_THREAD = 8;
+
+  private record Slice(long start, long end) {}
+
+  private final ExchangeContext context;
+  private final MonotoneChannel channel;
+  private final boolean canBroadcast;
+  // The least number of senders and edges for a target bitmap, or Long.MAX_VALUE without one.
+  private final long minMarkedFrontierSize;
+  private final int groupLength;
+  private final CandidateTable table;
+  // The vertices of other shards in the table.
+  private final List<Slice> slices;
+  // A list per slice of a table that covers the graph, and otherwise per group of source
+  // partitions.
+  private final MessageStream candidates;
+  private final BitmapStream frontier;
+  private final BitmapStream targets;
+  private final MonotoneInbox inbox;
+  private boolean hasUnconsumedEncoding;
+
+  MonotoneExchange(ExchangeContext context, MonotoneChannel channel, ShardAssignment shard) {
+    super(context, channel, shard);
+    this.context = context;
+    int channelIndex = channel.getIndex();
+    this.channel = channel;
+    PartitionRange range = PartitionRange.of(shard);
+    long firstIndex = context.getFirstKeys(KeySpace.INDEX)[range.first()];
+    long endIndex = context.getFirstKeys(KeySpace.INDEX)[range.end()];
+    long edgeCount =
+        context
+            .graph
+            .getAdjacencyTable(EdgeDirection.OUT)
+            .sumElementCounts(SectionKind.TARGETS, range);
+    long vertexCount = context.graph.getVertexCount();
+    int threadCount = context.executor.getThreadCount();
+    long maxBitCount = NativeAllocator.getLimitBytes() / MIN_MEMORY_PER_TABLE * Byte.SIZE;
+    // The only vertex of a graph has targets of 0 bits, which the bitmaps' loops would skip.
+    boolean allowsBitmaps =
+        vertexCount > 1 && vertexCount <= MAX_BITMAP_VERTICES_PER_EDGE * edgeCount;
+    boolean coversGraph =
+        allowsBitmaps
+            && vertexCount
+                <= Math.min(Integer.MAX_VALUE - Long.SIZE, MAX_TABLE_VERTICES_PER_EDGE * edgeCount)
+            && vertexCount * (Long.SIZE + threadCount) <= maxBitCount;
+    this.canBroadcast = allowsBitmaps && channel.hasReverseEdges();
+    boolean canMarkTargets =
+        allowsBitmaps && !channel.hasEdgeFunction() && vertexCount * threadCount <= maxBitCount;
+    // Without the table, a bitmap is mostly for other hosts, so it may take one byte per edge.
+    int verticesPerEdge = coversGraph ? MAX_MARKED_VERTICES_PER_EDGE : Byte.SIZE;
+    this.minMarkedFrontierSize =
+        canMarkTargets ? Math.ceilDiv(vertexCount, verticesPerEdge) : Long.MAX_VALUE;
+    this.groupLength =
+        Math.clamp(
+            shard.getPartitionCount() / (MIN_GROUPS_PER_THREAD * threadCount), 1, MAX_GROUP_LENGTH);
+    int groupCount = Math.ceilDiv(shard.getPartitionCount(), groupLength);
+    this.slices =
+        coversGraph
+            ? Stream.concat(splitRange(0, firstIndex), splitRange(endIndex, vertexCount)).toList()
+            : List.of();
+    this.candidates =
+        new MessageStream(
+            context,
+            channelIndex,
+            MonotoneChunks.CANDIDATES,
+            coversGraph ? slices.size() : groupCount);
+    this.frontier =
+        new BitmapStream(context, channelIndex, MonotoneChunks.FRONTIER, firstIndex, endIndex);
+    this.targets = new BitmapStream(context, channelIndex, MonotoneChunks.TARGETS, 0, vertexCount);
+    this.table =
+        coversGraph
+            ? new CandidateTable(channel, 0, (int) vertexCount, true)
+            : new CandidateTable(
+                channel, firstIndex, Math.toIntExact(endIndex - firstIndex), false);
+    this.inbox = new MonotoneInbox(context, channel, table, range);
+    try {
+      if (canBroadcast) {
+        frontier.allocateBitmaps();
+      }
+      if (canMarkTargets) {
+        targets.allocateBitmaps();
+      }
+      if (canBroadcast && coversGraph) {
+        inbox.allocateFrontier();
+      }
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  @Override
+  public List<ChunkStream> getStreams() {
+    return Stream.concat(super.getStreams().stream(), Stream.of(candidates, frontier, targets))
+        .toList();
+  }
+
+  /** Forgets what was sent, because the receivers have returned to a checkpoint. */
+  @Override
+  public void resetState() {
+    super.resetState();
+    table.clearRanks();
+    hasUnconsumedEncoding = false;
+  }
+
+  @Override
+  public void encodeOutboxes(
+      Partition[] partitions, long denseChannels, @Nullable LogSegment segment) {
+    super.encodeOutboxes(partitions, denseChannels, segment);
+    int[] indexes =
+        selectPartitions(partitions, outbox -> ((MonotoneOutbox) outbox).hasCommonValue());
+    if (indexes.length == 0) {
+      table.markDrained();
+      return;
+    }
+    // After an epoch change the same outboxes are sent again, which the table would suppress.
+    if (hasUnconsumedEncoding) {
+      table.clearRanks();
+    }
+    hasUnconsumedEncoding = true;
+    table.markDrained();
+    if (canBroadcast && channel.isDense(denseChannels)) {
+      for (int index : indexes) {
+        getSenders(partitions[index])
+            .markSenders(
+                frontier.getBitmap(0), partitions[index].getTopology().getFirstVertexIndex());
+      }
+      frontier.mergeBitmaps(getSenders(partitions[indexes[0]]).getCommonValue(), segment);
+    } else if (shouldMarkTargets(partitions, indexes)) {
+      markTargets(partitions, indexes, segment);
+    } else {
+      pushCandidates(partitions, indexes, segment);
+    }
+  }
+
+  @Override
+  public void receiveChunks(List<Chunk> chunks) {
+    super.receiveChunks(chunks);
+    hasUnconsumedEncoding = false;
+    inbox.receiveChunks(type -> selectChunks(chunks, type));
+  }
+
+  @Override
+  protected @Nullable MonotoneInbox findNeighborValues(
+      int partitionIndex, Partition partition, boolean isDense) {
+    return inbox.mayHaveCandidates(partition) ? inbox : null;
+  }
+
+  @Override
+  public void markReceivers(BitSet partitionIndexes) {
+    super.markReceivers(partitionIndexes);
+    inbox.markReceivers(partitionIndexes);
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    frontier.close();
+    targets.close();
+    inbox.close();
+    table.close();
+  }
+
+  private boolean shouldMarkTargets(Partition[] partitions, int[] indexes) {
+    long value = getSenders(partitions[indexes[0]]).getCommonValue();
+    long frontierSize = 0;
+    for (int index : indexes) {
+      MonotoneOutbox outbox = channel.getOutbox(partitions[index]);
+      if (outbox.getFrontierSize() == 0 || outbox.getCommonValue() != value) {
+        return false;
+      }
+      frontierSize += outbox.getFrontierSize();
+    }
+    return frontierSize >= minMarkedFrontierSize;
+  }
+
+  private void markTargets(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
+    context.executor.runLoop(
+        indexes.length,
+        (threadIndex, position) -> {
+          Partition partition = partitions[indexes[position]];
+          channel.markTargets(
+              partition.getTopology(),
+              getSenders(partition).listSenders(context.scratches[threadIndex]).getFirst(),
+              targets.getBitmap(threadIndex));
+        });
+    targets.mergeBitmaps(getSenders(partitions[indexes[0]]).getCommonValue(), segment);
+  }
+
+  private SenderSet getSenders(Partition partition) {
+    return channel.getOutbox(partition).getSenderSink();
+  }
+
+  private void pushCandidates(Partition[] partitions, int[] indexes, @Nullable LogSegment segment) {
+    context.executor.runShortLoop(
+        Math.ceilDiv(indexes.length, groupLength),
+        (threadIndex, group) -> {
+          List<Partition> members = new ArrayList<>(groupLength);
+          int end = Math.min(indexes.length, (group + 1) * groupLength);
+          for (int position = group * groupLength; position < end; position++) {
+            members.add(partitions[indexes[position]]);
+          }
+          encodeGroup(threadIndex, group, members, segment);
+        });
+    context.executor.runShortLoop(
+        slices.size(), (threadIndex, index) -> drainSlice(threadIndex, index, segment));
+  }
+
+  private void encodeGroup(
+      int threadIndex, int group, List<Partition> members, @Nullable LogSegment segment) {
+    MessageList others = table.coversGraph() ? null : candidates.getOwnList(group);
+    CandidateBatch batch =
+        new CandidateBatch(channel, table, others, context.scratches[threadIndex]);
+    for (Partition partition : members) {
+      for (MessageRun senders :
+          getSenders(partition).listSenders(context.secondScratches[threadIndex])) {
+        channel.pushValues(partition.getTopology(), senders, batch);
+      }
+    }
+    batch.flushCandidates();
+
+    if (others != null && others.getCount() > 0) {
+      context.sorters[threadIndex].sortMessages(
+          others, (left, right) -> channel.toRank(left) <= channel.toRank(right) ? left : right);
+      candidates.addList(group, others, segment);
+    }
+  }
+
+  private void drainSlice(int threadIndex, int index, @Nullable LogSegment segment) {
+    Slice slice = slices.get(index);
+    MessageRun run =
+        table.drainMessages(slice.start(), slice.end(), context.scratches[threadIndex]);
+    if (run.count() > 0) {
+      MessageList list = candidates.getOwnList(index);
+      list.addRun(run);
+      candidates.addList(index, list, segment);
+    }
+  }
+
+  private static Stream<Slice> splitRange(long start, long end) {
+    return LongStream.iterate(start, index -> index < end, index -> index + SLICE_LENGTH)
+        .mapToObj(index -> new Slice(index, Math.min(end, index + SLICE_LENGTH)));
+  }
+}

@@ -1,0 +1,122 @@
+package org.lorvik.engine.channel.histogram;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.lorvik.engine.channel.gather.GhostList;
+import org.lorvik.engine.exchange.Chunk;
+import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.memory.ChangeCodec;
+import org.lorvik.engine.memory.ChangeColumn;
+import org.lorvik.engine.memory.DifferenceCodec;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+
+class ModeGhostsTest {
+  /** Every this many supersteps the inbox starts again without values, as after a move. */
+  private static final int RESTART_INTERVAL = 5;
+
+  @Property(tries = 40, seed = "1")
+  void changesAreExactFromTheThirdSuperstepOn(@ForAll long seed) {
+    Random random = new Random(seed);
+    int entryCount = 1 + random.nextInt(random.nextInt(8) > 0 ? 300 : 2 * ModeGhosts.BLOCK_LENGTH);
+    int[][] ghosts = new int[1 + random.nextInt(3)][];
+    for (int partition = 0; partition < ghosts.length; partition++) {
+      int period = 1 << random.nextInt(9);
+      ghosts[partition] =
+          IntStream.range(0, entryCount).filter(_ -> random.nextInt(period) == 0).toArray();
+    }
+    GhostList[] lists = Arrays.stream(ghosts).map(GhostList::fromIndexes).toArray(GhostList[]::new);
+    List<long[]> history = new ArrayList<>(List.of(random.longs(entryCount).toArray()));
+    history.add(history.getFirst());
+    try (var executor = ParallelExecutor.create(1);
+        var inbox = new ModeGhosts(lists, entryCount, executor)) {
+      for (int superstep = 0; superstep < 2 * RESTART_INTERVAL; superstep++) {
+        long[] older = history.get(superstep);
+        long[] values = older.clone();
+        random
+            .ints(random.nextInt(20), 0, entryCount)
+            .forEach(entry -> values[entry] += random.nextLong() >> random.nextInt(Long.SIZE));
+        int age = superstep % RESTART_INTERVAL;
+        sendValues(inbox, values, history.getLast(), age > 0, random);
+        history.add(values);
+        for (int partition = 0; partition < ghosts.length; partition++) {
+          int[] entries = ghosts[partition];
+          int[] expectedChanges =
+              IntStream.range(0, entries.length)
+                  .filter(index -> age < 2 || values[entries[index]] != older[entries[index]])
+                  .toArray();
+          long[] expected = Arrays.stream(entries).mapToLong(entry -> values[entry]).toArray();
+          checkGhosts(inbox, partition, expected, expectedChanges);
+        }
+      }
+    } finally {
+      Arrays.stream(lists).forEach(GhostList::close);
+    }
+  }
+
+  /** Sends each block as random chunks, some with whole values. */
+  private static void sendValues(
+      ModeGhosts inbox, long[] values, long[] previous, boolean hadValues, Random random) {
+    for (int start = 0, block = 0; start < values.length; block++) {
+      int blockEnd = Math.min(values.length, start + ModeGhosts.BLOCK_LENGTH);
+      List<Chunk> chunks = new ArrayList<>();
+      try (var payloads = NativeBuffer.allocate(32L * (blockEnd - start));
+          var scratch = new ScratchBuffer()) {
+        for (long data = payloads.getAddress(); start < blockEnd; ) {
+          int count = 1 + random.nextInt(blockEnd - start);
+          boolean isKeyframe = !hadValues || random.nextInt(4) == 0;
+          ChangeColumn changeColumn = ChangeColumn.createEmpty(scratch, count);
+          long column = changeColumn.address();
+          for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(column, index, (isKeyframe ? values : previous)[start + index]);
+            changeColumn.updateValue(column, index, values[start + index]);
+          }
+          chunks.add(
+              new Chunk(
+                  isKeyframe ? Chunk.Type.VALUES : Chunk.Type.CHANGES, 0, start, count, data));
+          if (isKeyframe) {
+            data += DifferenceCodec.encodeValues(column, count, column, 0, data);
+          } else {
+            ChangeCodec changes = new ChangeCodec(data);
+            changes.appendColumn(changeColumn);
+            data += changes.finishList();
+          }
+          start += count;
+        }
+        Collections.shuffle(chunks, random);
+        inbox.receiveBlock(block, chunks, hadValues, scratch);
+      }
+    }
+  }
+
+  private static void checkGhosts(
+      ModeGhosts inbox, int partition, long[] expected, int[] expectedChanges) {
+    try (NativeBuffer copy = NativeBuffer.allocateLongs(expected.length, 0)) {
+      inbox.copyGhosts(partition, copy.getAddress());
+      assertThat(copy.getSegment().toArray(ValueLayout.JAVA_LONG_UNALIGNED)).isEqualTo(expected);
+    }
+    TrackedGhosts tracked = inbox.getGhosts(partition);
+    assertThat(IntStream.range(0, expected.length).mapToLong(tracked::getValue).toArray())
+        .isEqualTo(expected);
+    assertThat(tracked.countChanges()).isEqualTo(expectedChanges.length);
+    LongStream.Builder changes = LongStream.builder();
+    tracked.scanChanges((index, value) -> changes.add(index).add(value));
+    assertThat(changes.build().toArray())
+        .isEqualTo(
+            Arrays.stream(expectedChanges)
+                .boxed()
+                .flatMapToLong(index -> LongStream.of(index, expected[index]))
+                .toArray());
+  }
+}
