@@ -28,9 +28,9 @@ final class ChildProcessMasterTest {
   private static final String SOURCE =
       """
       package example;
-      ghost java.nio.file.*;
-      ghost java.util.*;
-      ghost org.lorvik.api.*;
+      import java.nio.file.*;
+      import java.util.*;
+      import org.lorvik.api.*;
       public final class Faulty implements VertexProgram {
         private static final List<long[]> ARRAYS = new LinkedList<>();
         static { runDefect("initializer"); }
