@@ -55,4 +55,6 @@ Neither job fell back to storage, and their hashes were equal. They lost 30% of 
 ## What failed
 
 A `cdlp` job took 97 checkpoints in 150 supersteps. The trigger limited a checkpoint's cost to its upload time, which had become far shorter than the logging of its keyframe, and consecutive checkpoints
-left no normal superstep to compare with. The limit is gone, and a normal superstep now separates two checkpoints. That job was not timed again for this entry.
+left no normal superstep to compare with. The limit is gone, and a normal superstep now separates two checkpoints. On 30 machines, before that fix, another took 61 in 106 supersteps.
+Each keyframe there logged 1.6 GB against 0.3 GB sent, and so also raised the predicted redo. A keyframe's superstep now counts for no more redo than a normal one, and its additional bytes at 200 MB/s
+are a lower bound of a checkpoint's cost. Unit tests cover these rules; neither job was timed again for this entry.

@@ -85,8 +85,10 @@ final class CheckpointScheduler {
   /** Called with the last record before {@link #passBarrier}. Ignores a repeated call. */
   void observeSuperstep(SuperstepRecord record) {
     if (job.redo.addSuperstep(record, owners.getIncarnations().size())) {
-      job.peerTrigger.addSuperstepTime(record.getMetrics().getDurationMs());
-      job.storageTrigger.addSuperstepTime(record.getMetrics().getDurationMs());
+      for (CheckpointTrigger trigger : List.of(job.peerTrigger, job.storageTrigger)) {
+        trigger.addSuperstepTime(record.getMetrics().getDurationMs());
+        trigger.setMinCost(job.redo.getKeyframeMillis());
+      }
     }
   }
 

@@ -31,6 +31,7 @@ final class CheckpointTrigger {
   private final Queue<Double> superstepSamples = new ArrayDeque<>();
   private @Nullable Measurement measurement;
   private double lastSampleMillis;
+  private double minCostMillis;
   // Of the last measured checkpoint, or 0 once a superstep has run without a checkpoint.
   private double recentUploadMillis;
 
@@ -41,6 +42,11 @@ final class CheckpointTrigger {
     }
   }
 
+  /** Sets a lower bound for {@link #isDue}, since varying supersteps can hide a delay. */
+  void setMinCost(double millis) {
+    minCostMillis = millis;
+  }
+
   /** Returns a median, so that one stalled upload does not suppress checkpoints for minutes. */
   double getCostMillis() {
     return getLowerMedian(costSamples);
@@ -48,7 +54,7 @@ final class CheckpointTrigger {
 
   /** Returns whether to take a checkpoint, given the {@code work} since the last one. */
   boolean isDue(RedoPredictor.Work work, EventTotals totals) {
-    double costMillis = getCostMillis();
+    double costMillis = Math.max(minCostMillis, getCostMillis());
     if (work.redoMillis() < Math.max(MIN_REDO_MILLIS, costMillis)) {
       return false;
     }

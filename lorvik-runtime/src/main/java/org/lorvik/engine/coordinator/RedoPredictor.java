@@ -15,6 +15,8 @@ import org.lorvik.engine.proto.SuperstepRecord;
 final class RedoPredictor {
   static final double REPLAY_BYTES_PER_MILLI = 600_000;
 
+  // A disk's speed, since a keyframe leaves the page cache in the end.
+  private static final double LOG_BYTES_PER_MILLI = 200_000;
   // The command, batches and reports of a redone superstep that computes nothing.
   private static final double FIXED_MILLIS = 1;
   private static final double FIXED_MILLIS_PER_OWNER = 0.1;
@@ -28,6 +30,11 @@ final class RedoPredictor {
   private final NavigableMap<Integer, Work> totalsByCheckpoint = new TreeMap<>();
   private Work total = new Work(0, 0, 0);
   private int lastSuperstep;
+  private boolean isKeyframeNext;
+  // Of the last superstep that logged no keyframe.
+  private double normalRedoMillis = Double.POSITIVE_INFINITY;
+  private long normalLogBytes;
+  private double keyframeMillis;
 
   /** {@code checkpointSuperstep} is that of the committed storage checkpoint, or -1. */
   RedoPredictor(RunSpec run, int checkpointSuperstep) {
@@ -46,17 +53,35 @@ final class RedoPredictor {
     }
     lastSuperstep = record.getSuperstep();
     double runMillis = count * record.getMetrics().getDurationMs();
+    double redoMillis = predictRedoMillis(record.getMetrics(), ownerCount);
+    long logBytes = record.getMetrics().getLogBytes();
+    if (isKeyframeNext) {
+      isKeyframeNext = false;
+      // Every redo replays one keyframe, so a further checkpoint would not save that time.
+      redoMillis = Math.min(redoMillis, normalRedoMillis);
+      keyframeMillis =
+          (double) Math.max(0, logBytes - normalLogBytes) / ownerCount / LOG_BYTES_PER_MILLI;
+    } else {
+      normalRedoMillis = redoMillis;
+      normalLogBytes = logBytes;
+    }
     total =
         new Work(
             total.runMillis + runMillis,
             total.denseMillis + (record.getDenseChannels() == 0 ? 0 : runMillis),
-            total.redoMillis + count * predictRedoMillis(record.getMetrics(), ownerCount));
+            total.redoMillis + count * redoMillis);
     return true;
   }
 
   /** Records that a checkpoint starts after the last added superstep. */
   void markCheckpoint() {
     totalsByCheckpoint.put(lastSuperstep, total);
+    isKeyframeNext = true;
+  }
+
+  /** Returns a worker's time to log the bytes that the last checkpoint's keyframe added. */
+  double getKeyframeMillis() {
+    return keyframeMillis;
   }
 
   void removeCheckpointsBefore(int superstep) {

@@ -91,6 +91,7 @@ final class TimeBreakdown {
       case TIME_RECOVERY ->
           account
               .setSuperstepMs(account.getSuperstepMs() + millis)
+              .setRecoveringMs(account.getRecoveringMs() + millis)
               .setDelayCause(TimeCategory.TIME_RECOVERY);
       default -> addMillis(account, account.getCategory(), millis);
     }
@@ -106,11 +107,12 @@ final class TimeBreakdown {
               .skip(account.getNormalMsCount() / 2)
               .findFirst()
               .orElse(account.getDelayCause() == TimeCategory.TIME_RECOVERY ? 0 : millis);
-      excessMillis = Math.max(0, millis - normalMillis);
+      // While supersteps get shorter, even a delayed one can be below the median.
+      excessMillis = Math.max(account.getRecoveringMs(), millis - normalMillis);
       addMillis(account, account.getDelayCause(), excessMillis);
     }
     addMillis(account, TimeCategory.TIME_SUPERSTEPS, millis - excessMillis);
-    account.clearSuperstepMs().clearDelayCause();
+    account.clearSuperstepMs().clearRecoveringMs().clearDelayCause();
   }
 
   private static void addDelayCause(TimeAccount.Builder account, TimeCategory cause) {

@@ -88,6 +88,22 @@ class CheckpointTriggerTest {
     assertThat(trigger.isDue(work, NO_LOSSES)).isTrue();
   }
 
+  @Test
+  void countsKeyframeAsCostAndNotAsRedo() {
+    redo.addSuperstep(createRecord(500, 300_000_000, 1), OWNER_COUNT);
+    double normalRedoMillis = redo.getWorkSince(-1).redoMillis();
+    redo.markCheckpoint();
+    redo.addSuperstep(
+        createRecord(2000, 1_800_000_000, 1).toBuilder().setSuperstep(1).build(), OWNER_COUNT);
+
+    assertThat(redo.getWorkSince(0).redoMillis()).isCloseTo(normalRedoMillis, within(1e-6));
+    trigger.initializeCost(1);
+    trigger.setMinCost(redo.getKeyframeMillis());
+    // 50 MB more per worker take 250 ms, which is 2.5% of 10 s.
+    assertThat(trigger.isDue(new RedoPredictor.Work(9000, 9000, 1000), NO_LOSSES)).isFalse();
+    assertThat(trigger.isDue(new RedoPredictor.Work(11_000, 11_000, 1000), NO_LOSSES)).isTrue();
+  }
+
   /** Returns the cost after a checkpoint whose upload ends in the second superstep. */
   private double measureCheckpoint(double uploadMillis, double firstMillis, double secondMillis) {
     trigger.startMeasurement();

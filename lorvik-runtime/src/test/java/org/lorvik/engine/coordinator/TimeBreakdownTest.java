@@ -62,6 +62,19 @@ class TimeBreakdownTest {
                 300L));
   }
 
+  @Test
+  void countsRecoveryWhileSuperstepsGetShorter() {
+    breakdown.enterState(JobState.RUNNING, 1000);
+    completeSuperstep(12_000, TimeCategory.TIME_NONE);
+    breakdown.enterState(JobState.RECOVERING, 13_000);
+    breakdown.enterState(JobState.RUNNING, 18_600);
+    completeSuperstep(20_600, TimeCategory.TIME_NONE);
+
+    assertThat(computeTotals(20_600))
+        .containsEntry("TIME_RECOVERY", 5600L)
+        .containsEntry("TIME_SUPERSTEPS", 14_000L);
+  }
+
   private void completeSuperstep(long timeMs, TimeCategory cause) {
     breakdown.addEvent(
         JobEvent.newBuilder()
