@@ -43,6 +43,15 @@ the background, which we estimate at 0.7 to 1.3 s more. Each new job also made a
 
 A join among 16 workers on one machine was not measured: on the four cores available, the planner made no move.
 
+### On 30 machines
+
+At `ed1b8e8`, with 4B edges, two replacements' supersteps took 3.9 and 3.2 s against a normal 0.62 s, and the storage checkpoint added 0.3 s to each of the next six to eight.
+**So a move costs about as much there as before**, and these two, with 134 and 84 supersteps left, did not pay. They were not traced. In other jobs there, a peer checkpoint of 1.2 GB took 0.7 to 1.9 s
+to commit, against 2.5 s for a storage checkpoint. Its delay in the background, 0.5 s, had been the wrong measure for a barrier that waits for the slowest machine.
+
+The planner now expects three supersteps besides both checkpoints, and charges the last move's measured stall and upload. It also could add the relief of stragglers to a join at no
+charge, which inflated the predicted gain and gave many workers new shards. That relief must now pay for itself. These rules have not run on 30 machines.
+
 ## Wrong guesses
 
 | Guess | What happened |

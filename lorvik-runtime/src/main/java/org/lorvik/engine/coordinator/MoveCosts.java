@@ -2,12 +2,15 @@ package org.lorvik.engine.coordinator;
 
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.TimeCategory;
 
 /** How long a move stalls one job, from its checkpoints and earlier moves. */
 final class MoveCosts {
-  // The keyframes and the slower first supersteps of new shards (journal/moves.md).
-  private static final double SWITCH_SUPERSTEP_COUNT = 1;
+  // The wait for the slowest copy, the keyframes and new shards' cold code
+  // (journal/move-barrier.md).
+  private static final double SWITCH_SUPERSTEP_COUNT = 3;
   private static final double EPOCH_MILLIS = 200;
+  private static final int MAX_UPLOAD_SUPERSTEP_COUNT = 20;
   // After an optional move, the job runs this many times its stall before the next one. That bounds
   // the loss if the speeds do not predict the gain.
   private static final double COOLDOWN_FACTOR = 10;
@@ -16,6 +19,11 @@ final class MoveCosts {
   private boolean isMoveUnmeasured;
   private boolean isLastMoveOptional;
   private double cooldownMillis;
+  // The supersteps that ran beside the last move's storage checkpoint.
+  private double uploadSuperstepMillis;
+  private int uploadSuperstepCount;
+  private boolean isUploading;
+  private double uploadDelayMillis;
 
   /**
    * Returns the program's estimate of the supersteps after {@code record}, within the job's limit.
@@ -37,13 +45,26 @@ final class MoveCosts {
     isMoveUnmeasured = true;
   }
 
-  /** Takes the duration of every superstep, and keeps that of the first one after a move. */
-  void addSuperstepTime(double millis) {
+  /** Takes every superstep, and measures those that a move and its storage checkpoint delay. */
+  void addSuperstepTime(double millis, TimeCategory delayCause) {
     cooldownMillis -= millis;
     if (isMoveUnmeasured) {
       isMoveUnmeasured = false;
       lastMoveMillis = millis;
       cooldownMillis = isLastMoveOptional ? COOLDOWN_FACTOR * millis : cooldownMillis;
+      isUploading = true;
+      uploadSuperstepMillis = 0;
+      uploadSuperstepCount = 0;
+    } else if (isUploading
+        && delayCause == TimeCategory.TIME_CHECKPOINTS
+        && uploadSuperstepCount < MAX_UPLOAD_SUPERSTEP_COUNT) {
+      uploadSuperstepMillis += millis;
+      uploadSuperstepCount++;
+    } else if (isUploading) {
+      isUploading = false;
+      // One superstep is a noisy baseline, so the delay counts for at most as much as the stall.
+      uploadDelayMillis =
+          Math.min(lastMoveMillis, uploadSuperstepMillis - uploadSuperstepCount * millis);
     }
   }
 
@@ -59,6 +80,7 @@ final class MoveCosts {
       double superstepMillis, double peerCheckpointMillis, double storageCheckpointMillis) {
     double estimate =
         EPOCH_MILLIS + peerCheckpointMillis + SWITCH_SUPERSTEP_COUNT * superstepMillis;
-    return Math.max(estimate, lastMoveMillis - superstepMillis) + storageCheckpointMillis;
+    return Math.max(estimate, lastMoveMillis - superstepMillis)
+        + Math.max(storageCheckpointMillis, uploadDelayMillis);
   }
 }

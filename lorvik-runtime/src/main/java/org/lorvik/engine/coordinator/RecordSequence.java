@@ -104,7 +104,7 @@ final class RecordSequence {
         .setActiveVertexCount(reports.stream().mapToLong(ShardReport::getComputedVertexCount).sum())
         .setNetworkBytes(reports.stream().mapToLong(ShardReport::getNetworkBytes).sum())
         .setLogBytes(reports.stream().mapToLong(ShardReport::getLogBytes).sum());
-    job.moveCosts.addSuperstepTime(record.getMetrics().getDurationMs());
+    job.moveCosts.addSuperstepTime(record.getMetrics().getDurationMs(), delayCause);
     lastRecordNanos = now;
     appendRecord(record.build());
     return true;

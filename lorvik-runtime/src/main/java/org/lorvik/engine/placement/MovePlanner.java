@@ -71,7 +71,7 @@ public final class MovePlanner {
                 balancer.balanceRuns(/* regroupsRuns= */ false, /* splitsRuns= */ true),
                 balancer.balanceRuns(/* regroupsRuns= */ true, /* splitsRuns= */ true))
             .flatMap(Optional::stream)
-            .filter(this::shouldApplyPlan)
+            .filter(plan -> shouldApplyPlan(plan) && justifiesRelief(plan, reclaimed))
             .toList();
     // The model cannot tell nearly equal plans apart, and each run costs all workers something.
     double minGainMillis =
@@ -89,7 +89,7 @@ public final class MovePlanner {
     double oldMillis = predictSuperstepMillis(current);
     double newMillis = predictSuperstepMillis(plan);
     boolean isFaster = newMillis * MIN_GAIN_FACTOR < oldMillis;
-    if (utilizesMoreWorkers(plan)) {
+    if (utilizesMoreWorkers(plan, currentLoads)) {
       if (Double.isFinite(model.joinAmortizationSuperstepCount())) {
         return model.joinAmortizationSuperstepCount() * (oldMillis - newMillis)
             > model.costMillis();
@@ -99,14 +99,29 @@ public final class MovePlanner {
     return isFaster && predictNetGainMillis(plan) > RELIEF_COST_FACTOR * model.costMillis();
   }
 
+  /**
+   * Returns false if {@code plan} adds to the join of {@code reclaimed} a relief that gains less
+   * than the cost of a move. Its split shards would make many workers load, and so lengthen the
+   * stall.
+   */
+  private boolean justifiesRelief(List<Placement> plan, List<Placement> reclaimed) {
+    if (plan.equals(reclaimed)
+        || needsDraining(current)
+        || !utilizesMoreWorkers(reclaimed, currentLoads)
+        || utilizesMoreWorkers(plan, new WorkerLoads(sizes, reclaimed, workers.size()))) {
+      return true;
+    }
+    return predictNetGainMillis(plan) - predictNetGainMillis(reclaimed) > model.costMillis();
+  }
+
   private boolean needsDraining(List<Placement> runs) {
     return runs.stream().anyMatch(run -> !workers.get(run.worker()).acceptsWork());
   }
 
-  private boolean utilizesMoreWorkers(List<Placement> plan) {
+  private boolean utilizesMoreWorkers(List<Placement> plan, WorkerLoads oldLoads) {
     WorkerLoads loads = new WorkerLoads(sizes, plan, workers.size());
-    return countIdleWorkers(loads) < countIdleWorkers(currentLoads)
-        || findUnderusedWorkers(loads).size() < findUnderusedWorkers(currentLoads).size();
+    return countIdleWorkers(loads) < countIdleWorkers(oldLoads)
+        || findUnderusedWorkers(loads).size() < findUnderusedWorkers(oldLoads).size();
   }
 
   private static long countIdleWorkers(WorkerLoads loads) {

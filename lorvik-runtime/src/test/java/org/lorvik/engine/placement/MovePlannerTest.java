@@ -70,6 +70,23 @@ class MovePlannerTest {
   }
 
   @Test
+  void addsReliefToJoinOnlyIfItsOwnGainExceedsTheCost() {
+    PartitionSizes sizes = createSizes(new Random(12), WORKER_COUNT * RUN_LENGTH);
+    List<WorkerCapacity> workers = new ArrayList<>(createWorkers(WORKER_COUNT, 10));
+    workers.set(5, new WorkerCapacity(8, 1000, true));
+    List<Placement> current = crashWorkers(sizes, List.of(9));
+    double superstepMillis = sizes.getCost(current) / (10.0 * WORKER_COUNT);
+
+    for (int costFactor : new int[] {1, 30}) {
+      MoveModel model = new MoveModel(costFactor * superstepMillis, 10, 50, 0, 2000);
+      List<Placement> plan =
+          new MovePlanner(sizes, workers, current, model).planMoves(List.of()).orElseThrow();
+
+      assertThat(plan.size() > WORKER_COUNT).isEqualTo(costFactor == 1);
+    }
+  }
+
+  @Test
   void movesToReplacementOnlyIfRemainingSuperstepsAmortizeTheStall() {
     PartitionSizes sizes = createSizes(new Random(11), WORKER_COUNT * RUN_LENGTH);
     List<WorkerCapacity> workers = createWorkers(WORKER_COUNT, 10);
