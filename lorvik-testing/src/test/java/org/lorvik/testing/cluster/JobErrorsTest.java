@@ -132,7 +132,7 @@ final class JobErrorsTest {
             "--worker-memory",
             "32M");
     assertThat(getErrorMessage(result, 1))
-        .containsPattern("require \\d+ bytes.* 33554432 bytes available");
+        .containsPattern("require at least \\d+ bytes.* 27629977 bytes for partitions");
   }
 
   @Test
