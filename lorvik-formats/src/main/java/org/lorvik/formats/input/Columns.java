@@ -244,6 +244,11 @@ record Columns(int source, int target, int weight, String weightProblem) {
     if (value.equals("none") && option.equals("weight_column")) {
       return NONE;
     }
+    return findColumn(file, names, value);
+  }
+
+  /** Returns the column whose name, or else whose number from 1, is {@code value}. */
+  static int findColumn(InputFile file, List<String> names, String value) {
     int index = names.indexOf(value);
     if (index != names.lastIndexOf(value)) {
       throw file.createError("several columns are named '" + value + "'; give the column's number");

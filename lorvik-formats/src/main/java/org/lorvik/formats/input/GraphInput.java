@@ -45,13 +45,18 @@ public final class GraphInput {
     InputOptions resolvedOptions =
         ParquetReader.detectBinaryIds(
             storage, files, tableOptions.withIdType(detectIdType(storage, files, tableOptions)));
+    return splitFiles(storage, files, resolvedOptions, targetBytes);
+  }
+
+  static List<InputSplit> splitFiles(
+      Storage storage, List<FileStatus> files, InputOptions options, long targetBytes)
+      throws IOException {
     try {
       return files.stream()
           .gather(
               Gatherers.mapConcurrent(
                   CONCURRENT_REQUEST_COUNT,
-                  file ->
-                      Uncheck.get(() -> splitFile(storage, file, resolvedOptions, targetBytes))))
+                  file -> Uncheck.get(() -> splitFile(storage, file, options, targetBytes))))
           .flatMap(List::stream)
           .toList();
     } catch (UncheckedIOException exception) {

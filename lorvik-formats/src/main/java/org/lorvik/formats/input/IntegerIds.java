@@ -11,8 +11,7 @@ import java.util.regex.Pattern;
  */
 public final class IntegerIds {
   private static final String UNSIGNED_ID_OPTION = "first_unsigned_id";
-  private static final String STRING_ADVICE =
-      "; if the ids are text, set the option id_type=string";
+  static final String STRING_ADVICE = "; if the ids are text, set the option id_type=string";
   private static final int MAX_TEXT_LENGTH = 60;
   private static final Pattern PADDED_NUMBER = Pattern.compile("\\+|-?0\\d");
 

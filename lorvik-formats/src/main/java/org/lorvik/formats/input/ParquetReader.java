@@ -58,7 +58,7 @@ final class ParquetReader implements Closeable {
   /** Returns whether the first batch has an id of the binary type that is not valid text. */
   private boolean hasBinaryIds(ParquetTable table) throws IOException {
     return readBatches(
-        table,
+        table.getProjection(),
         RowGroupPredicate.byteRange(0, Long.MAX_VALUE),
         batches ->
             callLibrary(batches::nextBatch)
@@ -68,7 +68,11 @@ final class ParquetReader implements Closeable {
   }
 
   ParquetTable resolveTable() {
-    return new ParquetTable(file, reader.getFileSchema().getColumns());
+    return new ParquetTable(file, getColumns());
+  }
+
+  List<ColumnSchema> getColumns() {
+    return reader.getFileSchema().getColumns();
   }
 
   void readRange(long startOffset, long endOffset, SplitOutput output) throws IOException {
@@ -78,7 +82,7 @@ final class ParquetReader implements Closeable {
         InputReading.describeTable(
             file, "parquet", table.names, table.columns, table.direction.describeDirection());
     readBatches(
-        table,
+        table.getProjection(),
         RowGroupPredicate.byteRange(startOffset, endOffset),
         batches -> {
           ParquetRows rows = new ParquetRows(file, startOffset, table, batches, output);
@@ -89,10 +93,9 @@ final class ParquetReader implements Closeable {
         });
   }
 
-  private <T> T readBatches(
-      ParquetTable table, RowGroupPredicate range, IOFunction<ColumnReaders, T> consumer)
+  <T> T readBatches(
+      List<ColumnSchema> columns, RowGroupPredicate range, IOFunction<ColumnReaders, T> consumer)
       throws IOException {
-    List<ColumnSchema> columns = table.getProjection();
     List<RowGroup> groups = reader.getFileMetaData().rowGroups();
     String[] paths =
         columns.stream().map(column -> column.fieldPath().toString()).toArray(String[]::new);
@@ -114,7 +117,7 @@ final class ParquetReader implements Closeable {
         });
   }
 
-  private <T> T callLibrary(IOSupplier<T> call) throws IOException {
+  <T> T callLibrary(IOSupplier<T> call) throws IOException {
     try {
       return call.get();
     } catch (IOException | RuntimeException exception) {

@@ -35,7 +35,16 @@ final class Preamble {
     }
   }
 
-  private TextLayout parseLines() throws IOException {
+  /** Returns the offset after the option skip_lines, and refuses a file that is not text. */
+  static long findTextOffset(InputFile file) throws IOException {
+    try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
+      Preamble preamble = new Preamble(file, lines);
+      preamble.readFirstLine();
+      return preamble.layout.dataOffset;
+    }
+  }
+
+  private @Nullable String readFirstLine() throws IOException {
     String skipLines = file.options.getValue("skip_lines");
     int remainingCount = skipLines.isEmpty() ? 0 : Integer.parseInt(skipLines);
     while (remainingCount > 0 && lines.readLine() != null) {
@@ -43,14 +52,19 @@ final class Preamble {
     }
     layout.dataOffset = lines.getOffset();
     String line = readNonBlankLine();
-    if (line == null) {
-      layout.sampledIdType = Optional.empty();
-      return layout;
-    }
-    if (line.indexOf(0) >= 0 || line.startsWith("pk\3\4")) {
+    if (line != null && (line.indexOf(0) >= 0 || line.startsWith("pk\3\4"))) {
       throw file.createError(
           "the file is not UTF-8 text; extract it if it is an archive, export it as CSV if it is a"
               + " workbook, or set the option encoding");
+    }
+    return line;
+  }
+
+  private TextLayout parseLines() throws IOException {
+    String line = readFirstLine();
+    if (line == null) {
+      layout.sampledIdType = Optional.empty();
+      return layout;
     }
     if (isFormat("mtx", line.startsWith("%%matrixmarket") || line.startsWith("%matrixmarket"))) {
       parseMatrixMarket(line);

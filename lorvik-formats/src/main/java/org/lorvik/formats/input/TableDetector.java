@@ -42,13 +42,19 @@ final class TableDetector {
     this.rows = sample.rows;
   }
 
-  void detectTable() throws IOException {
+  /** Sets the layout's data offset and delimiter, and returns the lines below any title. */
+  TextSample detectTitleAndDelimiter() {
     skipTitle();
     layout.delimiter =
         detectDelimiter(
             sample.lines.stream()
                 .map(line -> QUOTED_TEXT.matcher(line.text().strip()).replaceAll("q"))
                 .toList());
+    return sample;
+  }
+
+  void detectTable() throws IOException {
+    detectTitleAndDelimiter();
     detectFormat();
     sample.readRows(layout);
     layout.sampledIdType = Optional.empty();

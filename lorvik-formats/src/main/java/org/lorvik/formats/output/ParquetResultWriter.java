@@ -17,8 +17,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.util.Arrays;
+import java.util.List;
 
-/** Writes one Parquet file with the columns {@code id} and {@code value} to a stream. */
+/** Writes one Parquet file to a stream. */
 final class ParquetResultWriter implements OutputFile {
   private final WritableByteChannel channel;
   private long position;
@@ -27,10 +28,13 @@ final class ParquetResultWriter implements OutputFile {
     channel = Channels.newChannel(output);
   }
 
-  static void writeFile(OutputStream output, ResultColumn ids, ResultColumn values)
+  static void writeFile(OutputStream output, List<String> names, List<ResultColumn> columns)
       throws IOException {
-    FileSchema schema =
-        addColumn(addColumn(FileSchema.builder("result"), "id", ids), "value", values).build();
+    FileSchema.Builder builder = FileSchema.builder("result");
+    for (int column = 0; column < columns.size(); column++) {
+      builder = addColumn(builder, names.get(column), columns.get(column));
+    }
+    FileSchema schema = builder.build();
     WriterConfig config =
         WriterConfig.builder()
             .compression(Compression.snappy())
@@ -42,15 +46,15 @@ final class ParquetResultWriter implements OutputFile {
         ParquetFileWriter writer =
             ParquetFileWriter.create(new ParquetResultWriter(output), schema, context, config)) {
       ResultBatch.forEachBatch(
-          ids,
-          values,
-          (idBatch, valueBatch) ->
+          columns,
+          batches ->
               writer
                   .columnWriter()
                   .writeBatch(
                       batch -> {
-                        setColumn(batch, 0, idBatch);
-                        setColumn(batch, 1, valueBatch);
+                        for (int column = 0; column < batches.length; column++) {
+                          setColumn(batch, column, batches[column]);
+                        }
                       }));
     }
   }

@@ -4,14 +4,18 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive rows of a result column, with their strings if it has any. */
 final class ResultBatch {
-  /** Receives the same rows of two columns. */
+  /** Receives the same rows of each column. */
   interface Consumer {
-    void writeBatch(ResultBatch ids, ResultBatch values) throws IOException;
+    void writeBatch(ResultBatch[] batches) throws IOException;
   }
 
   private static final int MAX_ROW_COUNT = 1 << 14;
@@ -44,21 +48,30 @@ final class ResultBatch {
     }
   }
 
-  private void decodeStrings(ResultColumn column) throws IOException {
-    if (column instanceof ResultColumn.Strings text) {
-      strings = text.decoder().readStrings(values);
+  /** Labels are mostly ids of nearby rows, so one call per decoder reads their strings once. */
+  private static void decodeStrings(List<ResultColumn> columns, ResultBatch[] batches)
+      throws IOException {
+    Map<ResultColumn.StringDecoder, List<ResultBatch>> batchesByDecoder = new LinkedHashMap<>();
+    for (int column = 0; column < batches.length; column++) {
+      if (columns.get(column) instanceof ResultColumn.Strings text) {
+        batchesByDecoder
+            .computeIfAbsent(text.decoder(), _ -> new ArrayList<>())
+            .add(batches[column]);
+      }
     }
-  }
-
-  /** Labels are mostly ids of nearby rows, so one call reads their strings once. */
-  private static void decodeTogether(
-      ResultColumn.StringDecoder decoder, ResultBatch ids, ResultBatch labels) throws IOException {
-    int rowCount = ids.values.length;
-    long[] numbers = Arrays.copyOf(ids.values, 2 * rowCount);
-    System.arraycopy(labels.values, 0, numbers, rowCount, rowCount);
-    byte[][] decoded = decoder.readStrings(numbers);
-    ids.strings = Arrays.copyOf(decoded, rowCount);
-    labels.strings = Arrays.copyOfRange(decoded, rowCount, 2 * rowCount);
+    int rowCount = batches[0].values.length;
+    for (var entry : batchesByDecoder.entrySet()) {
+      List<ResultBatch> group = entry.getValue();
+      long[] numbers = new long[group.size() * rowCount];
+      for (int index = 0; index < group.size(); index++) {
+        System.arraycopy(group.get(index).values, 0, numbers, index * rowCount, rowCount);
+      }
+      byte[][] decoded = entry.getKey().readStrings(numbers);
+      for (int index = 0; index < group.size(); index++) {
+        group.get(index).strings =
+            Arrays.copyOfRange(decoded, index * rowCount, (index + 1) * rowCount);
+      }
+    }
   }
 
   private static int getMaxRowCount(ResultColumn column) {
@@ -68,23 +81,19 @@ final class ResultBatch {
   }
 
   /** The batches ignore the segments' bounds, which depend on the placement. */
-  static void forEachBatch(ResultColumn ids, ResultColumn values, Consumer consumer)
-      throws IOException {
-    int maxRowCount = Math.min(getMaxRowCount(ids), getMaxRowCount(values));
-    long totalCount = ids.segments().stream().mapToLong(MemorySegment::byteSize).sum() / Long.BYTES;
+  static void forEachBatch(List<ResultColumn> columns, Consumer consumer) throws IOException {
+    int maxRowCount = columns.stream().mapToInt(ResultBatch::getMaxRowCount).min().orElseThrow();
+    long totalCount =
+        columns.getFirst().segments().stream().mapToLong(MemorySegment::byteSize).sum()
+            / Long.BYTES;
     for (long row = 0; row < totalCount; row += maxRowCount) {
       int rowCount = (int) Math.min(maxRowCount, totalCount - row);
-      ResultBatch idBatch = new ResultBatch(ids, row, rowCount);
-      ResultBatch valueBatch = new ResultBatch(values, row, rowCount);
-      if (ids instanceof ResultColumn.Strings idText
-          && values instanceof ResultColumn.Strings valueText
-          && idText.decoder().equals(valueText.decoder())) {
-        decodeTogether(idText.decoder(), idBatch, valueBatch);
-      } else {
-        idBatch.decodeStrings(ids);
-        valueBatch.decodeStrings(values);
+      ResultBatch[] batches = new ResultBatch[columns.size()];
+      for (int column = 0; column < batches.length; column++) {
+        batches[column] = new ResultBatch(columns.get(column), row, rowCount);
       }
-      consumer.writeBatch(idBatch, valueBatch);
+      decodeStrings(columns, batches);
+      consumer.writeBatch(batches);
     }
   }
 }

@@ -7,7 +7,7 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/** Writes a job's result from two columns with segments of equal sizes. */
+/** Writes a job's result from columns with segments of equal sizes. */
 public final class ResultWriter {
   private ResultWriter() {}
 
@@ -15,30 +15,44 @@ public final class ResultWriter {
   public static void writeRows(
       OutputStream output, ResultColumn ids, ResultColumn values, OutputFormat format)
       throws IOException {
-    List<Long> idSizes = ids.segments().stream().map(MemorySegment::byteSize).toList();
-    List<Long> valueSizes = values.segments().stream().map(MemorySegment::byteSize).toList();
-    if (!idSizes.equals(valueSizes)) {
-      throw new IllegalArgumentException(
-          "the segments of ids (%s bytes) and values (%s bytes) must have the same sizes"
-              .formatted(idSizes, valueSizes));
+    writeRows(output, List.of("id", "value"), List.of(ids, values), format);
+  }
+
+  /** Like the other overload, for any columns. The first holds the ids. */
+  public static void writeRows(
+      OutputStream output, List<String> names, List<ResultColumn> columns, OutputFormat format)
+      throws IOException {
+    List<Long> idSizes =
+        columns.getFirst().segments().stream().map(MemorySegment::byteSize).toList();
+    for (ResultColumn values : columns) {
+      List<Long> valueSizes = values.segments().stream().map(MemorySegment::byteSize).toList();
+      if (!idSizes.equals(valueSizes)) {
+        throw new IllegalArgumentException(
+            "the segments of ids (%s bytes) and values (%s bytes) must have the same sizes"
+                .formatted(idSizes, valueSizes));
+      }
     }
     if (format == OutputFormat.PARQUET) {
-      ParquetResultWriter.writeFile(output, ids, values);
+      ParquetResultWriter.writeFile(output, names, columns);
       return;
     }
     TextOutput text = new TextOutput(output);
     char delimiter = format == OutputFormat.CSV ? ',' : '\t';
     if (format == OutputFormat.CSV) {
-      text.appendAscii("id,value\n");
+      for (int column = 0; column < names.size(); column++) {
+        text.appendBytes(quoteIfNeeded(names.get(column).getBytes(UTF_8), format));
+        text.endField(column + 1 < names.size() ? delimiter : '\n');
+      }
     }
     ResultBatch.forEachBatch(
-        ids,
-        values,
-        (idBatch, valueBatch) -> {
-          for (int row = 0; row < idBatch.values.length; row++) {
-            appendField(text, idBatch, row, format);
-            text.appendCharacter(delimiter);
-            appendField(text, valueBatch, row, format);
+        columns,
+        batches -> {
+          for (int row = 0; row < batches[0].values.length; row++) {
+            appendField(text, batches[0], row, format);
+            for (int column = 1; column < batches.length; column++) {
+              text.endField(delimiter);
+              appendField(text, batches[column], row, format);
+            }
             text.endLine();
           }
         });

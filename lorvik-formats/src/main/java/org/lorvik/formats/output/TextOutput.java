@@ -6,7 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Buffers lines of strings and at most three numbers. */
+/** Buffers text. At most three numbers may precede each {@link #endField} or {@link #endLine}. */
 final class TextOutput {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -93,7 +93,11 @@ final class TextOutput {
   }
 
   void endLine() throws IOException {
-    appendCharacter('\n');
+    endField('\n');
+  }
+
+  void endField(char terminator) throws IOException {
+    appendCharacter(terminator);
     if (size >= FLUSH_BYTES) {
       writeBuffer();
     }

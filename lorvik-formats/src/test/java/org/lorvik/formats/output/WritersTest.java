@@ -76,7 +76,7 @@ class WritersTest {
     ResultColumn column = new ResultColumn.Longs(segments);
     List<long[]> batches = new ArrayList<>();
 
-    ResultBatch.forEachBatch(column, column, (ids, _) -> batches.add(ids.values));
+    ResultBatch.forEachBatch(List.of(column, column), columns -> batches.add(columns[0].values));
 
     assertThat(batches).extracting(batch -> batch.length).containsExactly(16_384, 16_384, 7232);
     assertThat(batches.stream().flatMapToLong(Arrays::stream).toArray()).isEqualTo(values);

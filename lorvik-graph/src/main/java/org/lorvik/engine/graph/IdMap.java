@@ -45,10 +45,18 @@ public final class IdMap {
 
     /** Returns the dense index of {@code id}, or -1 if the range does not have it. */
     public long findIndex(long id) {
+      int position = findPosition(id);
+      return position < 0 ? -1 : getIndex(position);
+    }
+
+    /** Returns the position of {@code id} in the range, or -1 if the range does not have it. */
+    public int findPosition(long id) {
       int position = NativeMemory.findLowerBound(ids, count, id);
-      return position < count && NativeMemory.getLong(ids, position) == id
-          ? getIndex(position)
-          : -1;
+      return position < count && NativeMemory.getLong(ids, position) == id ? position : -1;
+    }
+
+    public int getIdCount() {
+      return count;
     }
 
     /** Returns the dense index of the range's id at {@code position}. */

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.PropertyCodec;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
@@ -28,6 +30,8 @@ import org.lorvik.storage.Storage;
 public final class StoredGraph {
   public static final String GRAPH_NAME = "graph";
   public static final String IN_EDGES_NAME = "in-edges";
+  public static final String SOURCES_NAME = "sources";
+  public static final String VERTEX_VALUES_NAME = "vertex-values";
 
   private final GraphProperties properties;
   private final Map<String, SectionTable> tablesByName;
@@ -228,6 +232,18 @@ public final class StoredGraph {
         buffers ->
             new Adjacency(
                 buffers, table, partition, getVertexCount(), withWeights && isWeighted()));
+  }
+
+  /** Decodes a partition's columns of the joined table {@code name}, one to each address. */
+  public void loadTableColumns(String name, int partition, long[] addresses) throws IOException {
+    SectionTable table = getTable(name);
+    int count = table.getElementCount(SectionKind.TABLE_COLUMNS, partition);
+    try (NativeBuffer section = table.loadSection(SectionKind.TABLE_COLUMNS, partition)) {
+      long source = Sections.getPayloadAddress(section.getAddress());
+      for (long address : addresses) {
+        source += PropertyCodec.decodeColumn(source, count, address);
+      }
+    }
   }
 
   public GhostSection loadGhosts(int partition, LayoutKey key) throws IOException {

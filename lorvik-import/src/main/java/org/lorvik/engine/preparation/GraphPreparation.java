@@ -103,6 +103,7 @@ public final class GraphPreparation implements StageRunner {
     return state.getTaskBoundsCount() == 2
         && state.getEdgeCount() <= MAX_INLINE_EDGE_COUNT
         && state.getPhase() != PreparationPhase.READ_INPUT
+        && state.getPhase() != PreparationPhase.READ_TABLE
         && state.getPhase() != PreparationPhase.READ_STRING_INPUT;
   }
 
@@ -204,6 +205,10 @@ public final class GraphPreparation implements StageRunner {
       case FIND_HUBS -> new HubStage();
       case BUILD_EXPORTS -> new ExportStage();
       case BUILD_ROWS -> new RowStage();
+      case READ_TABLE -> new TableInputStage();
+      case MATCH_TABLE_STRINGS -> new TableMatchStage();
+      case JOIN_TABLE -> new TableJoinStage();
+      case WRITE_TABLE -> new TableWriteStage();
       case UNRECOGNIZED ->
           throw new JobFailedException("unknown preparation phase " + state.getPhaseValue());
     };

@@ -35,8 +35,8 @@ final class InputSplits {
   private static final long MIN_SAMPLED_INPUT_BYTES = 96 << 20;
 
   /** Passes one split to a sink of the input's id type. */
-  interface SplitReader {
-    SplitSummary readSplit(Storage storage, InputSplit split) throws IOException;
+  interface SplitReader<T> {
+    T readSplit(Storage storage, InputSplit split) throws IOException;
   }
 
   private InputSplits() {}
@@ -60,6 +60,18 @@ final class InputSplits {
                 hasStringIds ? PreparationPhase.READ_STRING_INPUT : PreparationPhase.READ_INPUT)
             .setEdgeCount(edgeCount)
             .setSmallIdLimit(IdBitmap.chooseIdLimit(context, edgeCount));
+    addSplits(state, splits, snapshot);
+    if (taskCount > 1
+        && totalBytes > Math.min(context.taskMemoryBytes(), MIN_SAMPLED_INPUT_BYTES)) {
+      InputSample.selectMethod(context, state);
+    }
+    return TaskBounds.assignTasks(
+        context, state, splits.size(), index -> state.getSplits(index).getLength());
+  }
+
+  static void addSplits(
+      PreparationState.Builder state, List<InputSplit> splits, InputSnapshot snapshot)
+      throws IOException {
     for (InputSplit split : splits) {
       state.addSplits(
           PreparationSplit.newBuilder()
@@ -69,12 +81,6 @@ final class InputSplits {
               .setFormat(split.format())
               .addAllFileVersions(snapshot.getVersions(split)));
     }
-    if (taskCount > 1
-        && totalBytes > Math.min(context.taskMemoryBytes(), MIN_SAMPLED_INPUT_BYTES)) {
-      InputSample.selectMethod(context, state);
-    }
-    return TaskBounds.assignTasks(
-        context, state, splits.size(), index -> state.getSplits(index).getLength());
   }
 
   private static List<InputSplit> planSplits(Storage storage, InputSpec input, long splitBytes)
@@ -98,7 +104,8 @@ final class InputSplits {
     return splits;
   }
 
-  static void readSplits(PreparationTask task, SplitReader reader, PreparationResult.Builder result)
+  static void readSplits(
+      PreparationTask task, SplitReader<SplitSummary> reader, PreparationResult.Builder result)
       throws IOException {
     InputReadings readings = new InputReadings();
     for (PreparationSplit planned :
@@ -130,7 +137,7 @@ final class InputSplits {
   }
 
   /** Reads the version of a split that was planned. */
-  static SplitSummary readSplit(Storage storage, PreparationSplit planned, SplitReader reader)
+  static <T> T readSplit(Storage storage, PreparationSplit planned, SplitReader<T> reader)
       throws IOException {
     InputSplit split =
         new InputSplit(

@@ -56,6 +56,11 @@ final class LayoutPlanner {
       checkWeights(context, graph.getProperties());
       resolveVertices();
     }
+    for (JoinedTable table : JoinedTable.listTables(context)) {
+      if (!hasManifest(table.getName())) {
+        return TableInputStage.planStage(table, graph, descriptor.build());
+      }
+    }
     boolean needsInEdges =
         Stream.concat(
                 requirements.getLayoutsList().stream()
@@ -112,9 +117,13 @@ final class LayoutPlanner {
     return graph.getIdMap().containsId(id) ? OptionalLong.of(id) : OptionalLong.empty();
   }
 
+  private boolean hasManifest(String name) {
+    return descriptor.getManifestsList().stream().anyMatch(other -> other.getName().equals(name));
+  }
+
   /** Returns whether a manifest exists, adding one that an earlier job stored to the descriptor. */
   private boolean findManifest(String name) throws IOException {
-    if (descriptor.getManifestsList().stream().anyMatch(other -> other.getName().equals(name))) {
+    if (hasManifest(name)) {
       return true;
     }
     ManifestReference reference = Manifests.createSharedReference(name, getSharedDirectory());

@@ -49,9 +49,7 @@ final class MergeStage implements PreparationStage {
     long[] firstKeys =
         readsPositions
             ? IdPositions.getFirstKeys(reader.getInputChunksCount())
-            : reader.hasGraph() || reader.getPhase() == PreparationPhase.WRITE_ADJACENCY
-                ? task.getFirstVertexIndexes()
-                : task.getFirstVertexIds();
+            : getFirstKeys(task);
     PreparationState.Builder state =
         PreparationState.newBuilder()
             .setPhase(PreparationPhase.MERGE_RUNS)
@@ -88,6 +86,17 @@ final class MergeStage implements PreparationStage {
             || totalBytes > bytesPerRead * runCount * readerCount
         ? 0
         : rangeCount;
+  }
+
+  /** Returns the lower bound of the keys of each of the reader's partitions. */
+  private static long[] getFirstKeys(PreparationTask reader) throws IOException {
+    PreparationState state = reader.getState();
+    if (state.getPhase() == PreparationPhase.JOIN_TABLE) {
+      return reader.openGraph().getIdMap().getFirstIds();
+    }
+    return state.hasGraph() || state.getPhase() == PreparationPhase.WRITE_ADJACENCY
+        ? reader.getFirstVertexIndexes()
+        : reader.getFirstVertexIds();
   }
 
   /** Creates a task for each range and group. */

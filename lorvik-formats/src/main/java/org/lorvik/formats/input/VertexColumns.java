@@ -1,0 +1,121 @@
+package org.lorvik.formats.input;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The indexes of the id column and the value columns of a {@link VertexTableInput}'s file. */
+record VertexColumns(int id, List<Integer> values) {
+  private static final Pattern ID_NAME =
+      Pattern.compile("(node|vertex|page|source|seed)(id|url)?|id|url|host|domain");
+
+  static boolean isIdName(String name) {
+    return ColumnNames.isLabel(name) && ID_NAME.matcher(ColumnNames.normalizeName(name)).matches();
+  }
+
+  /** Returns whether {@code name} selects one of the table's value columns. */
+  static boolean isValueName(VertexTableInput table, String name) {
+    return table.valueColumns().stream()
+        .anyMatch(column -> name.equalsIgnoreCase(column.name()) || name.equalsIgnoreCase("value"));
+  }
+
+  /** Returns whether an option selects a column by its name. */
+  static boolean hasNameOption(InputOptions options) {
+    return Stream.concat(
+            Stream.of(options.getValue("id_column")), listValueOptions(options).stream())
+        .anyMatch(Columns::isColumnName);
+  }
+
+  /** Selects the columns. {@code names} is empty if the file has no header. */
+  static VertexColumns resolve(VertexTableInput table, InputFile file, List<String> names) {
+    int valueCount = table.valueColumns().size();
+    List<Integer> named = findValueColumns(table, file, names);
+    int id = findIdColumn(file, names, named, valueCount);
+    if (named.size() == valueCount) {
+      return new VertexColumns(id, named);
+    }
+    if (!names.isEmpty() && (valueCount > 1 || names.size() != 2)) {
+      throw file.createError(
+          "cannot tell which of the columns %s hold %s; set the option value_columns"
+              .formatted(names, listValueNames(table)));
+    }
+    return new VertexColumns(
+        id,
+        IntStream.rangeClosed(0, valueCount)
+            .filter(index -> index != id)
+            .limit(valueCount)
+            .boxed()
+            .toList());
+  }
+
+  int getMaxIndex() {
+    return values.stream().reduce(id, Math::max);
+  }
+
+  /** Returns the columns that the option or their names select, which may be too few. */
+  private static List<Integer> findValueColumns(
+      VertexTableInput table, InputFile file, List<String> names) {
+    List<String> valueNames = listValueNames(table);
+    List<String> selected = listValueOptions(file.options);
+    if (!selected.isEmpty()) {
+      if (selected.size() != valueNames.size()) {
+        throw file.createError(
+            "the option value_columns lists %s, but the program reads the columns %s from this table"
+                .formatted(selected, valueNames));
+      }
+      return selected.stream().map(name -> Columns.findColumn(file, names, name)).toList();
+    }
+    List<Integer> matches =
+        valueNames.stream()
+            .map(name -> findMatches(names, name::equalsIgnoreCase))
+            .filter(indexes -> indexes.size() == 1)
+            .map(List::getFirst)
+            .toList();
+    return matches.isEmpty() && valueNames.size() == 1
+        ? findMatches(names, "value"::equalsIgnoreCase)
+        : matches;
+  }
+
+  private static int findIdColumn(
+      InputFile file, List<String> names, List<Integer> values, int valueCount) {
+    if (file.options.hasValue("id_column")) {
+      return Columns.findColumn(file, names, file.options.getValue("id_column"));
+    }
+    List<Integer> matches =
+        findMatches(names, VertexColumns::isIdName).stream()
+            .filter(index -> !values.contains(index))
+            .toList();
+    if (matches.size() == 1) {
+      return matches.getFirst();
+    }
+    if (!matches.isEmpty()
+        || values.size() > valueCount
+        || (!names.isEmpty() && names.size() != 1 + valueCount)) {
+      throw file.createError(
+          "cannot tell which of the columns " + names + " is the id; set the option id_column");
+    }
+    return IntStream.rangeClosed(0, valueCount)
+        .filter(index -> !values.contains(index))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<String> listValueNames(VertexTableInput table) {
+    return table.valueColumns().stream().map(VertexTableInput.ValueColumn::name).toList();
+  }
+
+  private static List<String> listValueOptions(InputOptions options) {
+    return options.hasValue("value_columns")
+        ? List.of(options.getValue("value_columns").split(",", -1))
+        : List.of();
+  }
+
+  private static List<Integer> findMatches(List<String> names, Predicate<String> predicate) {
+    return IntStream.range(0, names.size())
+        .filter(index -> predicate.test(names.get(index)))
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,175 @@
+package org.lorvik.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.lorvik.formats.input.VertexTableInput.ValueColumn;
+import org.lorvik.formats.output.OutputFormat;
+import org.lorvik.formats.output.ResultColumn;
+import org.lorvik.formats.output.ResultWriter;
+import org.lorvik.storage.InMemoryStorage;
+
+class VertexTableInputTest {
+  private static final VertexTableInput SEEDS =
+      new VertexTableInput(IdType.STRING, List.of(), false);
+  private static final VertexTableInput RANKS =
+      new VertexTableInput(IdType.INTEGER, List.of(new ValueColumn("rank", true)), true);
+  private static final VertexTableInput PAIRS =
+      new VertexTableInput(
+          IdType.STRING,
+          List.of(new ValueColumn("score", true), new ValueColumn("count", false)),
+          false);
+
+  @Property(tries = 60, seed = "1")
+  void readsEveryOutputBack(@ForAll long seed, @ForAll OutputFormat format) throws IOException {
+    Random random = new Random(seed);
+    int rowCount = 1 + random.nextInt(200);
+    List<String> prefixes = List.of("", "# ", "%", "\"", " ", "a,b ", "é;|");
+    List<String> ids =
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> prefixes.get(random.nextInt(prefixes.size())) + "p" + row)
+            .toList();
+    long[] scores =
+        random
+            .longs(rowCount)
+            .map(bits -> bits % 5 == 0 ? Double.doubleToLongBits(Double.POSITIVE_INFINITY) : bits)
+            .toArray();
+    long[] counts = random.longs(rowCount).toArray();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ResultWriter.writeRows(
+        output,
+        List.of("id", "score", "count"),
+        List.of(
+            new ResultColumn.Strings(
+                List.of(MemorySegment.ofArray(LongStream.range(0, rowCount).toArray())),
+                rows ->
+                    LongStream.of(rows)
+                        .mapToObj(row -> ids.get((int) row).getBytes(UTF_8))
+                        .toArray(byte[][]::new)),
+            new ResultColumn.Doubles(List.of(MemorySegment.ofArray(scores))),
+            new ResultColumn.Longs(List.of(MemorySegment.ofArray(counts)))),
+        format);
+
+    assertThat(
+            readRows(
+                PAIRS,
+                "part-00000" + format.getFileExtension(),
+                output.toByteArray(),
+                Map.of(),
+                200 + random.nextInt(9000)))
+        .isEqualTo(
+            IntStream.range(0, rowCount)
+                .mapToObj(
+                    row ->
+                        ids.get(row)
+                            + "="
+                            + Double.longBitsToDouble(scores[row])
+                            + "="
+                            + counts[row])
+                .toList());
+  }
+
+  @Test
+  void selectsColumns() throws IOException {
+    assertThat(readText(RANKS, "rank,day,node_id\n0.5,3,7\n")).containsExactly("7=0.5");
+    assertThat(readText(RANKS, "user,pagerank\r\n7,0.5\r\n")).containsExactly("7=0.5");
+    assertThat(readText(RANKS, "value,user\n2,7\n")).containsExactly("7=2.0");
+    assertThat(readText(RANKS, "1 2 3\n", "id_column=3", "value_columns=1"))
+        .containsExactly("3=1.0");
+    assertThat(readText(PAIRS, "count,url,score\n3,a.org,inf\n"))
+        .containsExactly("a.org=Infinity=3");
+    assertThat(readText(PAIRS, "a.org 0.5 3.0\n")).containsExactly("a.org=0.5=3");
+    assertThat(readText(SEEDS, "URL\na.org/x,y\nb.org\n")).containsExactly("a.org/x,y", "b.org");
+    assertThat(readText(SEEDS, "note,url\ngood,a.org\n")).containsExactly("a.org");
+  }
+
+  @Test
+  void namesTheCauseOfAnError() {
+    assertFails(
+        RANKS, "1\t0.5\n2\tabc\n", "line 2: the value of 'rank' must be a number, but is 'abc'");
+    assertFails(RANKS, "1\t0.5\n2\t\n", "line 2: field 2 is missing or empty");
+    assertFails(RANKS, "1\t-0.5\n", "line 1: the value of 'rank' must be finite and at least 0");
+    assertFails(RANKS, "1\tNaN\n", "but is NaN");
+    assertFails(RANKS, "a.org\t0.5\n", "id 'a.org' is not an exact signed 64-bit integer");
+    assertFails(RANKS, "1\t0.5\t0.7\n", "found 3 fields, but expected 2");
+    assertFails(RANKS, "id,hub,authority\n1,2,3\n", "set the option value_columns");
+    assertFails(PAIRS, "a.org,1,1.5\n", "'count' must be a signed 64-bit integer, but is '1.5'");
+    assertFails(PAIRS, "a.org,x,y\nb.org,1,2\n", "line 1: the value of 'score' must be a number");
+    assertFails(SEEDS, "a.org/x,y\n", "delimiter=tab");
+    assertFails(SEEDS, "id,url\n1,a.org\n", "set the option id_column");
+    assertFails(SEEDS, "page\nbook\n", "set the option header");
+    assertThatThrownBy(() -> readText(SEEDS, "a\n", "column=1"))
+        .hasMessageContaining("unknown table option 'column'");
+  }
+
+  private static void assertFails(VertexTableInput table, String text, String expectedMessage) {
+    assertThatThrownBy(() -> readText(table, text))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static List<String> readText(VertexTableInput table, String text, String... options)
+      throws IOException {
+    return readRows(
+        table,
+        "table",
+        text.getBytes(UTF_8),
+        Stream.of(options)
+            .map(option -> option.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])),
+        1 << 20);
+  }
+
+  private static List<String> readRows(
+      VertexTableInput table,
+      String name,
+      byte[] content,
+      Map<String, String> options,
+      long splitBytes)
+      throws IOException {
+    InMemoryStorage storage = new InMemoryStorage();
+    storage.writeFile("mem:/" + name, content);
+    List<String> rows = new ArrayList<>();
+    VertexTableInput.RowSink sink =
+        new VertexTableInput.RowSink() {
+          @Override
+          public void addRow(long id, long[] valueBits) {
+            rows.add(id + formatValues(table, valueBits));
+          }
+
+          @Override
+          public void addRow(StringId id, long[] valueBits) {
+            rows.add(id + formatValues(table, valueBits));
+          }
+        };
+    for (InputSplit split : table.planSplits(storage, "mem:/" + name, options, splitBytes)) {
+      table.readSplit(storage, split, sink);
+    }
+    return rows;
+  }
+
+  private static String formatValues(VertexTableInput table, long[] bits) {
+    return IntStream.range(0, bits.length)
+        .mapToObj(
+            column ->
+                table.valueColumns().get(column).isDouble()
+                    ? "=" + Double.longBitsToDouble(bits[column])
+                    : "=" + bits[column])
+        .collect(Collectors.joining());
+  }
+}

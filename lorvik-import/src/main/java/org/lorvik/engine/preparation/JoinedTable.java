@@ -1,0 +1,173 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.InputColumn;
+import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.proto.TableSpec;
+import org.lorvik.engine.proto.UnmatchedRows;
+import org.lorvik.formats.input.VertexTableInput;
+
+/**
+ * A job's source file or vertex values, which stages join to the vertices. The result is a manifest
+ * that only this job uses, with one section of columns per partition. See journal/vertex-values.md.
+ */
+record JoinedTable(TaskContext context, boolean isSourceFile) {
+  private static final int MAX_EXAMPLE_COUNT = 10;
+  private static final int MAX_EXAMPLE_LENGTH = 200;
+
+  /** Returns the tables of a job. */
+  static List<JoinedTable> listTables(TaskContext context) {
+    return Stream.of(new JoinedTable(context, true), new JoinedTable(context, false))
+        .filter(table -> !table.getSpec().getLocation().isEmpty())
+        .toList();
+  }
+
+  static JoinedTable forTask(PreparationTask task) {
+    return new JoinedTable(
+        task.getContext(),
+        task.getState().getManifest().getName().equals(StoredGraph.SOURCES_NAME));
+  }
+
+  String getName() {
+    return isSourceFile ? StoredGraph.SOURCES_NAME : StoredGraph.VERTEX_VALUES_NAME;
+  }
+
+  TableSpec getSpec() {
+    ProgramSpec program = context.spec().getRun().getProgram();
+    return isSourceFile ? program.getSourceFile() : program.getVertexValues();
+  }
+
+  VertexTableInput createInput(StoredGraph graph) {
+    List<InputColumn> columns =
+        isSourceFile ? List.of() : context.requirements().getInputColumnsList();
+    return new VertexTableInput(
+        graph.getIdType(),
+        columns.stream()
+            .map(column -> new VertexTableInput.ValueColumn(column.getName(), column.getIsDouble()))
+            .toList(),
+        context.requirements().getNonNegativeValues());
+  }
+
+  /** Returns each stored column's value for a vertex without a row. */
+  long[] getDefaultBits() {
+    return isSourceFile
+        ? new long[1]
+        : context.requirements().getInputColumnsList().stream()
+            .mapToLong(InputColumn::getDefaultBits)
+            .toArray();
+  }
+
+  /**
+   * Adds a record (key, value, unit weight + column) per value, so that those of a single column
+   * are stored without weights. A source's row has no value, and becomes the value 1.
+   */
+  static void addRecords(RecordSink sink, long key, long[] valueBits) throws IOException {
+    sink.addRecord(key, valueBits.length == 0 ? 1 : valueBits[0], RecordSink.UNIT_WEIGHT);
+    for (int column = 1; column < valueBits.length; column++) {
+      sink.addRecord(key, valueBits[column], RecordSink.UNIT_WEIGHT + column);
+    }
+  }
+
+  static int getColumn(long weightBits) {
+    return (int) (weightBits - RecordSink.UNIT_WEIGHT);
+  }
+
+  /** Collects the count and the smallest ids of a task's unmatched rows. */
+  static final class UnmatchedIds<T> {
+    private final NavigableSet<T> smallestIds;
+    private long rowCount;
+
+    UnmatchedIds(Comparator<T> order) {
+      smallestIds = new TreeSet<>(order);
+    }
+
+    void addRow(T id) {
+      rowCount++;
+      if (smallestIds.add(id) && smallestIds.size() > MAX_EXAMPLE_COUNT) {
+        smallestIds.pollLast();
+      }
+    }
+
+    UnmatchedRows describeRows(Function<T, String> formatter) {
+      return UnmatchedRows.newBuilder()
+          .setRowCount(rowCount)
+          .addAllExampleIds(
+              smallestIds.stream().map(formatter).map(JoinedTable::truncateId).toList())
+          .build();
+    }
+  }
+
+  /** Merges the results of tasks whose ids ascend. */
+  static UnmatchedRows mergeUnmatchedRows(List<UnmatchedRows> parts) {
+    return UnmatchedRows.newBuilder()
+        .setRowCount(parts.stream().mapToLong(UnmatchedRows::getRowCount).sum())
+        .addAllExampleIds(
+            parts.stream()
+                .flatMap(part -> part.getExampleIdsList().stream())
+                .limit(MAX_EXAMPLE_COUNT)
+                .toList())
+        .build();
+  }
+
+  static String truncateId(String id) {
+    return id.codePointCount(0, id.length()) <= MAX_EXAMPLE_LENGTH
+        ? id
+        : id.substring(0, id.offsetByCodePoints(0, MAX_EXAMPLE_LENGTH)) + "...";
+  }
+
+  /** Adds the counts to {@code descriptor}, or fails the job if it cannot run with them. */
+  void recordCounts(
+      GraphDescriptor.Builder descriptor,
+      long matchedCount,
+      long vertexCount,
+      UnmatchedRows unmatched) {
+    String examples =
+        unmatched.getExampleIdsList().stream()
+            .map(id -> "'" + id + "'")
+            .collect(Collectors.joining(", "));
+    String table =
+        (isSourceFile ? "the source file " : "the vertex values ") + getSpec().getLocation();
+    String graph = context.spec().getRun().getInput().getLocation();
+    long unmatchedCount = unmatched.getRowCount();
+    if (matchedCount == 0) {
+      throw new JobFailedException(
+          unmatchedCount == 0
+              ? "there are no rows in " + table
+              : "none of the %d ids in %s is in the graph %s; they include %s"
+                  .formatted(unmatchedCount, table, graph, examples));
+    }
+    if (isSourceFile
+        && unmatchedCount > 0
+        && !context.spec().getRun().getProgram().getSkipMissingSources()) {
+      throw new JobFailedException(
+          "the graph %s has %d of the ids in %s, but lacks %d, including %s; set --skip-missing-sources to run without them"
+              .formatted(graph, matchedCount, table, unmatchedCount, examples));
+    }
+    if (isSourceFile) {
+      descriptor
+          .setSourceCount(matchedCount)
+          .putTableSummary("source_count", Long.toString(matchedCount));
+    } else {
+      descriptor
+          .putTableSummary("vertices_with_values", Long.toString(matchedCount))
+          .putTableSummary("vertices_without_values", Long.toString(vertexCount - matchedCount));
+    }
+    String prefix = isSourceFile ? "missing_source" : "unmatched_row";
+    descriptor.putTableSummary(prefix + "_count", Long.toString(unmatchedCount));
+    if (unmatchedCount > 0) {
+      descriptor.putTableSummary(prefix + "_examples", examples);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.TableSpec;
+import org.lorvik.formats.input.InputSnapshot;
+import org.lorvik.formats.input.InputSplit;
+import org.lorvik.formats.input.VertexTableInput;
+
+/** Parses a {@link JoinedTable}, and sorts its rows by id. */
+final class TableInputStage implements PreparationStage {
+  private static final long SPLIT_BYTES = 64 << 20;
+  private static final int ESTIMATED_BYTES_PER_ROW = 12;
+
+  static NextStep planStage(JoinedTable table, StoredGraph graph, GraphDescriptor descriptor)
+      throws IOException {
+    TaskContext context = table.context();
+    InputSnapshot snapshot = new InputSnapshot(context.storage());
+    List<InputSplit> splits = planSplits(table, graph, snapshot, SPLIT_BYTES);
+    long totalBytes = splits.stream().mapToLong(InputSplit::length).sum();
+    long recordCount = totalBytes / ESTIMATED_BYTES_PER_ROW + graph.getVertexCount();
+    int taskCount = TaskBounds.chooseTaskCount(context, recordCount);
+    int readerCount = TaskBounds.chooseTaskCount(context, totalBytes / ESTIMATED_BYTES_PER_ROW);
+    if (splits.size() < readerCount) {
+      splits = planSplits(table, graph, snapshot, totalBytes / readerCount + 1);
+    }
+    PreparationState.Builder state =
+        PreparationState.newBuilder()
+            .setPhase(PreparationPhase.READ_TABLE)
+            .setEdgeCount(recordCount)
+            .setGraph(descriptor)
+            .setManifest(GraphManifest.newBuilder().setName(table.getName()))
+            .setDestination(
+                Manifests.createPrivateReference(
+                    table.getName(), Manifests.getJobGraphDirectory(context)));
+    InputSplits.addSplits(state, splits, snapshot);
+    if (graph.getDictionary() != null) {
+      TableMatchStage.chooseRanges(state, graph, taskCount);
+    }
+    return TaskBounds.assignTasks(
+        context, state, splits.size(), index -> state.getSplits(index).getLength());
+  }
+
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    VertexTableInput input = JoinedTable.forTask(task).createInput(task.openGraph());
+    try (TableRowSink sink = new TableRowSink(task)) {
+      task.forEachItem(
+          index ->
+              InputSplits.readSplit(
+                  task.getStorage(),
+                  task.getState().getSplits(index),
+                  (storage, split) -> {
+                    input.readSplit(storage, split, sink);
+                    return sink;
+                  }));
+      return sink.finishRuns();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    return results.getTableRunsCount() > 0
+        ? TableMatchStage.planStage(planner, results)
+        : TableJoinStage.planStage(planner, results);
+  }
+
+  private static List<InputSplit> planSplits(
+      JoinedTable table, StoredGraph graph, InputSnapshot snapshot, long splitBytes)
+      throws IOException {
+    TableSpec spec = table.getSpec();
+    return snapshot.readFiles(
+        storage ->
+            table
+                .createInput(graph)
+                .planSplits(storage, spec.getLocation(), spec.getOptionsMap(), splitBytes));
+  }
+}

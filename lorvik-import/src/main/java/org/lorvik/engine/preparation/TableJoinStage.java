@@ -1,0 +1,127 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import org.lorvik.engine.graph.IdMap;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.graph.StringDictionary;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
+import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+
+/**
+ * Finds the vertex of each row of a {@link JoinedTable}, one id range at a time. In id order it
+ * writes the partitions' columns. In a clustered graph it shuffles the values by vertex index.
+ */
+final class TableJoinStage implements PreparationStage {
+  static NextStep planStage(PreparationTask planner, PreparationResult results) throws IOException {
+    PreparationState.Builder state =
+        planner
+            .createNextState(PreparationPhase.JOIN_TABLE, results.getEdgeRunsList())
+            .clearTableRuns()
+            .setUnmatchedRows(JoinedTable.mergeUnmatchedRows(results.getUnmatchedRowsList()));
+    return TaskBounds.assignTasks(
+        planner.getContext(), state, planner.openGraph().getPartitionCount(), _ -> 1);
+  }
+
+  @Override
+  public PreparationResult runTask(PreparationTask task) throws IOException {
+    StoredGraph graph = task.openGraph();
+    try (ShuffleReader rows =
+        task.openRuns(task.getState().getEdgeRunsList(), graph.getIdMap().getFirstIds())) {
+      RangeJoin join = new RangeJoin(JoinedTable.forTask(task), graph, rows);
+      PreparationResult.Builder result;
+      if (graph.getIdMap().isClustered()) {
+        try (RecordSorter records = RecordSorter.createForShuffle(task, 10)) {
+          task.forEachItem(range -> join.readRange(range, records));
+          result = PreparationResult.newBuilder().addAllEdgeRuns(records.finishRuns());
+        }
+      } else {
+        result = TableWriteStage.writeColumns(task, graph, join::readRange);
+      }
+      return result
+          .addMatchedVertexCounts(join.matchedCount)
+          .addUnmatchedRows(join.unmatched.describeRows(graph::formatIntegerId))
+          .build();
+    }
+  }
+
+  @Override
+  public NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    StoredGraph graph = planner.openGraph();
+    PreparationState.Builder state =
+        planner.createNextState(PreparationPhase.WRITE_TABLE, results.getEdgeRunsList());
+    JoinedTable.forTask(planner)
+        .recordCounts(
+            state.getGraphBuilder(),
+            results.getMatchedVertexCountsList().stream().mapToLong(Long::longValue).sum(),
+            graph.getVertexCount(),
+            graph.getDictionary() != null
+                ? state.getUnmatchedRows()
+                : JoinedTable.mergeUnmatchedRows(results.getUnmatchedRowsList()));
+    return graph.getIdMap().isClustered()
+        ? new NextStep.RunStage(state)
+        : Manifests.publishManifest(
+            new PreparationTask(
+                planner.getContext(), state.build(), PreparationTask.PLANNING_INDEX),
+            results.getColumnsList());
+  }
+
+  /** The join of one task's ranges, with its counts. */
+  private static final class RangeJoin {
+    private final JoinedTable table;
+    private final StoredGraph graph;
+    private final ShuffleReader rows;
+    private final JoinedTable.UnmatchedIds<Long> unmatched =
+        new JoinedTable.UnmatchedIds<>(Long::compare);
+    private long matchedCount;
+
+    RangeJoin(JoinedTable table, StoredGraph graph, ShuffleReader rows) {
+      this.table = table;
+      this.graph = graph;
+      this.rows = rows;
+    }
+
+    /** Passes the records of the next range to {@code sink}, with vertex indexes as keys. */
+    void readRange(int range, RecordSink sink) throws IOException {
+      try (IdMap.Range ids = graph.getIdMap().loadRange(range)) {
+        BitSet matched = new BitSet(ids.getIdCount());
+        rows.readRecords(
+            range,
+            (id, bits, weightBits) -> {
+              int position = ids.findPosition(id);
+              if (JoinedTable.getColumn(weightBits) == 0) {
+                countRow(id, position, matched);
+              }
+              if (position >= 0) {
+                sink.addRecord(ids.getIndex(position), bits, weightBits);
+              }
+            });
+        matchedCount += matched.cardinality();
+      }
+    }
+
+    private void countRow(long id, int position, BitSet matched) throws IOException {
+      if (position < 0) {
+        unmatched.addRow(id);
+      } else if (table.isSourceFile() || !matched.get(position)) {
+        matched.set(position);
+      } else {
+        StringDictionary dictionary = graph.getDictionary();
+        String text =
+            dictionary == null
+                ? graph.formatIntegerId(id)
+                : new String(dictionary.readStrings(new long[] {id})[0], StandardCharsets.UTF_8);
+        throw new JobFailedException(
+            "the vertex values %s have several rows with the id '%s'; keep one row per vertex"
+                .formatted(table.getSpec().getLocation(), JoinedTable.truncateId(text)));
+      }
+    }
+  }
+}
