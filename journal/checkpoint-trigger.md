@@ -52,3 +52,8 @@ against 5,398 MB in 200 before. PageRank took 26.9 and 24.1 s against 23.7 and 2
 
 - While supersteps get faster, as in `cdlp`'s first ones, the median before an upload is too high and `C` too low. `cdlp` took checkpoints at supersteps 2, 5, 12, 20 and 38.
 - The share decides the stall. On eight machines with 500M edges, three kills stalled PageRank for 3.3 to 4.4 s, most of it the redo of 46 to 59 supersteps. Only a cheaper checkpoint or replay can meet both targets.
+
+## Short supersteps
+
+With 16 local workers and supersteps of 25 ms, the minimum of 200 ms left redos of 14 to 40 supersteps. A kill stalled the job for 526 ms, against 212 ms in release 0.1.0. The minimum is now two supersteps if that is less.
+The cost share still applies. The stall was not timed again for this entry.

@@ -16,6 +16,8 @@ final class CheckpointTrigger {
   private static final double SPARSE_COST_FRACTION = 0.06;
   // A shorter redo overlaps the adopters' load, so a checkpoint would not shorten the stall.
   private static final double MIN_REDO_MILLIS = 200;
+  // With short supersteps the load is short too, and takes about this many of them.
+  private static final int MIN_REDO_SUPERSTEP_COUNT = 2;
   // Superstep times vary, so a measured delay counts as at least this share of the upload time.
   private static final double MIN_DELAY_FRACTION = 0.125;
   private static final int COST_SAMPLE_COUNT = 3;
@@ -55,7 +57,7 @@ final class CheckpointTrigger {
   /** Returns whether to take a checkpoint, given the {@code work} since the last one. */
   boolean isDue(RedoPredictor.Work work, EventTotals totals) {
     double costMillis = Math.max(minCostMillis, getCostMillis());
-    if (work.redoMillis() < Math.max(MIN_REDO_MILLIS, costMillis)) {
+    if (work.redoMillis() < Math.max(getMinRedoMillis(), costMillis)) {
       return false;
     }
     // Consecutive checkpoints would leave no normal superstep to measure their cost against.
@@ -105,6 +107,12 @@ final class CheckpointTrigger {
       addSample(costSamples, costMillis, COST_SAMPLE_COUNT);
       measurement = null;
     }
+  }
+
+  private double getMinRedoMillis() {
+    return superstepSamples.isEmpty()
+        ? MIN_REDO_MILLIS
+        : Math.min(MIN_REDO_MILLIS, MIN_REDO_SUPERSTEP_COUNT * getLowerMedian(superstepSamples));
   }
 
   private static void addSample(Queue<Double> samples, double value, int maxCount) {

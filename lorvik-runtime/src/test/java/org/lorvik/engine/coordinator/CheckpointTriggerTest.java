@@ -104,6 +104,14 @@ class CheckpointTriggerTest {
     assertThat(trigger.isDue(new RedoPredictor.Work(11_000, 11_000, 1000), NO_LOSSES)).isTrue();
   }
 
+  @Test
+  void scalesMinimumRedoWithShortSupersteps() {
+    trigger.initializeCost(2);
+    trigger.addSuperstepTime(25);
+    assertThat(trigger.isDue(new RedoPredictor.Work(300, 300, 49), NO_LOSSES)).isFalse();
+    assertThat(trigger.isDue(new RedoPredictor.Work(300, 300, 50), NO_LOSSES)).isTrue();
+  }
+
   /** Returns the cost after a checkpoint whose upload ends in the second superstep. */
   private double measureCheckpoint(double uploadMillis, double firstMillis, double secondMillis) {
     trigger.startMeasurement();
