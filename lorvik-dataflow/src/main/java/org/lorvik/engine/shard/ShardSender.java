@@ -1,17 +1,13 @@
 package org.lorvik.engine.shard;
 
-import java.util.List;
-import java.util.Map;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportPipeline;
 import org.lorvik.engine.exchange.ExportRequest;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.exchange.ShardExchange;
-import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.MessageLog;
-import org.lorvik.engine.proto.ShardAssignment;
 
 /** Sends and logs one shard's outboxes, and replays them from its log. */
 final class ShardSender implements AutoCloseable {
@@ -20,12 +16,7 @@ final class ShardSender implements AutoCloseable {
   private final Partition[] partitions;
   private final LogSink logSink;
   private final MessageLog log;
-  private final boolean hasExportVector;
-
-  private int snapshotSuperstep = -1;
-  private boolean isLastSegmentKeyframe;
-  private long lastDenseChannels;
-  private List<ShardAssignment> lastTargets = List.of();
+  private final KeyframePolicy keyframes;
   private long networkBytes;
   private long logBytes;
 
@@ -34,7 +25,10 @@ final class ShardSender implements AutoCloseable {
     this.exchange = exchange;
     this.partitions = partitions;
     this.logSink = context.logSink;
-    this.hasExportVector = context.channels.stream().anyMatch(ShardChannel::hasExportVector);
+    this.keyframes =
+        context.channels.stream().anyMatch(ShardChannel::hasExportVector)
+            ? new CheckpointKeyframes(context.run)
+            : KeyframePolicy.ALWAYS;
     this.log = new MessageLog(shardId);
   }
 
@@ -79,18 +73,11 @@ final class ShardSender implements AutoCloseable {
    * Makes the current outboxes reach a shard that is restored at {@code superstep} as whole values.
    */
   void prepareCheckpoint(int superstep) {
-    snapshotSuperstep = superstep;
-    if (log.hasSegment(superstep) && !isLastSegmentKeyframe) {
+    keyframes.recordSnapshot(superstep);
+    Delivery relogging = log.hasSegment(superstep) ? keyframes.planRelogging() : null;
+    if (relogging != null) {
       log.removeSegment(superstep, logSink::releaseSegment);
-      ExportRequest request =
-          createRequest(
-              superstep,
-              new Delivery(
-                  lastDenseChannels,
-                  List.of(),
-                  Map.of(),
-                  _ -> false,
-                  (_, _, _, payload) -> payload.close()));
+      ExportRequest request = createRequest(superstep, relogging);
       exchange.sendOutboxes(request);
       finishRequest(request, networkBytes);
     }
@@ -106,27 +93,19 @@ final class ShardSender implements AutoCloseable {
   }
 
   private ExportRequest createRequest(int superstep, Delivery delivery) {
-    boolean hasSnapshot = superstep == snapshotSuperstep;
-    // A restored shard has a new id. Every other target has consumed the previous outboxes.
-    boolean hasNewTarget = !delivery.targets().equals(lastTargets);
-    // An early delivery precedes the snapshot, which would otherwise have to log it again.
-    boolean isCheckpointDue =
-        CheckpointIntervals.hasMultipleBetween(context.run, superstep - 1, superstep);
     LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
     return new ExportRequest(
         partitions,
         superstep,
-        hasSnapshot && hasNewTarget,
-        hasSnapshot || isCheckpointDue,
+        keyframes.sendsKeyframe(superstep, delivery.targets()),
+        keyframes.logsKeyframe(superstep),
         delivery,
         segment);
   }
 
   private void finishRequest(ExportRequest request, long sentBytes) {
     networkBytes = sentBytes;
-    isLastSegmentKeyframe = request.logsKeyframe() || !hasExportVector;
-    lastDenseChannels = request.delivery().denseChannels();
-    lastTargets = request.delivery().targets();
+    keyframes.recordDelivery(request);
     LogSegment segment = request.segment();
     if (segment != null) {
       logBytes = segment.getSize();

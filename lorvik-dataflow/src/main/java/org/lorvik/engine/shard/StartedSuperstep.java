@@ -1,20 +1,15 @@
 package org.lorvik.engine.shard;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
-import org.lorvik.engine.exchange.ExportPipeline;
 import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.ShardExchange;
-import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
@@ -26,7 +21,6 @@ import org.lorvik.engine.proto.SuperstepRecord;
  */
 final class StartedSuperstep implements AutoCloseable {
   private static final int MIN_MEASURED_MICROS = 5000;
-  private static final int MAX_SHORT_LOOP_PERCENT = 25;
 
   private final JobContext context;
   private final ShardExchange exchange;
@@ -37,10 +31,10 @@ final class StartedSuperstep implements AutoCloseable {
   private final @Nullable Delivery nextDelivery;
   private final ShardReport.Builder report;
   private final int[] computeMicros;
-  private final AtomicInteger computedCount = new AtomicInteger();
-  // The indexes of the partitions that may have work. Null until the input has been read.
-  private int @Nullable [] selectedIndexes;
-  private @Nullable ExportPipeline pipeline;
+  // Over the partitions that may have work. Null until the input has been read.
+  private @Nullable SuspendableLoop loop;
+  private DeliverySchedule schedule = new DeliverySchedule.Late();
+  private boolean hasSentEarly;
 
   /** Removes the buffers from {@code payloads}, and owns them. */
   StartedSuperstep(
@@ -72,37 +66,21 @@ final class StartedSuperstep implements AutoCloseable {
    * null.
    */
   ShardReport.@Nullable Builder computePartitions(BooleanSupplier shouldSuspend) {
-    if (selectedIndexes == null) {
+    if (loop == null) {
       exchange.receivePayloads(payloads);
-      if (nextDelivery != null
-          && !nextDelivery.sink().isAbandoned()
-          && context.exchange.canSendEarly()) {
-        pipeline =
-            sender.openPipeline(previous == null ? 0 : previous.getSuperstep() + 1, nextDelivery);
-      }
-      selectedIndexes = skipIdlePartitions();
+      schedule = chooseSchedule();
+      loop = new SuspendableLoop(context, skipIdlePartitions(), partitions.length);
     }
-    int selectedCount = selectedIndexes.length;
-    ParallelExecutor.LoopBody body =
-        (threadIndex, iteration) -> {
-          if (iteration == 0 || !shouldSuspend.getAsBoolean()) {
-            runNextPartition(threadIndex);
-          }
-        };
-    if (100L * selectedCount < (long) MAX_SHORT_LOOP_PERCENT * partitions.length) {
-      context.executor.runShortLoop(selectedCount - computedCount.get(), body);
-    } else {
-      context.runLoop(selectedCount - computedCount.get(), body);
-    }
-    if (computedCount.get() < selectedCount || IndexLookup.isNeeded(context.exchange, partitions)) {
+    loop.continueLoop(
+        shouldSuspend,
+        (threadIndex, index) -> schedule.runPartition(threadIndex, index, this::computePartition));
+    if (!loop.isComplete() || IndexLookup.isNeeded(context.exchange, partitions)) {
       return null;
     }
-    if (pipeline != null) {
-      sender.finishPipeline(pipeline);
-    }
+    hasSentEarly = schedule.finishDelivery();
     long totalMicros = 0;
-    for (int index : selectedIndexes) {
-      totalMicros += computeMicros[index];
+    for (int micros : computeMicros) {
+      totalMicros += micros;
     }
     if (totalMicros >= MIN_MEASURED_MICROS) {
       Arrays.stream(computeMicros).forEach(report::addComputeMicros);
@@ -113,28 +91,34 @@ final class StartedSuperstep implements AutoCloseable {
   /** Returns a lookup, which is empty before the last partition has computed. */
   IndexLookup planLookup(List<ShardAssignment> shards) {
     boolean isWaiting =
-        selectedIndexes != null
-            && computedCount.get() == selectedIndexes.length
-            && IndexLookup.isNeeded(context.exchange, partitions);
+        loop != null && loop.isComplete() && IndexLookup.isNeeded(context.exchange, partitions);
     return new IndexLookup(context.exchange, isWaiting ? partitions : new Partition[0], shards);
   }
 
   boolean hasSentEarly() {
-    return pipeline != null && pipeline.hasStarted();
+    return hasSentEarly;
   }
 
   @Override
   public void close() {
     payloads.forEach(NativeBuffer::close);
-    if (pipeline != null) {
-      pipeline.close();
+    schedule.close();
+  }
+
+  private DeliverySchedule chooseSchedule() {
+    if (nextDelivery == null
+        || nextDelivery.sink().isAbandoned()
+        || !context.exchange.canSendEarly()) {
+      return new DeliverySchedule.Late();
     }
+    int superstep = previous == null ? 0 : previous.getSuperstep() + 1;
+    return new DeliverySchedule.Early(sender, sender.openPipeline(superstep, nextDelivery));
   }
 
   /** Completes the partitions without active vertices or input, and returns the others' indexes. */
   private int[] skipIdlePartitions() {
     boolean runsAll =
-        pipeline != null
+        schedule.needsEveryPartition()
             || previous == null
             || previous.getActivatesAllVertices()
             || previous.getDenseChannels() != 0;
@@ -149,15 +133,6 @@ final class StartedSuperstep implements AutoCloseable {
       }
     }
     return Arrays.copyOf(indexes, count);
-  }
-
-  private void runNextPartition(int threadIndex) throws IOException {
-    int index = Objects.requireNonNull(selectedIndexes)[computedCount.getAndIncrement()];
-    if (pipeline == null) {
-      computePartition(threadIndex, index);
-    } else {
-      pipeline.runNextPartition(threadIndex, this::computePartition);
-    }
   }
 
   private void computePartition(int threadIndex, int index) {

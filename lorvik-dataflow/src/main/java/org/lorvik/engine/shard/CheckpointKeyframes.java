@@ -1,0 +1,60 @@
+package org.lorvik.engine.shard;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.ExportRequest;
+import org.lorvik.engine.job.CheckpointIntervals;
+import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/** Makes keyframes only of the supersteps at which a shard may be restored. */
+final class CheckpointKeyframes implements KeyframePolicy {
+  private final RunSpec run;
+  private int snapshotSuperstep = -1;
+  private boolean isLastSegmentKeyframe;
+  private long lastDenseChannels;
+  private List<ShardAssignment> lastTargets = List.of();
+
+  CheckpointKeyframes(RunSpec run) {
+    this.run = run;
+  }
+
+  @Override
+  public boolean sendsKeyframe(int superstep, List<ShardAssignment> targets) {
+    // A restored shard has a new id. Every other target has consumed the previous outboxes.
+    return superstep == snapshotSuperstep && !targets.equals(lastTargets);
+  }
+
+  @Override
+  public boolean logsKeyframe(int superstep) {
+    // An early delivery precedes the snapshot, which would otherwise have to log it again.
+    return superstep == snapshotSuperstep
+        || CheckpointIntervals.hasMultipleBetween(run, superstep - 1, superstep);
+  }
+
+  @Override
+  public void recordDelivery(ExportRequest request) {
+    isLastSegmentKeyframe = request.logsKeyframe();
+    lastDenseChannels = request.delivery().denseChannels();
+    lastTargets = request.delivery().targets();
+  }
+
+  @Override
+  public void recordSnapshot(int superstep) {
+    snapshotSuperstep = superstep;
+  }
+
+  @Override
+  public @Nullable Delivery planRelogging() {
+    return isLastSegmentKeyframe
+        ? null
+        : new Delivery(
+            lastDenseChannels,
+            List.of(),
+            Map.of(),
+            _ -> false,
+            (_, _, _, payload) -> payload.close());
+  }
+}

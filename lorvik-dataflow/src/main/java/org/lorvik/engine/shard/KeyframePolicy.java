@@ -1,0 +1,44 @@
+package org.lorvik.engine.shard;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.exchange.ExportRequest;
+import org.lorvik.engine.proto.ShardAssignment;
+
+/**
+ * Decides which deliveries of one shard hold whole values instead of differences from the previous
+ * superstep, which a restored shard does not have. See journal/message-log.md.
+ */
+interface KeyframePolicy {
+  /** For a program without export vectors, whose deliveries never hold differences. */
+  KeyframePolicy ALWAYS =
+      new KeyframePolicy() {
+        @Override
+        public boolean sendsKeyframe(int superstep, List<ShardAssignment> targets) {
+          return true;
+        }
+
+        @Override
+        public boolean logsKeyframe(int superstep) {
+          return true;
+        }
+      };
+
+  boolean sendsKeyframe(int superstep, List<ShardAssignment> targets);
+
+  boolean logsKeyframe(int superstep);
+
+  /** Called after {@code request} was sent and logged. */
+  default void recordDelivery(ExportRequest request) {}
+
+  /** Called before a checkpoint copies the states of {@code superstep}. */
+  default void recordSnapshot(int superstep) {}
+
+  /**
+   * Returns a delivery that logs the last outboxes again, or null if they are logged as a keyframe.
+   */
+  default @Nullable Delivery planRelogging() {
+    return null;
+  }
+}
