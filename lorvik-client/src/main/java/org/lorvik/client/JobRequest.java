@@ -51,6 +51,11 @@ public final class JobRequest {
     return setField("run.program.parameters", parameters);
   }
 
+  /** Sets an option of the input of a run or an import, such as {@code filter}. */
+  public JobRequest setInputOption(String name, String value) {
+    return setField((json.has("run") ? "run.input" : "import_graph") + ".options." + name, value);
+  }
+
   /** Selects one of {@link #RECOVERY_STRATEGIES}. */
   public JobRequest setRecoveryStrategy(String name) {
     return setField("run.recovery_strategy", name.toUpperCase(Locale.ROOT).replace('-', '_'));

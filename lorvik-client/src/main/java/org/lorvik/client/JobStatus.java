@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param action {@code run}, {@code import} or {@code generate}
  * @param program the vertex program's class name, for {@code run}
  * @param input the input's location, except for {@code generate}
+ * @param options the specification's other fields that are set, by their path in the action
+ * @param startTimeMs the Unix time at which the job left the queue, or null if it has not run
+ * @param endTimeMs the Unix time at which the job ended, or null
  * @param timeBreakdownMs the time from submission to the job's end or to now, by category
  * @param stage the running preparation stage, if there is one
  * @param top the rows with the largest values, if the job requested them and has completed
@@ -29,7 +32,10 @@ public record JobStatus(
     Map<String, String> parameters,
     @Nullable String input,
     String output,
+    Map<String, String> options,
     long submitTimeMs,
+    @Nullable Long startTimeMs,
+    @Nullable Long endTimeMs,
     Map<String, Long> timeBreakdownMs,
     long vertexCount,
     long edgeCount,

@@ -57,9 +57,13 @@ final class StatusDocuments {
 
   static JobStatus convertJob(org.lorvik.engine.proto.JobStatus job) {
     JobSpec spec = job.getSpec();
+    JobState state = convertState(job.getState());
+    long queuedMs = job.getTimeBreakdownMsOrDefault(TimeCategory.TIME_QUEUED_VALUE, 0);
+    long totalMs = job.getTimeBreakdownMsMap().values().stream().mapToLong(Long::longValue).sum();
+    boolean hasStarted = totalMs > queuedMs || !(state == JobState.QUEUED || state.isTerminal());
     return new JobStatus(
         job.getId(),
-        convertState(job.getState()),
+        state,
         convertText(job.getReason()),
         job.getLacksMemory(),
         job.getSuperstep(),
@@ -70,10 +74,13 @@ final class StatusDocuments {
         convertText(
             (spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph()).getLocation()),
         spec.getOutputLocation(),
+        JobOptions.listOptions(spec),
         job.getSubmitTimeMs(),
+        hasStarted ? job.getSubmitTimeMs() + queuedMs : null,
+        state.isTerminal() ? job.getSubmitTimeMs() + totalMs : null,
         convertBreakdown(job.getTimeBreakdownMsMap()),
-        job.getVertexCount(),
-        job.getEdgeCount(),
+        getGraphCount(job, "vertex_count", job.getVertexCount()),
+        getGraphCount(job, "edge_count", job.getEdgeCount()),
         job.getStageName().isEmpty()
             ? null
             : new JobStatus.Stage(
@@ -136,6 +143,14 @@ final class StatusDocuments {
         .distinct()
         .boxed()
         .toList();
+  }
+
+  /** An import or a generator loads no graph, and reports the counts in its summary. */
+  private static long getGraphCount(
+      org.lorvik.engine.proto.JobStatus job, String summaryKey, long loadedCount) {
+    return !job.getSpec().hasRun() && job.containsSummary(summaryKey)
+        ? Long.parseLong(job.getSummaryOrThrow(summaryKey))
+        : loadedCount;
   }
 
   private static Map<String, Long> convertBreakdown(Map<Integer, Long> millisByCategory) {
