@@ -29,3 +29,20 @@ once (`GET coordinators`) and probes them in parallel, like the Java client. Tha
 - Wrong guess: that colored cells would show a recovery at any scale. In the 1,000-worker screenshot, 32 recomputing cells of 2 × 2 pixels were
   invisible. An unlabeled box now takes the color of its recomputing cells.
 - The first recovery band was translucent. The interrupted superstep's bar spans the whole recovery, so the band turned gray. It is now opaque.
+
+## What a crash cost
+
+The page showed `reload_ms` and `redo_ms`. For a crash that paused a job for 17 s, they added up to 3.2 s, and the pause was drawn as one long superstep.
+
+| Option | Verdict |
+|---|---|
+| From `worker_lost` to `recovery_completed` | Rejected: it omits the detection and the repeated part of the interrupted superstep |
+| A cost per crash in the replicated state | Rejected: the events already determine it, also for jobs of 0.1.0 |
+| **The gap between the supersteps around the crash, less a normal superstep** | Chosen. It is the rule of `time_breakdown_ms`, except that the normal superstep is the mean of the rate's window |
+
+## The token in a second tab
+
+Session storage is per tab, so a job's link had no token in a new tab. The token in every job link would leak it with each copied link. It is now in local storage,
+which is per origin, port included. The cost is that the read-only token outlives the browser session.
+
+With TLS, a new secret changes the certificate, and `fetch` reports that like a refused connection. So the outage warning of an HTTPS page names both causes.

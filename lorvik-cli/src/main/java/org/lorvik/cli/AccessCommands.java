@@ -2,6 +2,7 @@ package org.lorvik.cli;
 
 import java.security.cert.CertificateEncodingException;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.concurrent.Callable;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.LorvikException;
@@ -13,22 +14,24 @@ import picocli.CommandLine.Mixin;
 final class AccessCommands {
   private AccessCommands() {}
 
-  @Command(name = "dashboard", description = "Prints a read-only link to the dashboard.")
+  @Command(
+      name = "dashboard",
+      description = "Prints a read-only link to each coordinator's dashboard, live ones first.")
   static final class Dashboard implements Callable<Integer> {
     @Mixin private ClusterOption cluster = new ClusterOption();
 
     @Override
     public Integer call() throws InterruptedException {
       ClusterFile file = ClusterFile.readFile(cluster.path);
-      ClusterFile.Coordinator leader =
-          cluster.createClient().getClusterStatus().coordinators().stream()
-              .filter(member -> member.role().equals("leader"))
-              .map(member -> ClusterAddresses.fromFile(file).getCoordinator(member.id()))
-              .findAny()
-              .orElse(file.coordinators().getFirst());
       // A browser never sends the fragment, so the token reaches no server's or proxy's log.
-      System.out.println(
-          file.getUrl(leader) + "/#token=" + ClusterFile.deriveReadToken(file.secret()));
+      String fragment = "/#token=" + ClusterFile.deriveReadToken(file.secret());
+      cluster.createClient().getClusterStatus().coordinators().stream()
+          .sorted(
+              Comparator.comparingInt(
+                  member -> member.role().equals("leader") ? 0 : member.alive() ? 1 : 2))
+          .map(member -> ClusterAddresses.fromFile(file).getCoordinator(member.id()))
+          .forEach(coordinator -> System.out.println(file.getUrl(coordinator) + fragment));
+
       return 0;
     }
   }

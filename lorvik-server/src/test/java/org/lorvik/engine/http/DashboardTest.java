@@ -21,6 +21,7 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WindowType;
 
 /** Runs the dashboard in Chromium against fake coordinators. Screenshots go to target. */
 final class DashboardTest {
@@ -192,6 +193,162 @@ final class DashboardTest {
     browser.waitForText("map", "32736 never lost, 32 recovered");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void warningStaysVisibleAndNamesItsCause(boolean usesTls) throws Exception {
+    coordinators = new FakeCoordinators(usesTls);
+    putJob("state: RUNNING summary { key: 'long' value: '%s' }".formatted("text ".repeat(9000)));
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("title", "RUNNING");
+    assertThat(browser.driver.executeScript("scrollTo(0, 9999); return scrollY > 500"))
+        .isEqualTo(true);
+
+    coordinators.close();
+    browser.waitForText("connection", "No leader answers");
+    assertThat(browser.getText("connection"))
+        .containsPattern(
+            "^The data is [0-9.]+ m?s old. No leader answers. Retrying.($| If the secret)");
+    assertThat(
+            browser.driver.executeScript(
+                "return document.elementFromPoint(600, 15).closest('#connection') !== null"))
+        .isEqualTo(true);
+    assertThat(browser.driver.findElement(By.tagName("main")).getCssValue("filter"))
+        .isEqualTo("grayscale(1)");
+    browser.saveScreenshot("stale");
+
+    coordinators.changeSecret("another-secret");
+    browser.waitForText("connection", "The token is missing or wrong");
+  }
+
+  @Test
+  void opensLinksToJobsOverTls() throws Exception {
+    coordinators = new FakeCoordinators(true);
+    putJob("state: COMPLETED");
+    coordinators.putJob(JobStatus.newBuilder().setId("job-2").build());
+    openDashboard(0, READ_TOKEN + "&job=job-9");
+    browser.waitForText("missing", "Not found: the cluster has no job 'job-9'");
+    assertThat(browser.driver.findElement(By.id("title")).isDisplayed()).isFalse();
+
+    String link = browser.driver.findElement(By.partialLinkText("job-1")).getDomProperty("href");
+    assertThat(link).doesNotContain(READ_TOKEN);
+    String firstTab = browser.driver.getWindowHandle();
+    browser.driver.switchTo().newWindow(WindowType.TAB);
+    try {
+      browser.driver.get(link);
+      browser.waitForText("title", "job-1");
+    } finally {
+      browser.driver.close();
+      browser.driver.switchTo().window(firstTab);
+    }
+  }
+
+  @Test
+  void showsTimesParametersAndOptionsOfFinishedJob() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob(
+        """
+        state: COMPLETED summary { key: 'iterations' value: '9' }
+        time_breakdown_ms [{ key: 1 value: 2000 }, { key: 4 value: 6000 }, { key: 7 value: 2000 }]
+        spec { output_location: 'file:/ranks' run {
+          checkpoint_interval: -1
+          input { location: 'file:/crawl' options { key: 'filter' value: 'a=1' } }
+          program { parameters { key: 'iterations' value: '100' } } } }
+        """);
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("figures", "Total time\n10.0 s");
+    assertThat(browser.getText("breakdown"))
+        .contains("queued 2.0 s", "supersteps 6.0 s", "recovery 2.0 s", "Goodput 75.0%");
+    assertThat(browser.getText("details"))
+        .containsSubsequence(
+            "started",
+            "ended",
+            "Parameters\niterations\n100",
+            "checkpoint_interval\nauto",
+            "input.options.filter\na=1",
+            "Summary\niterations\n9");
+    assertThat(browser.getText("jobs"))
+        .containsPattern(":\\d\\d, 10.0 s\nfrom file:/crawl\nto file:/ranks");
+    var status = StatusDocuments.convertJob(coordinators.listJobs().getFirst());
+    assertThat(status.startTimeMs()).isEqualTo(START_MILLIS + 2000);
+    assertThat(status.endTimeMs()).isEqualTo(START_MILLIS + 10_000);
+
+    putJob(
+        "state: COMPLETED spec { import_graph {} } summary { key: 'vertex_count' value: '1234' }");
+    browser.waitForText("figures", "Vertices\n1,234");
+  }
+
+  @Test
+  void keepsCostAndAssignmentsOfCrashWithPause() throws Exception {
+    coordinators = new FakeCoordinators();
+    String job =
+        "superstep: 9 spec { run { min_workers: 1 program { parameters { key: 'iterations' value:"
+            + " '109' } } } }";
+    putJob(job + " state: RUNNING");
+    appendSupersteps(0, 10, 100);
+    openDashboard(0, READ_TOKEN);
+    String progress = "9 / 109\nSupersteps/s\n10.00\nETA\n10.0 s, at ";
+    browser.waitForText("figures", progress);
+
+    putJob(
+        job
+            + " reason: 'too few workers' partitions [{ worker: 'w3' }, { id: 1 worker: 'w1' }, {"
+            + " id: 2 worker: 'w2' }]");
+    appendEvent(1500, "worker_lost { worker: 'w0' shards { partition_count: 3 } }");
+    appendEvent(1500, "state_changed { state: PAUSED }");
+    browser.waitForText("reason", "resumes by itself with 1 more worker");
+    browser.waitForText("figures", "Paused for");
+    browser.waitForText("faults", "so far: paused");
+
+    appendEvent(18_500, "state_changed { state: RECOVERING }");
+    appendEvent(
+        18_500,
+        "recovery_started { epoch: 2 assignments [{ worker_id: 'w1' partition_count: 2 }, {"
+            + " worker_id: 'w2' first_partition: 2 partition_count: 1 }] }");
+    appendEvent(
+        21_700,
+        "recovery_completed { reload_ms: 200 redo_ms: 3000 recomputed { partition_count: 3 } }");
+    appendEvent(21_700, "state_changed { state: RUNNING }");
+    appendEvent(
+        21_800,
+        "superstep_completed { superstep: 10 duration_ms: 20800 time_ms: %d }"
+            .formatted(START_MILLIS + 21_800));
+    appendEvent(21_800, "partitions_moved { assignments { worker_id: 'w3' partition_count: 1 } }");
+    for (int superstep = 0; superstep <= 300; superstep++) {
+      appendEvent(21_800, "checkpoint_committed { superstep: %d }".formatted(superstep));
+    }
+    browser.waitForText("events", "Checkpoint of superstep 300");
+    assertThat(browser.getText("events")).contains("Lost w0").doesNotContain("superstep 295");
+    assertThat(browser.getText("faults"))
+        .contains(
+            "Cost 20.7 s: paused 17.0 s, reload 200 ms, redo 3.0 s, detection and other 500 ms",
+            "redo on w1 (0–1), w2 (2)")
+        .doesNotContain("w3");
+    assertThat(browser.getText("map")).contains("2 recovered, 1 moved");
+    assertThat(browser.getText("timeline")).isEqualTo("11 supersteps, 1 pause");
+    browser.waitForText("figures", progress);
+  }
+
+  @Test
+  void cancellationEndsRecovery() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: RECOVERING partitions { worker: 'w1' }");
+    appendEvent(1000, "worker_lost { worker: 'w0' shards { partition_count: 1 } }");
+    appendEvent(1000, "recovery_started { assignments { worker_id: 'w1' partition_count: 1 } }");
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("map", "1 recomputing");
+
+    appendEvent(3000, "state_changed { state: CANCELLED }");
+    browser.waitForText("map", "partitions: 1 unrecovered");
+    assertThat(browser.getText("faults")).contains("Cost 2.0 s").doesNotContain("so far");
+    assertThat(browser.getText("figures")).doesNotContain("Redo");
+  }
+
+  private void putJob(String text) throws TextFormat.ParseException {
+    coordinators.putJob(
+        TextFormat.parse(
+            "id: 'job-1' submit_time_ms: " + START_MILLIS + " " + text, JobStatus.class));
+  }
+
   private void openDashboard(int coordinatorIndex, String token) {
     ClusterFile cluster = coordinators.cluster;
     browser.driver.get(
@@ -211,7 +368,11 @@ final class DashboardTest {
   }
 
   private void appendEvent(String text) throws TextFormat.ParseException {
+    appendEvent(3_500_000, text);
+  }
+
+  private void appendEvent(long offsetMillis, String text) throws TextFormat.ParseException {
     coordinators.appendEvent(
-        TextFormat.parse("time_ms: " + (START_MILLIS + 3_500_000) + " " + text, JobEvent.class));
+        TextFormat.parse("time_ms: " + (START_MILLIS + offsetMillis) + " " + text, JobEvent.class));
   }
 }

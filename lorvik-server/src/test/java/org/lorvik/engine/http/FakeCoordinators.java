@@ -95,9 +95,24 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
     }
   }
 
+  /** Restarts every server with {@code secret}. */
+  void changeSecret(String secret) throws IOException {
+    close();
+    for (int index = 0; index < servers.size(); index++) {
+      servers.set(
+          index,
+          startServer(
+              index, new ClusterFile(1, secret, STORAGE_LOCATION, addresses, cluster.tls())));
+    }
+  }
+
   HttpApiServer startServer(int index) throws IOException {
+    return startServer(index, cluster);
+  }
+
+  private HttpApiServer startServer(int index, ClusterFile file) throws IOException {
     var address = new InetSocketAddress("127.0.0.1", addresses.get(index).httpPort());
-    return HttpApiServer.startServer(address, cluster, new Member(index), storage);
+    return HttpApiServer.startServer(address, file, new Member(index), storage);
   }
 
   LorvikClient createClient(String secret, Duration timeout) {

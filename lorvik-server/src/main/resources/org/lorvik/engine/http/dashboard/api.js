@@ -33,7 +33,9 @@ export class LeaderClient {
     ]);
     return Promise.any(
       [...this.#urls].map((url) => this.#fetchDocument(url, "leader").then(() => url)),
-    );
+    ).catch((error) => {
+      throw error.errors.find((cause) => cause instanceof AuthenticationError) ?? error;
+    });
   }
 
   async #fetchDocument(url, path) {

@@ -10,6 +10,8 @@ const COLOR_NAMES = [
   "lost",
   "recomputing",
   "recovered",
+  "moved",
+  "unrecovered",
 ];
 
 export class Chart {

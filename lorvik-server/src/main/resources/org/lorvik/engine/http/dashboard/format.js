@@ -1,6 +1,7 @@
 // Formats numbers and events as text.
 
 const countFormat = new Intl.NumberFormat("en-US");
+const dateFormat = new Intl.DateTimeFormat("en-US", { month: "short", day: "numeric" });
 
 export function formatCount(count) {
   return countFormat.format(count);
@@ -21,6 +22,23 @@ export function formatDuration(milliseconds) {
     return `${seconds.toFixed(1)} s`;
   }
   return seconds < 7200 ? `${(seconds / 60).toFixed(1)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export function formatClockTime(timeMs) {
+  return new Date(timeMs).toTimeString().slice(0, 8);
+}
+
+export function formatDateTime(timeMs) {
+  return `${dateFormat.format(timeMs)}, ${formatClockTime(timeMs)}`;
+}
+
+/** Formats ascending integers, as in "0–3, 7". */
+export function formatRanges(ids) {
+  const firstIds = ids.filter((id, index) => ids[index - 1] !== id - 1);
+  const lastIds = ids.filter((id, index) => ids[index + 1] !== id + 1);
+  return firstIds
+    .map((id, index) => (id === lastIds[index] ? id : `${id}–${lastIds[index]}`))
+    .join(", ");
 }
 
 export function formatQuantity(count, noun) {
@@ -53,7 +71,7 @@ export function describeEvent(event) {
     case "recovery_started":
       return [
         "recomputing",
-        `Epoch ${event.epoch}: recomputing ${describeAssignments(event)}, supersteps ${(event.peer_checkpoint_superstep ?? event.checkpoint_superstep ?? -1) + 1} to ${event.target_superstep}`,
+        `Epoch ${event.epoch}: recomputing ${describeAssignments(event)}, ${describeRedoRange(event)}`,
       ];
     case "recovery_completed":
       return [
@@ -65,6 +83,18 @@ export function describeEvent(event) {
     default:
       return ["normal", event.type];
   }
+}
+
+/** Returns the superstep from whose state a recovery starts, or -1 for the input. */
+export function getRestoredSuperstep(recovery) {
+  return recovery.peer_checkpoint_superstep ?? recovery.checkpoint_superstep ?? -1;
+}
+
+export function describeRedoRange(recovery) {
+  const first = getRestoredSuperstep(recovery) + 1;
+  return first > recovery.target_superstep
+    ? "no supersteps"
+    : `supersteps ${first} to ${recovery.target_superstep}`;
 }
 
 function describeAssignments(event) {

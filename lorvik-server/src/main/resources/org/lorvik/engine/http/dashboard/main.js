@@ -2,34 +2,62 @@
 
 import { AuthenticationError, LeaderClient } from "./api.js";
 import { Chart } from "./chart.js";
-import { JobHistory } from "./job-history.js";
-import { renderCluster, renderConnection, renderJob, renderJobList } from "./panels.js";
+import { renderCluster, renderConnection } from "./cluster-panels.js";
+import { JobHistory, TERMINAL_STATES } from "./job-history.js";
+import { renderJob, renderJobList, renderMissingJob } from "./job-panels.js";
 import { drawPartitionMap } from "./partition-map.js";
+import { renderBreakdown, renderFaults } from "./time-panels.js";
 import { drawTimeline } from "./timeline.js";
 
 const MIN_POLL_DELAY_MS = 400;
 const MAX_POLL_DELAY_MS = 2000;
-const TERMINAL_STATES = ["COMPLETED", "FAILED", "CANCELLED"];
 
 const timeline = new Chart("timeline");
 const partitionMap = new Chart("map");
 let client = createClient();
 let jobHistory = new JobHistory(null);
 let ranges = [];
+let refreshTimeMs = null;
 let endDelay = () => {};
 
 function getFragmentValue(name) {
   return new URLSearchParams(location.hash.slice(1)).get(name);
 }
 
-/** Moves the token from the address bar to this tab's storage. */
+/** Moves the token from the address bar to the storage that this page's tabs share. */
 function createClient() {
   const token = getFragmentValue("token");
+  const storageKey = `token:${location.pathname}`;
   if (token !== null) {
-    sessionStorage.setItem("token", encodeURIComponent(token));
-    history.replaceState(null, "", location.pathname);
+    localStorage.setItem(storageKey, encodeURIComponent(token));
+    const job = getFragmentValue("job");
+    history.replaceState(
+      null,
+      "",
+      job === null ? location.pathname : `#${new URLSearchParams({ job })}`,
+    );
   }
-  return new LeaderClient(sessionStorage.getItem("token"));
+  return new LeaderClient(localStorage.getItem(storageKey));
+}
+
+function findDefaultJob(jobs) {
+  return (
+    jobs.find(
+      ({ state }) => ![...TERMINAL_STATES, "QUEUED", "PAUSED", "SUSPENDED"].includes(state),
+    ) ??
+    jobs.find(({ state }) => !TERMINAL_STATES.includes(state)) ??
+    jobs.at(-1)
+  );
+}
+
+function describeFailure(error) {
+  const remedy = "a link that 'lorvik cluster dashboard' prints";
+  if (error instanceof AuthenticationError) {
+    return `The token is missing or wrong. Open ${remedy}.`;
+  }
+  // A new secret also changes the certificate, which a script cannot tell from an outage.
+  const tlsAdvice = ` If the secret has changed, the token and the certificate are wrong: open ${remedy}.`;
+  return `No leader answers. Retrying.${location.protocol === "https:" ? tlsAdvice : ""}`;
 }
 
 async function refreshPage() {
@@ -37,11 +65,9 @@ async function refreshPage() {
     client.getDocument("cluster"),
     client.getDocument("jobs"),
   ]);
+  const requestedId = getFragmentValue("job");
   const job =
-    jobs.find(({ id }) => id === getFragmentValue("job")) ??
-    jobs.find(({ state }) => ![...TERMINAL_STATES, "QUEUED", "PAUSED"].includes(state)) ??
-    jobs.find(({ state }) => !TERMINAL_STATES.includes(state)) ??
-    jobs.at(-1);
+    requestedId === null ? findDefaultJob(jobs) : jobs.find(({ id }) => id === requestedId);
   if (job?.id !== jobHistory.jobId) {
     jobHistory = new JobHistory(job?.id);
     ranges = [];
@@ -58,10 +84,15 @@ async function refreshPage() {
     : Math.max(jobHistory.endMs, cluster.time_ms);
   const startMs = performance.now();
   renderCluster(cluster);
-  renderJobList(jobs, job);
-  renderJob(job, jobHistory, ranges, nowMs);
-  drawTimeline(timeline, jobHistory, nowMs);
-  drawPartitionMap(partitionMap, jobHistory, ranges, cluster.workers);
+  renderJobList(jobs, job, cluster.time_ms);
+  renderMissingJob(job, requestedId);
+  if (job) {
+    renderJob(job, jobHistory, ranges, cluster.workers, nowMs);
+    renderBreakdown(job);
+    renderFaults(jobHistory, nowMs);
+    drawTimeline(timeline, jobHistory, nowMs);
+    drawPartitionMap(partitionMap, jobHistory, ranges, cluster.workers);
+  }
   performance.clearMeasures("render");
   performance.measure("render", { start: startMs });
 }
@@ -79,14 +110,12 @@ while (true) {
   try {
     if (!document.hidden) {
       await refreshPage();
-      renderConnection("");
+      refreshTimeMs = Date.now();
+      renderConnection("", 0);
     }
   } catch (error) {
-    renderConnection(
-      error instanceof AuthenticationError
-        ? "The token is missing or wrong. Open the link that 'lorvik cluster dashboard' prints."
-        : `No leader answers, so this page may be out of date. Retrying. (${error.message})`,
-    );
+    console.warn(error);
+    renderConnection(describeFailure(error), refreshTimeMs && Date.now() - refreshTimeMs);
   }
   // A slow leader or browser gets proportionally longer pauses.
   const delayMs = Math.min(

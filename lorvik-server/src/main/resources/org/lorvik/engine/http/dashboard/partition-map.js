@@ -1,6 +1,6 @@
 // Draws one box per worker, with one cell per partition.
 
-import { formatBytes, formatDuration, formatQuantity } from "./format.js";
+import { formatBytes, formatDuration, formatQuantity, getRestoredSuperstep } from "./format.js";
 
 const MAX_LABELED_WORKER_COUNT = 120;
 const MAX_CELL_SIZE = 18;
@@ -16,7 +16,7 @@ export function drawPartitionMap(chart, history, ranges, workers) {
   const maxCellCount = Math.max(1, ...boxes.map((box) => box.cells.length));
   const layout = computeLayout(chart.getWidth(), boxes.length, maxCellCount);
   chart.startFrame(layout.height, describeMap(boxes));
-  const recovery = history.getOpenRecovery();
+  const recovery = history.openRecovery;
   boxes.forEach((box, index) => {
     const x = (index % layout.columnCount) * (layout.boxWidth + layout.gap);
     const y = Math.floor(index / layout.columnCount) * (layout.boxHeight + layout.gap);
@@ -45,7 +45,8 @@ function groupPartitions(history, ranges, workers) {
   }
   for (const [id, partitions] of history.lostPartitions) {
     const box = getBox(id);
-    box.isLost = !box.worker && box.cells.every((cell) => cell.state === "lost");
+    box.isLost =
+      !box.worker && box.cells.every((cell) => ["lost", "unrecovered"].includes(cell.state));
     if (box.isLost && !box.cells.length) {
       box.cells = partitions.map(() => ({ state: "reassigned" }));
     }
@@ -126,7 +127,7 @@ function drawBox(chart, box, x, y, layout, recovery) {
 }
 
 function computeRedoFraction(recovery, superstep) {
-  const checkpoint = recovery.peer_checkpoint_superstep ?? recovery.checkpoint_superstep ?? -1;
+  const checkpoint = getRestoredSuperstep(recovery);
   return Math.max(
     0,
     Math.min(1, (superstep - checkpoint) / Math.max(1, recovery.target_superstep - checkpoint)),
@@ -134,7 +135,15 @@ function computeRedoFraction(recovery, superstep) {
 }
 
 function describeCells(cells) {
-  const counts = { normal: 0, lost: 0, recomputing: 0, recovered: 0, reassigned: 0 };
+  const counts = {
+    normal: 0,
+    lost: 0,
+    recomputing: 0,
+    recovered: 0,
+    moved: 0,
+    unrecovered: 0,
+    reassigned: 0,
+  };
   for (const cell of cells) {
     counts[cell.state]++;
   }

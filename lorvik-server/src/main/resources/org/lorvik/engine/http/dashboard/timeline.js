@@ -1,4 +1,4 @@
-// Draws supersteps, checkpoints, lost workers and recoveries against time.
+// Draws supersteps, checkpoints, lost workers, recoveries and pauses against time.
 
 import {
   describeEvent,
@@ -19,8 +19,12 @@ const MARKER_COLORS = {
 };
 
 export function drawTimeline(chart, history, nowMs) {
-  const { supersteps, startMs } = history;
-  chart.startFrame(supersteps.length ? HEIGHT : 24, formatQuantity(supersteps.length, "superstep"));
+  const { supersteps, pauses, startMs } = history;
+  const pauseText = pauses.length ? `, ${formatQuantity(pauses.length, "pause")}` : "";
+  chart.startFrame(
+    supersteps.length ? HEIGHT : 24,
+    formatQuantity(supersteps.length, "superstep") + pauseText,
+  );
   if (!supersteps.length) {
     chart.drawText("muted", "No superstep has completed.", 0, 12);
     return;
@@ -45,6 +49,27 @@ export function drawTimeline(chart, history, nowMs) {
       alignment,
     );
   }
+  const drawBand = (interval, color, text) => {
+    const x = getX(interval.startMs);
+    const bandWidth = getX(interval.endMs ?? nowMs) - x;
+    chart.fillRectangle("page", x, TOP, bandWidth, BOTTOM - TOP);
+    chart.fillRectangle(color, x, TOP, bandWidth, BOTTOM - TOP, 0.5);
+    chart.addTooltip(x, TOP, bandWidth, BOTTOM - TOP, () => text);
+  };
+  for (const fault of history.faults) {
+    drawBand(
+      fault,
+      "recomputing",
+      [...fault.losses, ...fault.recoveries].map((event) => describeEvent(event)[1]).join("\n"),
+    );
+  }
+  for (const pause of pauses) {
+    drawBand(
+      pause,
+      "muted",
+      `Paused for ${formatDuration((pause.endMs ?? nowMs) - pause.startMs)}: ${pause.reason}`,
+    );
+  }
   for (const bar of bars) {
     const x = getX(bar.time_ms - bar.duration_ms);
     const barWidth = Math.max(1, getX(bar.time_ms) - x);
@@ -58,14 +83,7 @@ export function drawTimeline(chart, history, nowMs) {
     );
     chart.addTooltip(x, TOP, barWidth, BOTTOM - TOP, () => describeSuperstep(bar));
   }
-  for (const recovery of history.recoveries) {
-    const x = getX(recovery.time_ms);
-    const bandWidth = Math.max(2, getX(recovery.endMs ?? nowMs) - x);
-    // The band hides the bar of the superstep that the recovery interrupted.
-    chart.fillRectangle("page", x, TOP, bandWidth, BOTTOM - TOP);
-    chart.fillRectangle("recomputing", x, TOP, bandWidth, BOTTOM - TOP, 0.5);
-    chart.addTooltip(x, TOP, bandWidth, BOTTOM - TOP, () => describeEvent(recovery)[1]);
-  }
+
   for (const [type, color] of Object.entries(MARKER_COLORS)) {
     for (const event of history.events.filter((event) => event.type === type)) {
       const x = Math.round(getX(event.time_ms));
@@ -88,7 +106,7 @@ function selectBars(supersteps, getX) {
   return [...barsByColumn.values()];
 }
 
-/** Clips outliers, such as a superstep that waited for a recovery. */
+/** Clips outliers, such as a superstep that waited for a move. */
 function computeAxisLimit(durations) {
   const sorted = durations.toSorted((left, right) => left - right);
   const limit = Math.max(

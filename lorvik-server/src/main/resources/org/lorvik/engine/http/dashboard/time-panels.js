@@ -1,0 +1,82 @@
+// Renders where a job's time went, and what each fault cost.
+
+import { createElement, updateChildren } from "./dom.js";
+import { formatClockTime, formatDuration, formatRanges } from "./format.js";
+
+/** The categories of the time between the load and the output. */
+const RUNNING_CATEGORIES = ["supersteps", "checkpoints", "recovery", "moves", "paused"];
+
+function sumValues(values) {
+  return values.reduce((sum, value) => sum + value, 0);
+}
+
+export function renderBreakdown({ time_breakdown_ms: breakdown }) {
+  const entries = Object.entries(breakdown).filter(([, durationMs]) => durationMs > 0);
+  const segments = entries.map(([category, durationMs]) => {
+    const segment = createElement("div", `fill time-${category}`);
+    segment.style.flexGrow = durationMs;
+    segment.title = category;
+    return segment;
+  });
+  const labels = entries.map(([category, durationMs]) =>
+    createElement("li", `time-${category}`, `${category} ${formatDuration(durationMs)}`),
+  );
+  const goodput =
+    breakdown.supersteps / sumValues(RUNNING_CATEGORIES.map((name) => breakdown[name]));
+  updateChildren("breakdown", [
+    createElement("div", "track", ...segments),
+    createElement("ul", "legend", ...labels),
+    createElement("strong", "", goodput > 0 ? `Goodput ${(100 * goodput).toFixed(1)}%` : ""),
+  ]);
+}
+
+export function renderFaults(history, nowMs) {
+  const rows = history.faults.toReversed().map((fault) => {
+    const workers = fault.losses.map((loss) => loss.worker).join(", ");
+    return createElement(
+      "li",
+      "fault",
+      createElement(
+        "div",
+        "event lost",
+        createElement("small", "", formatClockTime(fault.startMs)),
+        createElement("strong", "", workers ? `Lost ${workers}` : "Recovery"),
+        createElement("span", "", describeCost(fault, history.pauses, nowMs)),
+      ),
+      ...fault.recoveries.map((recovery) =>
+        createElement("small", "assignments", describeRedo(recovery)),
+      ),
+    );
+  });
+  updateChildren("faults", rows);
+  document.getElementById("faults").parentElement.hidden = !rows.length;
+}
+
+function describeCost(fault, pauses, nowMs) {
+  const endMs = fault.endMs ?? nowMs;
+  const costMs = Math.max(0, endMs - fault.startMs - fault.usefulMs);
+  const parts = {
+    paused: sumValues(
+      pauses.map((pause) =>
+        Math.max(0, Math.min(pause.endMs ?? nowMs, endMs) - Math.max(pause.startMs, fault.startMs)),
+      ),
+    ),
+    reload: sumValues(fault.completions.map((event) => event.reload_ms)),
+    redo: sumValues(fault.completions.map((event) => event.redo_ms)),
+  };
+  if (fault.completions.length) {
+    parts["detection and other"] = costMs - sumValues(Object.values(parts));
+  }
+  const partsText = Object.entries(parts)
+    .filter(([, durationMs]) => durationMs > 0)
+    .map(([name, durationMs]) => `${name} ${formatDuration(durationMs)}`)
+    .join(", ");
+  return `Cost ${formatDuration(costMs)}${fault.endMs ? "" : " so far"}${partsText && `: ${partsText}`}`;
+}
+
+function describeRedo({ epoch, assignments }) {
+  const lists = Object.entries(assignments).map(
+    ([worker, partitions]) => `${worker} (${formatRanges(partitions)})`,
+  );
+  return lists.length ? `Epoch ${epoch}, redo on ${lists.join(", ")}` : "";
+}
