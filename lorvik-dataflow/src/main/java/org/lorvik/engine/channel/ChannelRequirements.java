@@ -1,13 +1,16 @@
 package org.lorvik.engine.channel;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.LayoutMemory;
 
-/** Collects the graph sections and the memory per vertex that a program's channels need. */
+/** Collects the graph sections and the memory that a program's channels need. */
 public final class ChannelRequirements {
   // A checkpoint that is being uploaded holds a second copy of each column.
   private static final int BYTES_PER_COLUMN = 2 * Long.BYTES;
@@ -17,6 +20,7 @@ public final class ChannelRequirements {
   private final GraphRequirements declared;
   private final Set<LayoutKey> layouts = new LinkedHashSet<>();
   private final Set<LayoutKey> edgeLists = new LinkedHashSet<>();
+  private final List<LayoutMemory> layoutMemory = new ArrayList<>();
   private int bytesPerVertex;
   private boolean countedLayoutsNeedEdgeLists;
 
@@ -59,10 +63,16 @@ public final class ChannelRequirements {
     bytesPerVertex += byteCount;
   }
 
+  /** Adds memory in proportion to a layout that {@link #addLayout} has added. */
+  public void addLayoutMemory(LayoutMemory memory) {
+    layoutMemory.add(memory);
+  }
+
   public GraphRequirements buildRequirements() {
     return declared.toBuilder()
         .addAllLayouts(layouts)
         .setHasOnlyLabelModes(!countedLayoutsNeedEdgeLists)
+        .addAllLayoutMemory(layoutMemory)
         .addAllEdgeLists(edgeLists)
         .setStateBytesPerVertex(bytesPerVertex)
         .build();

@@ -11,13 +11,12 @@ import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.LayoutMemory;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.SectionKind;
 
 /** Estimates the cost and the memory of each partition of a finished graph. */
 final class PreparedGraphs {
-  private static final long BYTES_PER_EXPORT_SLOT = 16;
-  private static final long BYTES_PER_GHOST = 24;
 
   /** The estimated work for a vertex, an export slot or a ghost, in row entries. */
   private static final long COST_PER_VALUE = 4;
@@ -55,7 +54,8 @@ final class PreparedGraphs {
       result
           .addPartitionCosts(estimateSuperstepCost(graph, layoutKeys, partition))
           .addPartitionMemoryBytes(
-              estimateMemoryBytes(graph, layoutKeys, edgeLists, bytesPerVertex, partition));
+              estimateMemoryBytes(graph, layoutKeys, edgeLists, bytesPerVertex, partition)
+                  + estimateChannelBytes(graph, requirements, partition));
     }
     return result.build();
   }
@@ -80,10 +80,16 @@ final class PreparedGraphs {
       long entryBits = Short.SIZE + (key.getWeighted() ? (long) Double.SIZE : 0);
       bitsPerEdge += entryBits * StoredGraph.splitDirection(key.getDirection()).size();
     }
+    long bytesPerGhost =
+        requirements.getLayoutMemoryList().stream()
+            .filter(memory -> memory.getLayout().getCounted())
+            .mapToLong(LayoutMemory::getBytesPerGhost)
+            .max()
+            .orElse(0);
     long requiredBytes =
         bytesPerVertex * graph.getVertexCount()
             + bitsPerEdge * graph.getEdgeCount() / Byte.SIZE
-            + BYTES_PER_GHOST * minGhostCount;
+            + bytesPerGhost * minGhostCount;
     if (requiredBytes > context.clusterMemoryBytes()) {
       throw new JobFailedException(
           ("not enough memory: %d vertices and %d edges require at least %d bytes, and the workers"
@@ -115,16 +121,28 @@ final class PreparedGraphs {
     }
     for (LayoutKey key : layoutKeys) {
       SectionTable table = graph.getLayoutTable(key);
-      if (key.getCounted() && key.getDirection() != EdgeDirection.BOTH && !graph.isUndirected()) {
-        // Its history also lists the rows that read each own vertex.
-        bytes += (long) Short.BYTES * table.getElementCount(SectionKind.ROWS, partition);
-      }
       bytes +=
           table.getSectionBytes(SectionKind.EXPORTS, partition)
               + table.getSectionBytes(SectionKind.GHOSTS, partition)
-              + table.getSectionBytes(SectionKind.ROWS, partition)
-              + BYTES_PER_EXPORT_SLOT * table.getElementCount(SectionKind.EXPORTS, partition)
-              + BYTES_PER_GHOST * table.getElementCount(SectionKind.GHOSTS, partition);
+              + table.getSectionBytes(SectionKind.ROWS, partition);
+    }
+    return bytes;
+  }
+
+  /** Channels with the same layout share its sections, but each has its own slots and ghosts. */
+  private static long estimateChannelBytes(
+      StoredGraph graph, GraphRequirements requirements, int partition) {
+    long bytes = 0;
+    for (LayoutMemory memory : requirements.getLayoutMemoryList()) {
+      LayoutKey key = graph.normalizeKey(memory.getLayout());
+      SectionTable table = graph.getLayoutTable(key);
+      long slotCount = table.getElementCount(SectionKind.EXPORTS, partition);
+      long ghostCount = table.getElementCount(SectionKind.GHOSTS, partition);
+      long entryCount = table.getElementCount(SectionKind.ROWS, partition);
+      bytes += memory.getBytesPerExportSlot() * slotCount + memory.getBytesPerGhost() * ghostCount;
+      if (key.getDirection() != EdgeDirection.BOTH && !graph.isUndirected()) {
+        bytes += memory.getBytesPerAsymmetricEntry() * entryCount;
+      }
     }
     return bytes;
   }

@@ -23,6 +23,7 @@ import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.LayoutMemory;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.StagePlan;
@@ -155,6 +156,11 @@ class StoredGraphTest {
                 .addLayouts(OUT_COMBINED)
                 .addEdgeLists(OUT_COMBINED)
                 .setStateBytesPerVertex(5)
+                .addLayoutMemory(
+                    LayoutMemory.newBuilder()
+                        .setLayout(OUT_COMBINED)
+                        .setBytesPerExportSlot(16)
+                        .setBytesPerGhost(24))
                 .build());
     StoredGraph graph = cluster.openGraph(prepared);
 

@@ -23,6 +23,9 @@ import org.lorvik.engine.proto.ShardAssignment;
  * contiguous range, so a change of placement rebuilds nothing here.
  */
 final class DenseInbox implements AutoCloseable {
+  /** A ghost's stored and received values, and its slot here and in the source's subscription. */
+  static final int BYTES_PER_GHOST = 2 * Long.BYTES + 2 * Integer.BYTES;
+
   // A window's bitmap and ranks fit in the L2 cache.
   private static final int MAX_WINDOW_BITS = 21;
   private static final int MIN_WINDOW_BITS = 6;

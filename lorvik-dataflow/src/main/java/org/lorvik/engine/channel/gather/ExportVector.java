@@ -24,6 +24,9 @@ import org.lorvik.engine.proto.ShardAssignment;
  * and the log of a checkpoint's superstep hold whole values.
  */
 final class ExportVector implements AutoCloseable {
+  /** A slot's latest value, and its packed copy that waits for the log's disk. */
+  static final int BYTES_PER_SLOT = 2 * Long.BYTES;
+
   private static final int NO_SUPERSTEP = Integer.MIN_VALUE;
 
   // More ranges balance the threads better, but each ends one frame per subscriber early.

@@ -7,6 +7,7 @@ import org.lorvik.engine.channel.Frontier;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.LayoutMemory;
 
 /**
  * Channels with a direction. Dense supersteps send export vectors, and sparse ones a message per
@@ -24,6 +25,12 @@ public final class GatherKind implements ChannelKind {
   @Override
   public void addRequirements(ChannelSpec spec, ChannelRequirements requirements) {
     requirements.addLayout(spec.requireEdges());
+    requirements.addLayoutMemory(
+        LayoutMemory.newBuilder()
+            .setLayout(spec.requireEdges())
+            .setBytesPerExportSlot(ExportVector.BYTES_PER_SLOT)
+            .setBytesPerGhost(DenseInbox.BYTES_PER_GHOST)
+            .build());
     requirements.addColumns(GatherChannel.getColumnCount(spec));
     if (!spec.alwaysDense()) {
       requirements.addEdgeList(spec.requireEdges());

@@ -8,6 +8,7 @@ import org.lorvik.engine.channel.gather.GatherKind;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.LayoutMemory;
 
 /** Label channels, and the other channels that deliver the most frequent value. */
 public final class HistogramKind implements ChannelKind {
@@ -22,6 +23,11 @@ public final class HistogramKind implements ChannelKind {
   public void addRequirements(ChannelSpec spec, ChannelRequirements requirements) {
     gather.addRequirements(spec, requirements);
     requirements.addBytesPerVertex(ModeHistory.COLUMN_COUNT * Long.BYTES);
+    requirements.addLayoutMemory(
+        LayoutMemory.newBuilder()
+            .setLayout(spec.requireEdges())
+            .setBytesPerAsymmetricEntry(ValueReaders.BYTES_PER_ROW_ENTRY)
+            .build());
     if (!spec.hasProperty()) {
       requirements.storeCountedEdgeLists();
     }

@@ -14,6 +14,9 @@ import org.lorvik.engine.memory.NativeMemory;
  * has the position of its first reader.
  */
 final class ValueReaders implements AutoCloseable {
+  /** The estimate for an asymmetric layout, whose index also lists the readers of own vertices. */
+  static final int BYTES_PER_ROW_ENTRY = Short.BYTES;
+
   private static final int GROUP_LENGTH = 16;
 
   private final int firstEntry;
