@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.shard.ShardLoad;
+import org.lorvik.engine.shard.ShardSet;
 
 /**
  * The subscription round of a coming move, which runs beside the supersteps of the epoch before it.
@@ -20,7 +22,11 @@ import org.lorvik.engine.shard.ShardLoad;
  * <p>A failure is not reported: after a timeout, the move's own epoch sends the subscriptions.
  */
 final class AdvanceSubscriptions implements AutoCloseable {
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final BufferPool pool;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
+  private final SubscriptionTable subscriptionTable;
   private final long epoch;
   private final EpochPeers peers;
   private final EpochReceiver receiver;
@@ -30,11 +36,22 @@ final class AdvanceSubscriptions implements AutoCloseable {
   private boolean isReported;
 
   /** Creates the round of the placement in {@code move}, with frames of {@code epoch}. */
-  AdvanceSubscriptions(WorkerJob job, long epoch, Configure move) {
-    this.job = job;
+  AdvanceSubscriptions(
+      JobChannel channel,
+      BufferPool pool,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      SubscriptionTable subscriptionTable,
+      long epoch,
+      Configure move) {
+    this.channel = channel;
+    this.pool = pool;
+    this.shardSet = shardSet;
+    this.executor = executor;
+    this.subscriptionTable = subscriptionTable;
     this.epoch = epoch;
-    this.peers = new EpochPeers(job.channel, epoch, move);
-    this.receiver = new EpochReceiver(peers, job.resources.pool(), _ -> {});
+    this.peers = new EpochPeers(channel, epoch, move);
+    this.receiver = new EpochReceiver(peers, pool, _ -> {});
     this.round = peers.planRound(move.getAdvanceRound(), peers.getShards(), peers.getShards());
   }
 
@@ -42,12 +59,12 @@ final class AdvanceSubscriptions implements AutoCloseable {
   void startRound(EpochFence fence, Function<ShardAssignment, @Nullable ShardLoad> findPreload) {
     receiver.relayRound(round);
     Map<Integer, List<ShardAssignment>> missingExporters =
-        job.subscriptions.listMissingExporters(peers);
+        subscriptionTable.listMissingExporters(peers);
     Map<Integer, ShardLoad> preloads = new HashMap<>();
     for (ShardAssignment shard : peers.getOwnShards()) {
       preloads.computeIfAbsent(shard.getId(), _ -> findPreload.apply(shard));
     }
-    job.runOnShards(
+    executor.runOnShards(
         () -> sendSubscriptions(missingExporters, preloads),
         shardIds -> {
           subscriberIds = shardIds;
@@ -66,7 +83,7 @@ final class AdvanceSubscriptions implements AutoCloseable {
    * theirs.
    */
   BitSet installSubscriptions() {
-    job.subscriptions.addSubscriptions(receiver.takeInput(round));
+    subscriptionTable.addSubscriptions(receiver.takeInput(round));
     return Objects.requireNonNull(subscriberIds);
   }
 
@@ -78,13 +95,13 @@ final class AdvanceSubscriptions implements AutoCloseable {
   private BitSet sendSubscriptions(
       Map<Integer, List<ShardAssignment>> missingExporters, Map<Integer, ShardLoad> preloads) {
     BitSet shardIds = new BitSet();
-    try (RoundOutput output = new RoundOutput(peers, job.resources.pool(), round)) {
+    try (RoundOutput output = new RoundOutput(peers, pool, round)) {
       for (ShardAssignment shard : peers.getOwnShards()) {
         int id = shard.getId();
         List<ShardAssignment> exporters = missingExporters.getOrDefault(id, List.of());
         ShardLoad preload = preloads.get(id);
-        if (job.shards.isLoaded(id)) {
-          job.shards.sendSubscriptions(id, exporters, output);
+        if (shardSet.isLoaded(id)) {
+          shardSet.sendSubscriptions(id, exporters, output);
           shardIds.set(id);
         } else if (preload != null && preload.subscribeAs(shard, exporters, output)) {
           shardIds.set(id);
@@ -103,7 +120,7 @@ final class AdvanceSubscriptions implements AutoCloseable {
   private void reportIfComplete() {
     if (!isReported && subscriberIds != null && receiver.hasCompleteInput(round)) {
       isReported = true;
-      job.channel.sendMessage(
+      channel.sendMessage(
           WorkerMessage.newBuilder().setEpoch(epoch).setMovePrepared(round.number()));
     }
   }

@@ -7,18 +7,25 @@ import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.ShardSet;
+import org.lorvik.storage.Storage;
 
 /** Writes one epoch's storage checkpoints while later supersteps run. */
 final class CheckpointUploader {
   private static final long MAX_SLEEP_MILLIS = 100;
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final Storage storage;
+  private final ShardSet shardSet;
   private final EpochPeers peers;
   private final EpochSteps steps;
   private volatile boolean allowsPacing = true;
 
-  CheckpointUploader(WorkerJob job, EpochPeers peers, EpochSteps steps) {
-    this.job = job;
+  CheckpointUploader(
+      JobChannel channel, Storage storage, ShardSet shardSet, EpochPeers peers, EpochSteps steps) {
+    this.channel = channel;
+    this.storage = storage;
+    this.shardSet = shardSet;
     this.peers = peers;
     this.steps = steps;
   }
@@ -26,7 +33,7 @@ final class CheckpointUploader {
   /** Starts a step. Every shard must have completed the request's superstep. */
   void takeCheckpoint(TakeCheckpoint request) {
     steps.runStep(
-        () -> job.shards.getSupersteps().takeSnapshots(request),
+        () -> shardSet.getSupersteps().takeSnapshots(request),
         snapshots -> uploadCheckpoint(request, snapshots, 1));
   }
 
@@ -42,14 +49,14 @@ final class CheckpointUploader {
       freeSnapshots.run();
       return;
     }
-    long startMillis = job.channel.scheduler.getMonotonicMillis();
+    long startMillis = channel.getScheduler().getMonotonicMillis();
     double pacingMillis = attemptCount == 1 ? (double) request.getPacingMs() : 0;
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () ->
             ShardSnapshot.writeFile(
                 snapshots,
-                job.resources.storage(),
+                storage,
                 request,
                 fraction -> waitUntil(startMillis + (long) (fraction * pacingMillis))),
         blocks -> {
@@ -68,7 +75,7 @@ final class CheckpointUploader {
 
   /** Runs on the uploading thread. A checkpoint of an ended epoch cannot commit, so it stops. */
   private void waitUntil(long endMillis) {
-    Scheduler scheduler = job.channel.scheduler;
+    Scheduler scheduler = channel.getScheduler();
     long delayMillis;
     do {
       if (peers.hasEpochEnded()) {

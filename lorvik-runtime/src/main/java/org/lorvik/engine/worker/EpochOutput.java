@@ -5,19 +5,23 @@ import static java.util.Objects.requireNonNull;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.StagedFile;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WriteOutput;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.OutputStager;
+import org.lorvik.engine.shard.ShardSet;
 
 /**
  * One worker's part of the output in one epoch: a round that sends each row to its file's writer,
  * and the writes. Those run outside the compute executor, so that a recovery never waits for them.
  */
 final class EpochOutput {
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final BufferPool pool;
+  private final ShardSet shardSet;
   private final EpochPeers peers;
   private final EpochReceiver receiver;
   private final EpochSteps steps;
@@ -26,8 +30,16 @@ final class EpochOutput {
   private boolean hasAllRows;
   private boolean isAccessingStorage;
 
-  EpochOutput(WorkerJob job, EpochPeers peers, EpochReceiver receiver, EpochSteps steps) {
-    this.job = job;
+  EpochOutput(
+      JobChannel channel,
+      BufferPool pool,
+      ShardSet shardSet,
+      EpochPeers peers,
+      EpochReceiver receiver,
+      EpochSteps steps) {
+    this.channel = channel;
+    this.pool = pool;
+    this.shardSet = shardSet;
     this.peers = peers;
     this.receiver = receiver;
     this.steps = steps;
@@ -88,8 +100,8 @@ final class EpochOutput {
   }
 
   private OutputStager sendRows(WriteOutput command) {
-    try (RoundOutput output = new RoundOutput(peers, job.resources.pool(), round)) {
-      OutputStager newStager = job.shards.startOutput(command, peers.getShards(), output);
+    try (RoundOutput output = new RoundOutput(peers, pool, round)) {
+      OutputStager newStager = shardSet.startOutput(command, peers.getShards(), output);
       try {
         output.sendBatches(peers.getOwnShards());
         return newStager;
@@ -102,8 +114,10 @@ final class EpochOutput {
 
   /** Runs on a writing thread. */
   private void reportFile(StagedFile file) {
-    job.channel.scheduler.scheduleCallback(
-        0, () -> steps.sendMessage(WorkerMessage.newBuilder().setFileStaged(file)));
+    channel
+        .getScheduler()
+        .scheduleCallback(
+            0, () -> steps.sendMessage(WorkerMessage.newBuilder().setFileStaged(file)));
   }
 
   private <T> void accessStorage(Callable<T> work, Consumer<T> onSuccess, int attemptCount) {
@@ -111,7 +125,7 @@ final class EpochOutput {
       return;
     }
     isAccessingStorage = true;
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         work,
         result -> {

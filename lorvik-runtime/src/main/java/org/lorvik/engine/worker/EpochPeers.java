@@ -52,7 +52,7 @@ final class EpochPeers {
       shardIndexesById[shards.get(index).getId()] = index;
     }
     int[] lowestShardIds = numberOwners(configuration.getOwnersList());
-    this.ownIndex = getIndexOfOwner(channel.incarnation);
+    this.ownIndex = getIndexOfOwner(channel.getIncarnation());
     DeliveryTiming timing = configuration.getRun().getDelivery();
     this.allowsEarlyDelivery =
         timing == DeliveryTiming.DELIVERY_EARLY
@@ -119,7 +119,7 @@ final class EpochPeers {
   }
 
   boolean isOwn(ShardAssignment shard) {
-    return shard.getIncarnation() == channel.incarnation;
+    return shard.getIncarnation() == channel.getIncarnation();
   }
 
   boolean isOnSameHost(ShardAssignment shard) {
@@ -139,7 +139,7 @@ final class EpochPeers {
 
   /** Returns whether the frame is for this worker, from the owner of its source shard. */
   boolean isFromOwner(Frame frame) {
-    return frame.receiverIncarnation() == channel.incarnation
+    return frame.receiverIncarnation() == channel.getIncarnation()
         && frame.sourceShard() >= 0
         && shardIds.get(frame.sourceShard())
         && owners.get(getOwnerIndex(frame.sourceShard())).getIncarnation()
@@ -204,20 +204,22 @@ final class EpochPeers {
       int shardCount,
       NativeBuffer payload) {
     WorkerInfo peer = owners.get(ownerIndex);
-    channel.network.sendFrame(
-        peer,
-        new Frame(
-            kind,
-            channel.jobNumber,
-            epoch,
-            channel.incarnation,
-            peer.getIncarnation(),
-            round,
-            sourceShard,
-            targetShard,
-            chunkIndex,
-            shardCount,
-            payload));
+    channel
+        .getNetwork()
+        .sendFrame(
+            peer,
+            new Frame(
+                kind,
+                channel.getJobNumber(),
+                epoch,
+                channel.getIncarnation(),
+                peer.getIncarnation(),
+                round,
+                sourceShard,
+                targetShard,
+                chunkIndex,
+                shardCount,
+                payload));
   }
 
   /** Gives each owner its index, and returns each one's lowest shard id. */

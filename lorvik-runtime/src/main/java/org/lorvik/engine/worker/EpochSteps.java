@@ -15,35 +15,49 @@ import org.slf4j.LoggerFactory;
 final class EpochSteps {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochSteps.class);
 
-  private final WorkerJob job;
+  private enum State {
+    IDLE,
+    BUSY,
+    CLOSED
+  }
+
+  private final JobChannel channel;
+  private final ShardExecutor executor;
+  private final LogWriter logWriter;
   private final long number;
   private final Runnable onIdle;
   private long busyNanos;
-  private boolean isBusy;
-  private boolean isClosed;
+  private State state = State.IDLE;
 
   /** {@code onIdle} runs after each step, and may start the next. */
-  EpochSteps(WorkerJob job, long number, Runnable onIdle) {
-    this.job = job;
+  EpochSteps(
+      JobChannel channel,
+      ShardExecutor executor,
+      LogWriter logWriter,
+      long number,
+      Runnable onIdle) {
+    this.channel = channel;
+    this.executor = executor;
+    this.logWriter = logWriter;
     this.number = number;
     this.onIdle = onIdle;
   }
 
   boolean canStartStep() {
-    return !isBusy && !isClosed;
+    return state == State.IDLE;
   }
 
   /** Lets no step start before the caller's next {@link #runStep} has succeeded. */
   void markBusy() {
-    isBusy = true;
+    transitionTo(State.BUSY);
   }
 
   boolean isClosed() {
-    return isClosed;
+    return state == State.CLOSED;
   }
 
   void markClosed() {
-    isClosed = true;
+    transitionTo(State.CLOSED);
   }
 
   /** Returns the total duration of the finished steps. */
@@ -53,33 +67,43 @@ final class EpochSteps {
 
   /** Runs {@code action} at {@code endMillis}, and lets no step start before. */
   void delayAction(long endMillis, Runnable action) {
-    long remainingMillis = endMillis - job.channel.scheduler.getMonotonicMillis();
-    isBusy = remainingMillis > 0;
-    if (isBusy) {
-      job.channel.scheduler.scheduleCallback(
-          remainingMillis,
-          () -> {
-            delayAction(endMillis, action);
-            onIdle.run();
-          });
+    long remainingMillis = endMillis - channel.getScheduler().getMonotonicMillis();
+    if (remainingMillis > 0) {
+      transitionTo(State.BUSY);
+      channel
+          .getScheduler()
+          .scheduleCallback(
+              remainingMillis,
+              () -> {
+                delayAction(endMillis, action);
+                onIdle.run();
+              });
     } else {
+      transitionTo(State.IDLE);
       action.run();
     }
   }
 
   /** Runs {@code work} on the shards, with retries. No other step starts until it has succeeded. */
   <T> void runStep(Callable<T> work, Consumer<T> onSuccess) {
-    isBusy = true;
+    transitionTo(State.BUSY);
     runAttempt(work, onSuccess, 1);
   }
 
+  /** {@code CLOSED} is terminal. */
+  private void transitionTo(State next) {
+    if (state != State.CLOSED) {
+      state = next;
+    }
+  }
+
   private <T> void runAttempt(Callable<T> work, Consumer<T> onSuccess, int attemptCount) {
-    long startNanos = job.channel.scheduler.getMonotonicNanos();
-    job.runStep(
+    long startNanos = channel.getScheduler().getMonotonicNanos();
+    executor.runStep(
         work,
         result -> {
-          busyNanos += job.channel.scheduler.getMonotonicNanos() - startNanos;
-          isBusy = false;
+          busyNanos += channel.getScheduler().getMonotonicNanos() - startNanos;
+          transitionTo(State.IDLE);
           onSuccess.accept(result);
           onIdle.run();
         },
@@ -88,7 +112,7 @@ final class EpochSteps {
                 throwable,
                 attemptCount,
                 () -> {
-                  if (!isClosed) {
+                  if (!isClosed()) {
                     runAttempt(work, onSuccess, attemptCount + 1);
                   }
                 }));
@@ -96,29 +120,31 @@ final class EpochSteps {
 
   /** Reports a failure where the coordinator must know, and returns whether a retry follows. */
   boolean scheduleRetry(Throwable throwable, int attemptCount, Runnable retry) {
-    if (isClosed) {
+    if (isClosed()) {
       return false;
     }
     Failure failure = Failures.classifyFailure(throwable);
-    LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, number, failure.getMessage());
+    LOGGER.warn("{} epoch={} {}", channel.getLogPrefix(), number, failure.getMessage());
     boolean shouldRetry = Failures.shouldRetry(failure, attemptCount);
     if (!shouldRetry || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       sendMessage(WorkerMessage.newBuilder().setFailure(failure));
     }
     if (shouldRetry) {
-      job.channel.scheduler.scheduleCallback(
-          Failures.getRetryDelayMillis(attemptCount, job.channel.incarnation), retry);
+      channel
+          .getScheduler()
+          .scheduleCallback(
+              Failures.getRetryDelayMillis(attemptCount, channel.getIncarnation()), retry);
     }
     return shouldRetry;
   }
 
   Progress.Builder createProgress(List<ShardReport> reports) {
-    return Progress.newBuilder().addAllReports(reports).setLogPressure(job.logWriter.getPressure());
+    return Progress.newBuilder().addAllReports(reports).setLogPressure(logWriter.getPressure());
   }
 
   void sendMessage(WorkerMessage.Builder message) {
-    if (!isClosed) {
-      job.channel.sendMessage(message.setEpoch(number));
+    if (!isClosed()) {
+      channel.sendMessage(message.setEpoch(number));
     }
   }
 }

@@ -9,6 +9,7 @@ import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.shard.ShardSet;
 
 /**
  * Runs one epoch's {@link IndexLookup}s. A superstep whose lookup does not finish stays suspended,
@@ -31,14 +32,16 @@ final class IndexClient {
     }
   }
 
-  private final WorkerJob job;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
   private final EpochPeers peers;
   private final EpochSteps steps;
   private final Map<Integer, PendingLookup> pendingLookups = new HashMap<>();
   private int nextNumber;
 
-  IndexClient(WorkerJob job, EpochPeers peers, EpochSteps steps) {
-    this.job = job;
+  IndexClient(ShardSet shardSet, ShardExecutor executor, EpochPeers peers, EpochSteps steps) {
+    this.shardSet = shardSet;
+    this.executor = executor;
     this.peers = peers;
     this.steps = steps;
   }
@@ -65,8 +68,8 @@ final class IndexClient {
                 index,
                 0,
                 payload);
-    job.runOnShards(
-        () -> job.shards.getSupersteps().requestIndexes(shardId, peers.getShards(), sink),
+    executor.runOnShards(
+        () -> shardSet.getSupersteps().requestIndexes(shardId, peers.getShards(), sink),
         lookup -> {
           pending.lookup = lookup;
           finishIfComplete(number);
@@ -99,10 +102,10 @@ final class IndexClient {
     }
     IndexLookup lookup = pending.lookup;
     pendingLookups.remove(number);
-    job.runOnShards(
+    executor.runOnShards(
         () -> {
           try {
-            job.shards
+            shardSet
                 .getSupersteps()
                 .applyIndexes(lookup, index -> requireNonNull(pending.responses.get(index)));
             return true;

@@ -6,13 +6,15 @@ import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.shard.ShardSet;
 
 /**
  * Answers the requests of one epoch's {@link IndexClient}s, in batches on the compute executor. It
  * is not a step, because this worker's own superstep may be waiting for the requester.
  */
 final class IndexServer {
-  private final WorkerJob job;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
   private final Configure configuration;
   private final EpochPeers peers;
   private final EpochSteps steps;
@@ -21,8 +23,14 @@ final class IndexServer {
   private boolean isIdle = true;
   private int failureCount;
 
-  IndexServer(WorkerJob job, Configure configuration, EpochPeers peers, EpochSteps steps) {
-    this.job = job;
+  IndexServer(
+      ShardSet shardSet,
+      ShardExecutor executor,
+      Configure configuration,
+      EpochPeers peers,
+      EpochSteps steps) {
+    this.shardSet = shardSet;
+    this.executor = executor;
     this.configuration = configuration;
     this.peers = peers;
     this.steps = steps;
@@ -51,9 +59,9 @@ final class IndexServer {
     isIdle = false;
     List<Frame> batch = requests;
     requests = new ArrayList<>();
-    job.runOnShards(
+    executor.runOnShards(
         () -> {
-          job.shards.serveIndexRequests(configuration, batch.stream().map(Frame::payload).toList());
+          shardSet.serveIndexRequests(configuration, batch.stream().map(Frame::payload).toList());
           batch.forEach(this::sendResponse);
           return true;
         },

@@ -9,11 +9,11 @@ import org.lorvik.engine.protocol.WorkerNetwork;
 
 /** One job's access to the scheduler and the network, which knows when the job's work is over. */
 final class JobChannel {
-  final long jobNumber;
-  final long incarnation;
-  final String logPrefix;
-  final Scheduler scheduler;
-  final WorkerNetwork network;
+  private final long jobNumber;
+  private final long incarnation;
+  private final String logPrefix;
+  private final Scheduler scheduler;
+  private final WorkerNetwork network;
   private volatile boolean isClosed;
   private int pendingWorkCount;
   private @Nullable Runnable onIdle;
@@ -29,6 +29,31 @@ final class JobChannel {
     this.incarnation = incarnation;
     this.scheduler = scheduler;
     this.network = network;
+  }
+
+  /** Ends the process for a failure of work that cannot fail. */
+  static void rethrowFailure(Throwable throwable) {
+    throw new IllegalStateException("a background operation failed", throwable);
+  }
+
+  long getJobNumber() {
+    return jobNumber;
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  String getLogPrefix() {
+    return logPrefix;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  WorkerNetwork getNetwork() {
+    return network;
   }
 
   /** Thread-safe. */

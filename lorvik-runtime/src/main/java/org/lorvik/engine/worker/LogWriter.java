@@ -101,12 +101,14 @@ final class LogWriter implements LogSink {
       submitBatch();
     } else if (!nextBatch.isEmpty() && !isBatchScheduled) {
       isBatchScheduled = true;
-      channel.scheduler.scheduleCallback(
-          BATCH_DELAY_MILLIS,
-          () -> {
-            isBatchScheduled = false;
-            submitBatch();
-          });
+      channel
+          .getScheduler()
+          .scheduleCallback(
+              BATCH_DELAY_MILLIS,
+              () -> {
+                isBatchScheduled = false;
+                submitBatch();
+              });
     }
   }
 
@@ -125,7 +127,7 @@ final class LogWriter implements LogSink {
           failedSegments.stream().filter(segmentSizes::containsKey).forEach(unwrittenSegments::add);
           onBatchDone.run();
         },
-        WorkerJob::rethrowFailure);
+        JobChannel::rethrowFailure);
   }
 
   /** Returns the segments that stay in memory because the disk refused them. */
@@ -141,7 +143,7 @@ final class LogWriter implements LogSink {
         request.segment().writeToDisk(space);
       } catch (IOException exception) {
         LOGGER.warn(
-            "{} keeps a log segment in memory: {}", channel.logPrefix, exception.getMessage());
+            "{} keeps a log segment in memory: {}", channel.getLogPrefix(), exception.getMessage());
         failedSegments.add(request.segment());
       }
     }

@@ -5,12 +5,18 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.StateSource;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.shard.ShardSet;
 
 /** What a worker receives in the advance rounds of a move, until the move's epoch has used it. */
 final class MovePreparation {
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final BufferPool pool;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
+  private final SubscriptionTable subscriptionTable;
   private final EpochFence fence;
   private final ShardPreloader preloader;
   private @Nullable AdvanceSubscriptions subscriptions;
@@ -18,8 +24,19 @@ final class MovePreparation {
   private BitSet subscriberIds = new BitSet();
   private @Nullable StateSource states;
 
-  MovePreparation(WorkerJob job, EpochFence fence, ShardPreloader preloader) {
-    this.job = job;
+  MovePreparation(
+      JobChannel channel,
+      BufferPool pool,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      SubscriptionTable subscriptionTable,
+      EpochFence fence,
+      ShardPreloader preloader) {
+    this.channel = channel;
+    this.pool = pool;
+    this.shardSet = shardSet;
+    this.executor = executor;
+    this.subscriptionTable = subscriptionTable;
     this.fence = fence;
     this.preloader = preloader;
   }
@@ -27,11 +44,13 @@ final class MovePreparation {
   void startRound(long epoch, Configure move, List<ShardAssignment> ownShards) {
     freeStates();
     if (move.hasHandoverSuperstep()) {
-      handover = new StateHandover(job, epoch, move, ownShards);
+      handover = new StateHandover(channel, pool, shardSet, executor, epoch, move, ownShards);
       handover.startRound(fence);
     } else {
       freeSubscriptions();
-      subscriptions = new AdvanceSubscriptions(job, epoch, move);
+      subscriptions =
+          new AdvanceSubscriptions(
+              channel, pool, shardSet, executor, subscriptionTable, epoch, move);
       subscriptions.startRound(fence, preloader::findEndedPreload);
     }
   }

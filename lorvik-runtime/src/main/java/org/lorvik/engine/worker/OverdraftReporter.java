@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -14,14 +15,21 @@ import org.slf4j.LoggerFactory;
 final class OverdraftReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(OverdraftReporter.class);
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final BufferPool pool;
+  private final ShardExecutor executor;
+  private final Runnable suspendEpoch;
   private @Nullable MemoryOverdraft overdraft;
   private @Nullable WorkerEpoch openEpoch;
   // The own shards of the last epoch that an overdraft stopped.
   private List<ShardAssignment> stoppedShards = List.of();
 
-  OverdraftReporter(WorkerJob job) {
-    this.job = job;
+  OverdraftReporter(
+      JobChannel channel, BufferPool pool, ShardExecutor executor, Runnable suspendEpoch) {
+    this.channel = channel;
+    this.pool = pool;
+    this.executor = executor;
+    this.suspendEpoch = suspendEpoch;
   }
 
   /** Takes effect on the compute executor, so that the previous epoch's work is not reported. */
@@ -29,23 +37,25 @@ final class OverdraftReporter {
     AtomicBoolean isReported = new AtomicBoolean();
     MemoryOverdraft next =
         new MemoryOverdraft(
-            job.resources.pool(),
+            pool,
             refusal -> {
               if (!isReported.getAndSet(true)) {
-                job.channel.scheduler.scheduleCallback(
-                    0, () -> reportOverdraft(epoch, String.valueOf(refusal.getMessage())));
+                channel
+                    .getScheduler()
+                    .scheduleCallback(
+                        0, () -> reportOverdraft(epoch, String.valueOf(refusal.getMessage())));
               }
             });
     overdraft = next;
     openEpoch = epoch;
-    job.runCleanup(() -> MemoryOverdraft.setEnabled(next));
+    executor.runCleanup(() -> MemoryOverdraft.setEnabled(next));
   }
 
   /** Disables the overdraft once the work that is on the compute executor has ended. */
   void disableOverdraft() {
     openEpoch = null;
     if (overdraft != null) {
-      job.runCleanup(overdraft::disableOverdraft);
+      executor.runCleanup(overdraft::disableOverdraft);
       overdraft = null;
     }
   }
@@ -54,14 +64,14 @@ final class OverdraftReporter {
     if (!epoch.equals(openEpoch)) {
       return;
     }
-    LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, epoch.getNumber(), message);
+    LOGGER.warn("{} epoch={} {}", channel.getLogPrefix(), epoch.getNumber(), message);
     // If the same shards run again, the coordinator needs them to reach a checkpoint or the end.
     boolean stopsEpoch = !stoppedShards.equals(epoch.getPeers().getOwnShards());
     if (stopsEpoch) {
       stoppedShards = epoch.getPeers().getOwnShards();
-      job.suspendEpoch();
+      suspendEpoch.run();
     }
-    job.channel.sendMessage(
+    channel.sendMessage(
         WorkerMessage.newBuilder()
             .setEpoch(epoch.getNumber())
             .setFailure(

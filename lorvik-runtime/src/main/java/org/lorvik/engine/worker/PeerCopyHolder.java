@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerBlockStore;
 import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
@@ -28,28 +30,39 @@ final class PeerCopyHolder {
     }
   }
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final BufferPool pool;
+  private final LogWriter logWriter;
+  private final PeerBlockStore peerBlocks;
   private final PeerFrames frames;
   private final Map<Long, Transfer> transfersByOwner = new HashMap<>();
 
-  PeerCopyHolder(WorkerJob job, PeerFrames frames) {
-    this.job = job;
+  PeerCopyHolder(
+      JobChannel channel,
+      BufferPool pool,
+      LogWriter logWriter,
+      PeerBlockStore peerBlocks,
+      PeerFrames frames) {
+    this.channel = channel;
+    this.pool = pool;
+    this.logWriter = logWriter;
+    this.peerBlocks = peerBlocks;
     this.frames = frames;
   }
 
   /** Drops the checkpoints up to {@code lastSuperstep}, except the committed chain. */
   void releaseCheckpoints(int lastSuperstep, List<Integer> committedSupersteps) {
-    job.logWriter.setRestoreSuperstep(
+    logWriter.setRestoreSuperstep(
         committedSupersteps.isEmpty() ? -1 : committedSupersteps.getLast());
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.LOG,
         () -> {
-          job.peerBlocks.removeCheckpoints(
+          peerBlocks.removeCheckpoints(
               superstep -> superstep <= lastSuperstep && !committedSupersteps.contains(superstep));
           return true;
         },
         _ -> {},
-        WorkerJob::rethrowFailure);
+        JobChannel::rethrowFailure);
   }
 
   void storeBlock(Frame frame) {
@@ -66,11 +79,11 @@ final class PeerCopyHolder {
       return;
     }
     transfer.receivedBlocks.set(key.blockIndex());
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.LOG,
         () -> {
           try (NativeBuffer content = frame.payload()) {
-            job.peerBlocks.writeBlock(key, content.getSegment());
+            peerBlocks.writeBlock(key, content.getSegment());
           }
           return true;
         },
@@ -85,13 +98,13 @@ final class PeerCopyHolder {
     request.payload().close();
     BlockKey key = PeerFrames.getKey(request);
     long reader = request.senderIncarnation();
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
-        () -> job.peerBlocks.readBlock(key, job.resources.pool()),
+        () -> peerBlocks.readBlock(key, pool),
         content -> frames.sendFrame(reader, Frame.Kind.BLOCK_CONTENT, key, 0, content),
         throwable -> {
           LOGGER.warn(
-              "{} cannot read a peer copy: {}", job.channel.logPrefix, throwable.getMessage());
+              "{} cannot read a peer copy: {}", channel.getLogPrefix(), throwable.getMessage());
           frames.sendHeader(reader, Frame.Kind.BLOCK_MISSING, key);
         });
   }
@@ -100,7 +113,8 @@ final class PeerCopyHolder {
     if (++transfer.endedWriteCount == frame.shardCount()) {
       Throwable failure = transfer.failure;
       if (failure != null) {
-        LOGGER.warn("{} cannot store a peer copy: {}", job.channel.logPrefix, failure.getMessage());
+        LOGGER.warn(
+            "{} cannot store a peer copy: {}", channel.getLogPrefix(), failure.getMessage());
       }
       frames.sendHeader(
           frame.senderIncarnation(),

@@ -8,6 +8,7 @@ import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.PeerCopy;
@@ -15,6 +16,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.ShardSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +24,9 @@ import org.slf4j.LoggerFactory;
 final class PeerCopySender {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerCopySender.class);
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final BufferPool pool;
+  private final ShardSet shardSet;
   private final Configure configuration;
   private final EpochPeers peers;
   private final EpochSteps steps;
@@ -30,8 +34,16 @@ final class PeerCopySender {
   private int superstep = -1;
   private @Nullable PeerCopy unreportedCopy;
 
-  PeerCopySender(WorkerJob job, Configure configuration, EpochPeers peers, EpochSteps steps) {
-    this.job = job;
+  PeerCopySender(
+      JobChannel channel,
+      BufferPool pool,
+      ShardSet shardSet,
+      Configure configuration,
+      EpochPeers peers,
+      EpochSteps steps) {
+    this.channel = channel;
+    this.pool = pool;
+    this.shardSet = shardSet;
     this.configuration = configuration;
     this.peers = peers;
     this.steps = steps;
@@ -43,19 +55,16 @@ final class PeerCopySender {
     superstep = newSuperstep;
     responsesByHolder.clear();
     steps.runStep(
-        () ->
-            job.shards
-                .getSupersteps()
-                .takePeerSnapshot(newSuperstep, baseSuperstep, job.resources.pool()),
+        () -> shardSet.getSupersteps().takePeerSnapshot(newSuperstep, baseSuperstep, pool),
         snapshot ->
-            job.channel.submitWork(
+            channel.submitWork(
                 Scheduler.ExecutorKind.CONCURRENT,
                 () -> sendSnapshot(snapshot, newSuperstep),
                 this::awaitResponses,
                 throwable -> {
                   LOGGER.warn(
                       "{} skips a peer checkpoint: {}",
-                      job.channel.logPrefix,
+                      channel.getLogPrefix(),
                       Failures.classifyFailure(throwable).getMessage());
                   awaitResponses(PeerCopy.getDefaultInstance());
                 }));
@@ -77,7 +86,7 @@ final class PeerCopySender {
     try (snapshot) {
       return snapshot.sendBlocks(
           AdopterMap.listRuns(configuration.getAdopters()),
-          AdopterMap.selectCandidates(owners, incarnations.indexOf(job.channel.incarnation))
+          AdopterMap.selectCandidates(owners, incarnations.indexOf(channel.getIncarnation()))
               .stream()
               .map(incarnations::get)
               .toList(),

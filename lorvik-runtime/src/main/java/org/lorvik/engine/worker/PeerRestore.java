@@ -10,6 +10,7 @@ import org.lorvik.engine.checkpoint.PeerCopyReader;
 import org.lorvik.engine.checkpoint.PeerStates;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.PeerCopy;
@@ -17,26 +18,48 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.ShardSet;
 
 /**
  * Fetches the states of one epoch's new shards from the peer checkpoint. Their holder is usually
  * this worker itself.
  */
 final class PeerRestore {
+  private enum State {
+    NOT_STARTED,
+    FETCHING,
+    READY
+  }
+
   private record CopyKey(int superstep, int copyId) {}
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final BufferPool pool;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
+  private final Runnable onProgress;
   private final EpochPeers peers;
   private final EpochSteps steps;
   private final PeerCheckpoint checkpoint;
   // In the order of the chain.
   private final Map<CopyKey, PeerCopyReader> readersByCopy = new LinkedHashMap<>();
   private @Nullable PeerStates states;
-  private boolean isStarted;
-  private boolean isReady;
+  private State state = State.NOT_STARTED;
 
-  PeerRestore(WorkerJob job, EpochPeers peers, EpochSteps steps, PeerCheckpoint checkpoint) {
-    this.job = job;
+  PeerRestore(
+      JobChannel channel,
+      BufferPool pool,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      Runnable onProgress,
+      EpochPeers peers,
+      EpochSteps steps,
+      PeerCheckpoint checkpoint) {
+    this.channel = channel;
+    this.pool = pool;
+    this.shardSet = shardSet;
+    this.executor = executor;
+    this.onProgress = onProgress;
     this.peers = peers;
     this.steps = steps;
     this.checkpoint = checkpoint;
@@ -44,30 +67,34 @@ final class PeerRestore {
 
   /** Starts the fetch in the first call. Returns whether {@link #getStates} has its result. */
   boolean fetchStates() {
-    if (isStarted) {
-      return isReady;
+    if (state == State.NOT_STARTED) {
+      startFetch();
     }
-    isStarted = true;
+    return state == State.READY;
+  }
+
+  private void startFetch() {
+    state = State.FETCHING;
     BitSet partitions = new BitSet();
     for (ShardAssignment shard : peers.getOwnShards()) {
-      if (!job.shards.isLoaded(shard.getId())) {
+      if (!shardSet.isLoaded(shard.getId())) {
         partitions.set(shard.getFirstPartition(), PartitionRange.of(shard).end());
       }
     }
-    isReady = partitions.isEmpty() || checkpoint.getCopiesCount() == 0;
-    if (!isReady && job.shards.dropsShard(peers.getShardIds())) {
+    if (partitions.isEmpty() || checkpoint.getCopiesCount() == 0) {
+      state = State.READY;
+    } else if (shardSet.dropsShard(peers.getShardIds())) {
       steps.runStep(
-          () -> job.shards.findReusableStates(peers.getOwnShards(), checkpoint.getSuperstep()),
+          () -> shardSet.findReusableStates(peers.getOwnShards(), checkpoint.getSuperstep()),
           reusablePartitions -> {
             partitions.andNot(reusablePartitions);
             if (!steps.isClosed()) {
               requestStates(partitions);
             }
           });
-    } else if (!isReady) {
+    } else {
       requestStates(partitions);
     }
-    return isReady;
   }
 
   /** Returns null if this worker restores nothing from peers. */
@@ -94,7 +121,7 @@ final class PeerRestore {
     readersByCopy.values().forEach(PeerCopyReader::close);
     readersByCopy.clear();
     if (states != null) {
-      job.runCleanup(states::close);
+      executor.runCleanup(states::close);
       states = null;
     }
   }
@@ -130,9 +157,9 @@ final class PeerRestore {
     List<PeerCopyReader> readers = List.copyOf(readersByCopy.values());
     if (readers.stream().allMatch(PeerCopyReader::hasAllResponses)) {
       readersByCopy.clear();
-      job.channel.submitWork(
+      channel.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,
-          () -> new PeerStates(checkpoint.getSuperstep(), readers, job.resources.pool()),
+          () -> new PeerStates(checkpoint.getSuperstep(), readers, pool),
           this::acceptStates,
           this::reportFailure);
     }
@@ -140,11 +167,11 @@ final class PeerRestore {
 
   private void acceptStates(PeerStates decoded) {
     states = decoded;
-    isReady = true;
+    state = State.READY;
     if (steps.isClosed()) {
       freeBuffers();
     }
-    job.advanceEpoch();
+    onProgress.run();
   }
 
   private void reportFailure(Throwable throwable) {

@@ -15,6 +15,8 @@ import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardLoad;
+import org.lorvik.engine.shard.ShardSet;
+import org.lorvik.storage.Storage;
 
 /**
  * Loads adopted shards in the background and across epochs. A shard subscribes as soon as its
@@ -68,12 +70,25 @@ final class ShardLoader {
     }
   }
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final Storage storage;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
+  private final Runnable onProgress;
   private final Map<ShardAssignment, Adoption> adoptions = new LinkedHashMap<>();
   private final Map<PartitionRange, Adoption> speculativeLoads = new LinkedHashMap<>();
 
-  ShardLoader(WorkerJob job) {
-    this.job = job;
+  ShardLoader(
+      JobChannel channel,
+      Storage storage,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      Runnable onProgress) {
+    this.channel = channel;
+    this.storage = storage;
+    this.shardSet = shardSet;
+    this.executor = executor;
+    this.onProgress = onProgress;
   }
 
   /** Starts to load {@code shard}, unless the job has never been configured on this worker. */
@@ -88,8 +103,7 @@ final class ShardLoader {
     adoption.updateAssignment();
     // States from peers are in memory, and the load's last step decodes them.
     if (configuration.hasCheckpoint() && configuration.getPeerCheckpoint().getCopiesCount() == 0) {
-      CheckpointReader reader =
-          new CheckpointReader(job.resources.storage(), configuration.getCheckpoint());
+      CheckpointReader reader = new CheckpointReader(storage, configuration.getCheckpoint());
       adoption.reader = reader;
       runStep(adoption, () -> reader.prefetchStates(PartitionRange.of(shard)), _ -> {});
       readStatesIfReady(adoption);
@@ -102,13 +116,15 @@ final class ShardLoader {
     Adoption adoption = speculativeLoads.containsKey(range) ? null : startAdoption(shard);
     if (adoption != null) {
       speculativeLoads.put(range, adoption);
-      job.channel.scheduler.scheduleCallback(
-          SPECULATION_TIMEOUT_MILLIS,
-          () -> {
-            if (speculativeLoads.remove(range, adoption)) {
-              cancelAdoption(adoption);
-            }
-          });
+      channel
+          .getScheduler()
+          .scheduleCallback(
+              SPECULATION_TIMEOUT_MILLIS,
+              () -> {
+                if (speculativeLoads.remove(range, adoption)) {
+                  cancelAdoption(adoption);
+                }
+              });
     }
   }
 
@@ -167,7 +183,7 @@ final class ShardLoader {
    */
   private @Nullable Adoption startAdoption(ShardAssignment shard) {
     AtomicBoolean isObsolete = new AtomicBoolean();
-    ShardLoad load = job.shards.createLoad(shard, isObsolete::get);
+    ShardLoad load = shardSet.createLoad(shard, isObsolete::get);
     if (load == null) {
       return null;
     }
@@ -215,9 +231,9 @@ final class ShardLoader {
           adoption.runningStepCount--;
           onEnd.accept(hasSucceeded);
           freeIfUnused(adoption);
-          job.advanceEpoch();
+          onProgress.run();
         };
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           step.run();
@@ -230,7 +246,7 @@ final class ShardLoader {
   private void freeIfUnused(Adoption adoption) {
     if (adoption.isObsolete.get() && !adoption.isRunning()) {
       // A step of an ended epoch may still use the load on the compute executor.
-      job.runCleanup(adoption::freeMemory);
+      executor.runCleanup(adoption::freeMemory);
     }
   }
 }

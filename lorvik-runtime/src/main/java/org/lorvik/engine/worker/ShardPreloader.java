@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
@@ -15,6 +16,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardLoad;
+import org.lorvik.engine.shard.ShardSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +41,26 @@ final class ShardPreloader {
     }
   }
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
+  private final StandbyCopier standbyCopier;
+  private final BooleanSupplier isWorkerIdle;
   private final Map<PartitionRange, Preload> preloads = new LinkedHashMap<>();
   private Configure configuration = Configure.getDefaultInstance();
   private boolean isRunning;
 
-  ShardPreloader(WorkerJob job) {
-    this.job = job;
+  ShardPreloader(
+      JobChannel channel,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      StandbyCopier standbyCopier,
+      BooleanSupplier isWorkerIdle) {
+    this.channel = channel;
+    this.shardSet = shardSet;
+    this.executor = executor;
+    this.standbyCopier = standbyCopier;
+    this.isWorkerIdle = isWorkerIdle;
   }
 
   /** Preloads exactly the future shards of {@code command}, and confirms each once it has ended. */
@@ -78,7 +93,7 @@ final class ShardPreloader {
     ShardLoad load = findEndedPreload(shard);
     if (load != null) {
       preloads.remove(PartitionRange.of(shard));
-      job.runCleanup(() -> job.shards.addPreload(shard, load));
+      executor.runCleanup(() -> shardSet.addPreload(shard, load));
     }
     return load != null;
   }
@@ -96,8 +111,8 @@ final class ShardPreloader {
     }
     isRunning = true;
     Configure command = configuration;
-    job.runOnShards(
-        () -> job.shards.preparePreload(command),
+    executor.runOnShards(
+        () -> shardSet.preparePreload(command),
         ownRanges -> runPreload(next, ownRanges),
         throwable -> failPreload(next, throwable));
   }
@@ -110,22 +125,22 @@ final class ShardPreloader {
                 <= MemoryReserve.getPartitionBytes(NativeAllocator.getLimitBytes());
     ShardLoad load =
         fitsInMemory && !preload.isCancelled
-            ? job.shards.createLoad(preload.shard.getAssignment(), () -> preload.isCancelled)
+            ? shardSet.createLoad(preload.shard.getAssignment(), () -> preload.isCancelled)
             : null;
     if (load == null) {
       endPreload(preload);
       return;
     }
     preload.load = load;
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           load.preloadShard(ownRanges);
           return true;
         },
         _ -> {
-          if (job.isIdle()) {
-            job.standbyCopier.copyAhead(
+          if (isWorkerIdle.getAsBoolean()) {
+            standbyCopier.copyAhead(
                 configuration, () -> preload.isCancelled, () -> warmUpShard(preload, load));
           } else {
             endPreload(preload);
@@ -135,13 +150,13 @@ final class ShardPreloader {
   }
 
   private void warmUpShard(Preload preload, ShardLoad load) {
-    if (!job.isIdle() || preload.isCancelled) {
+    if (!isWorkerIdle.getAsBoolean() || preload.isCancelled) {
       endPreload(preload);
       return;
     }
-    job.runOnShards(
+    executor.runOnShards(
         () -> {
-          load.warmUpShard(() -> preload.isCancelled || job.hasWaitingStep());
+          load.warmUpShard(() -> preload.isCancelled || executor.hasWaitingStep());
           return true;
         },
         _ -> endPreload(preload),
@@ -153,7 +168,7 @@ final class ShardPreloader {
     if (!preload.isCancelled && !(throwable instanceof CancellationException)) {
       LOGGER.warn(
           "{} the preload of {} failed: {}",
-          job.channel.logPrefix,
+          channel.getLogPrefix(),
           PartitionRange.of(preload.shard.getAssignment()),
           Failures.classifyFailure(throwable).getMessage());
     }
@@ -172,11 +187,11 @@ final class ShardPreloader {
 
   private void freeIfUnused(Preload preload) {
     if (preload.isCancelled && preload.hasEnded && preload.load != null) {
-      job.runCleanup(preload.load::close);
+      executor.runCleanup(preload.load::close);
     }
   }
 
   private void confirmPreload(FutureShard shard) {
-    job.channel.sendMessage(WorkerMessage.newBuilder().setPreloaded(shard));
+    channel.sendMessage(WorkerMessage.newBuilder().setPreloaded(shard));
   }
 }

@@ -17,6 +17,7 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.engine.shard.ShardSet;
 import org.lorvik.engine.shard.StandbyCopies;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,8 @@ final class StandbyCopier {
   // Limits the time by which a joining worker's copies delay its move.
   private static final long MAX_AHEAD_MILLIS = 5000;
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final ShardSet shardSet;
   private final StandbyCopies copies;
   private Configure configuration = Configure.getDefaultInstance();
   // The supersteps of all shards that have started since the last pause.
@@ -46,8 +48,9 @@ final class StandbyCopier {
   private boolean isCopying;
   private boolean hasLoggedFailure;
 
-  StandbyCopier(WorkerJob job, StandbyCopies copies) {
-    this.job = job;
+  StandbyCopier(JobChannel channel, ShardSet shardSet, StandbyCopies copies) {
+    this.channel = channel;
+    this.shardSet = shardSet;
     this.copies = copies;
   }
 
@@ -80,26 +83,26 @@ final class StandbyCopier {
    */
   void copyAhead(Configure preload, BooleanSupplier isCancelled, Runnable onEnd) {
     setConfiguration(preload);
-    StoredGraph graph = job.shards.getGraph();
+    StoredGraph graph = shardSet.getGraph();
     if (isCopying || graph == null || !keepsCopies(graph)) {
       onEnd.run();
       return;
     }
     isCopying = true;
-    long endMillis = job.channel.scheduler.getMonotonicMillis() + MAX_AHEAD_MILLIS;
+    long endMillis = channel.getScheduler().getMonotonicMillis() + MAX_AHEAD_MILLIS;
     Consumer<Object> finish =
         _ -> {
           isCopying = false;
           onEnd.run();
         };
-    job.channel.submitWork(
+    channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           planCopies(graph, preload);
           boolean hasMore = true;
           while (hasMore
               && !isCancelled.getAsBoolean()
-              && job.channel.scheduler.getMonotonicMillis() < endMillis) {
+              && channel.getScheduler().getMonotonicMillis() < endMillis) {
             hasMore = copies.copyNextChunk(CHUNK_BYTES) > 0;
           }
           return true;
@@ -109,7 +112,7 @@ final class StandbyCopier {
   }
 
   private void startRequest() {
-    StoredGraph graph = job.shards.getGraph();
+    StoredGraph graph = shardSet.getGraph();
     if (isCopying || fullSuperstepCount < 2 || graph == null || !keepsCopies(graph)) {
       return;
     }
@@ -122,8 +125,8 @@ final class StandbyCopier {
     plannedColumnCount = columnCount;
     isCopying = true;
     Configure current = configuration;
-    long startMillis = job.channel.scheduler.getMonotonicMillis();
-    job.channel.submitWork(
+    long startMillis = channel.getScheduler().getMonotonicMillis();
+    channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () -> {
           if (needsPlan) {
@@ -132,7 +135,7 @@ final class StandbyCopier {
           return copies.copyNextChunk(CHUNK_BYTES);
         },
         byteCount -> {
-          long durationMillis = job.channel.scheduler.getMonotonicMillis() - startMillis;
+          long durationMillis = channel.getScheduler().getMonotonicMillis() - startMillis;
           finishRequest(byteCount > 0, DELAY_FACTOR * durationMillis * byteCount / CHUNK_BYTES);
         },
         this::handleFailure);
@@ -148,7 +151,7 @@ final class StandbyCopier {
   private void planCopies(StoredGraph graph, Configure current) {
     List<List<SectionRange>> runs = listSections(graph, AdopterMap.listRuns(current.getAdopters()));
     // In partition order, all workers would read the same file at the same time.
-    Collections.shuffle(runs, new Random(job.channel.incarnation));
+    Collections.shuffle(runs, new Random(channel.getIncarnation()));
     // An adopter keeps its copies, since it may be the adopter again after a move.
     List<List<SectionRange>> ownRuns = listSections(graph, current.getShardsList());
     copies.planCopies(runs, ownRuns.stream().flatMap(List::stream).toList());
@@ -158,7 +161,7 @@ final class StandbyCopier {
   private List<List<SectionRange>> listSections(StoredGraph graph, List<ShardAssignment> runs) {
     List<List<SectionRange>> sections = new ArrayList<>();
     for (ShardAssignment run : runs) {
-      if (run.getIncarnation() == job.channel.incarnation) {
+      if (run.getIncarnation() == channel.getIncarnation()) {
         sections.add(graph.listSectionsOfLoadedColumns(PartitionRange.of(run)));
       }
     }
@@ -166,20 +169,22 @@ final class StandbyCopier {
   }
 
   private void handleFailure(Throwable failure) {
-    if (!hasLoggedFailure && !job.channel.isClosed()) {
+    if (!hasLoggedFailure && !channel.isClosed()) {
       hasLoggedFailure = true;
-      LOGGER.warn("{} will retry a standby copy: {}", job.channel.logPrefix, failure.toString());
+      LOGGER.warn("{} will retry a standby copy: {}", channel.getLogPrefix(), failure.toString());
     }
     finishRequest(/* hasMore= */ true, MAX_DELAY_MILLIS);
   }
 
   private void finishRequest(boolean hasMore, long delayMillis) {
     hasMissingChunk = hasMore;
-    job.channel.scheduler.scheduleCallback(
-        Math.min(delayMillis, MAX_DELAY_MILLIS),
-        () -> {
-          isCopying = false;
-          startRequest();
-        });
+    channel
+        .getScheduler()
+        .scheduleCallback(
+            Math.min(delayMillis, MAX_DELAY_MILLIS),
+            () -> {
+              isCopying = false;
+              startRequest();
+            });
   }
 }

@@ -6,12 +6,14 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.ReceivedStates;
 import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.shard.ShardSet;
 
 /**
  * Sends the states of a move from their old owners to their new ones, while the barrier waits for
@@ -21,7 +23,9 @@ final class StateHandover implements AutoCloseable {
   // The size of the exchange's frames, so that chunks arrive in recycled buffers.
   private static final long MAX_CHUNK_BYTES = 256 << 10;
 
-  private final WorkerJob job;
+  private final JobChannel channel;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
   private final long epoch;
   private final Configure move;
   private final ReceivedStates states;
@@ -31,8 +35,17 @@ final class StateHandover implements AutoCloseable {
    * Creates the handover from {@code oldShards}, which this worker owns, to the shards of {@code
    * move}.
    */
-  StateHandover(WorkerJob job, long epoch, Configure move, List<ShardAssignment> oldShards) {
-    this.job = job;
+  StateHandover(
+      JobChannel channel,
+      BufferPool pool,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      long epoch,
+      Configure move,
+      List<ShardAssignment> oldShards) {
+    this.channel = channel;
+    this.shardSet = shardSet;
+    this.executor = executor;
     this.epoch = epoch;
     this.move = move;
     BitSet partitions = new BitSet();
@@ -40,15 +53,15 @@ final class StateHandover implements AutoCloseable {
       partitions.set(
           shard.getFirstPartition(),
           PartitionRange.of(shard).end(),
-          shard.getIncarnation() == job.channel.incarnation);
+          shard.getIncarnation() == channel.getIncarnation());
     }
     oldShards.forEach(
         shard -> partitions.clear(shard.getFirstPartition(), PartitionRange.of(shard).end()));
-    this.states = new ReceivedStates(move.getHandoverSuperstep(), partitions, job.resources.pool());
+    this.states = new ReceivedStates(move.getHandoverSuperstep(), partitions, pool);
   }
 
   void startRound(EpochFence fence) {
-    job.runOnShards(this::sendStates, _ -> {}, _ -> {});
+    executor.runOnShards(this::sendStates, _ -> {}, _ -> {});
     reportIfComplete();
     fence.openAdvanceRound(
         epoch,
@@ -56,7 +69,7 @@ final class StateHandover implements AutoCloseable {
         frame ->
             !isClosed
                 && !states.isComplete()
-                && frame.receiverIncarnation() == job.channel.incarnation,
+                && frame.receiverIncarnation() == channel.getIncarnation(),
         frame -> {
           states.addChunk(
               frame.targetShard(), frame.chunkIndex(), frame.shardCount(), frame.payload());
@@ -78,13 +91,13 @@ final class StateHandover implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    job.runCleanup(states::close);
+    executor.runCleanup(states::close);
   }
 
   private boolean sendStates() {
     for (ShardAssignment shard : move.getShardsList()) {
-      if (shard.getIncarnation() != job.channel.incarnation) {
-        job.shards.encodeStates(
+      if (shard.getIncarnation() != channel.getIncarnation()) {
+        shardSet.encodeStates(
             PartitionRange.of(shard),
             move.getHandoverSuperstep(),
             (state, partition) -> sendState(shard.getIncarnation(), partition, state));
@@ -102,26 +115,28 @@ final class StateHandover implements AutoCloseable {
     int chunkCount = (int) Math.ceilDiv(state.getSize(), MAX_CHUNK_BYTES);
     for (int index = 0; index < chunkCount; index++) {
       long offset = index * MAX_CHUNK_BYTES;
-      job.channel.network.sendFrame(
-          owner,
-          new Frame(
-              Frame.Kind.CHUNK,
-              job.channel.jobNumber,
-              epoch,
-              job.channel.incarnation,
-              incarnation,
-              move.getAdvanceRound(),
-              /* sourceShard= */ -1,
-              partition,
-              index,
-              chunkCount,
-              state.createSlice(offset, Math.min(MAX_CHUNK_BYTES, state.getSize() - offset))));
+      channel
+          .getNetwork()
+          .sendFrame(
+              owner,
+              new Frame(
+                  Frame.Kind.CHUNK,
+                  channel.getJobNumber(),
+                  epoch,
+                  channel.getIncarnation(),
+                  incarnation,
+                  move.getAdvanceRound(),
+                  /* sourceShard= */ -1,
+                  partition,
+                  index,
+                  chunkCount,
+                  state.createSlice(offset, Math.min(MAX_CHUNK_BYTES, state.getSize() - offset))));
     }
   }
 
   private void reportIfComplete() {
     if (states.isComplete()) {
-      job.channel.sendMessage(
+      channel.sendMessage(
           WorkerMessage.newBuilder().setEpoch(epoch).setMovePrepared(move.getAdvanceRound()));
     }
   }

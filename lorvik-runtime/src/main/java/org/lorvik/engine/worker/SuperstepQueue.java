@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.RunSuperstep;
@@ -14,8 +15,17 @@ import org.lorvik.engine.proto.WorkerMessage;
 
 /** One epoch's unfinished supersteps in order. There are several only in a redo. */
 final class SuperstepQueue {
-  private final WorkerJob job;
-  private final EpochPeers peers;
+  @FunctionalInterface
+  interface RunFactory {
+    SuperstepRun createRun(RunSuperstep command, @Nullable SuperstepRun lastRun);
+  }
+
+  private final JobChannel channel;
+  private final ShardExecutor executor;
+  private final LogWriter logWriter;
+  private final ShardLoader loader;
+  private final RunFactory runFactory;
+  private final DoubleConsumer onBusyMillis;
   private final EpochReceiver receiver;
   private final EpochSteps steps;
   private final SuspendedSupersteps suspended;
@@ -29,15 +39,23 @@ final class SuperstepQueue {
   private long startBusyNanos;
 
   SuperstepQueue(
-      WorkerJob job,
-      EpochPeers peers,
+      JobChannel channel,
+      ShardExecutor executor,
+      LogWriter logWriter,
+      ShardLoader loader,
+      RunFactory runFactory,
+      DoubleConsumer onBusyMillis,
       EpochReceiver receiver,
       EpochSteps steps,
       SuspendedSupersteps suspended,
       IndexClient indexes,
       long minSuperstepMillis) {
-    this.job = job;
-    this.peers = peers;
+    this.channel = channel;
+    this.executor = executor;
+    this.logWriter = logWriter;
+    this.loader = loader;
+    this.runFactory = runFactory;
+    this.onBusyMillis = onBusyMillis;
     this.receiver = receiver;
     this.steps = steps;
     this.suspended = suspended;
@@ -49,7 +67,7 @@ final class SuperstepQueue {
     if (!receiver.tryAddBatch(command.getSuperstep(), command.getBatch())) {
       return;
     }
-    SuperstepRun run = new SuperstepRun(job, peers, command, lastRun);
+    SuperstepRun run = runFactory.createRun(command, lastRun);
     lastRun = run;
     runs.add(run);
     receiver.relayRound(run.getRound());
@@ -66,13 +84,13 @@ final class SuperstepQueue {
       return;
     }
     if (first.markStarted()) {
-      runStartMillis = job.channel.scheduler.getMonotonicMillis();
+      runStartMillis = channel.getScheduler().getMonotonicMillis();
       startBusyNanos = steps.getBusyNanos();
     }
     if (first.isDelivered() && first.getOwnTargets().isEmpty()) {
       runs.remove();
       advanceSupersteps();
-    } else if (first.isDelivered() && first.hasCompleteInput(receiver) && job.loader.isIdle()) {
+    } else if (first.isDelivered() && first.hasCompleteInput(receiver) && loader.isIdle()) {
       runs.remove();
       continueComputation(first, first.prepareCompute(receiver));
     } else {
@@ -83,7 +101,7 @@ final class SuperstepQueue {
   /** Frees what a waiting computation has prepared for its early delivery. */
   void closeQueue() {
     if (waitingRun != null) {
-      job.runCleanup(waitingRun::closeNextOutput);
+      executor.runCleanup(waitingRun::closeNextOutput);
       waitingRun = null;
     }
   }
@@ -96,7 +114,7 @@ final class SuperstepQueue {
           if (report.getReportsCount() == run.getOwnTargets().size()) {
             steps.delayAction(runStartMillis + minSuperstepMillis, () -> reportSuperstep(report));
           } else if (steps.isClosed()) {
-            job.runCleanup(run::closeNextOutput);
+            executor.runCleanup(run::closeNextOutput);
           } else {
             waitingRun = run;
             steps.markBusy();
@@ -112,7 +130,7 @@ final class SuperstepQueue {
    * supersteps.
    */
   private void startNextDelivery() {
-    Set<ShardAssignment> redoingShards = new HashSet<>(job.loader.getShards());
+    Set<ShardAssignment> redoingShards = new HashSet<>(loader.getShards());
     for (SuperstepRun run : runs) {
       List<ShardAssignment> readyShards =
           run.selectUndeliveredShards(
@@ -120,7 +138,7 @@ final class SuperstepQueue {
                   !redoingShards.contains(shard)
                       && suspended.canDeliver(shard, run.getRound().number()));
       if (!readyShards.isEmpty()) {
-        if (!job.logWriter.isBacklogged()) {
+        if (!logWriter.isBacklogged()) {
           steps.runStep(run.prepareDelivery(readyShards), _ -> {});
         }
         return;
@@ -130,8 +148,9 @@ final class SuperstepQueue {
   }
 
   private void reportSuperstep(Progress.Builder report) {
-    job.lastBusyMillis = (steps.getBusyNanos() - startBusyNanos) / 1e6;
-    report.setBusyMs(job.lastBusyMillis).setLogPressure(job.logWriter.getPressure());
+    double busyMillis = (steps.getBusyNanos() - startBusyNanos) / 1e6;
+    onBusyMillis.accept(busyMillis);
+    report.setBusyMs(busyMillis).setLogPressure(logWriter.getPressure());
     steps.sendMessage(WorkerMessage.newBuilder().setSuperstepDone(report));
   }
 }

@@ -12,11 +12,13 @@ import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.exchange.Delivery;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.shard.ShardSet;
 import org.lorvik.engine.shard.ShardSupersteps;
 
 /**
@@ -36,7 +38,11 @@ final class SuperstepRun {
       List<ShardAssignment> ownSenders,
       Round round) {}
 
-  private final WorkerJob job;
+  private final BufferPool pool;
+  private final ShardExecutor executor;
+  private final LogWriter logWriter;
+  private final SubscriptionTable subscriptionTable;
+  private final RetainedChunks retainedChunks;
   private final ShardSupersteps supersteps;
   private final EpochPeers peers;
   private final int superstep;
@@ -54,9 +60,21 @@ final class SuperstepRun {
 
   /** Reuses the participants of {@code lastRun}, the epoch's previous one, if they are the same. */
   SuperstepRun(
-      WorkerJob job, EpochPeers peers, RunSuperstep command, @Nullable SuperstepRun lastRun) {
-    this.job = job;
-    this.supersteps = job.shards.getSupersteps();
+      BufferPool pool,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      LogWriter logWriter,
+      SubscriptionTable subscriptionTable,
+      RetainedChunks retainedChunks,
+      EpochPeers peers,
+      RunSuperstep command,
+      @Nullable SuperstepRun lastRun) {
+    this.pool = pool;
+    this.executor = executor;
+    this.logWriter = logWriter;
+    this.subscriptionTable = subscriptionTable;
+    this.retainedChunks = retainedChunks;
+    this.supersteps = shardSet.getSupersteps();
     this.peers = peers;
     this.superstep = command.getSuperstep();
     this.previous = command.hasPrevious() ? command.getPrevious() : null;
@@ -69,7 +87,7 @@ final class SuperstepRun {
             : selectParticipants(peers, command);
     this.round = participants.round().withNumber(superstep);
     this.canAttachBatches = command.getForwardsBatches() && peers.allowsAttachedBatches();
-    this.nextOutput = new RoundOutput(peers, job.resources.pool(), round.withNumber(superstep + 1));
+    this.nextOutput = new RoundOutput(peers, pool, round.withNumber(superstep + 1));
     this.undeliveredShards = new ArrayList<>(previous == null ? List.of() : peers.getOwnShards());
     this.previousEarlySenders = lastRun == null ? List.of() : lastRun.earlySenders;
   }
@@ -116,7 +134,7 @@ final class SuperstepRun {
   /** Returns the work that sends the outboxes of {@code shards}. */
   Callable<Boolean> prepareDelivery(List<ShardAssignment> shards) {
     undeliveredShards.removeAll(shards);
-    RoundOutput output = new RoundOutput(peers, job.resources.pool(), round);
+    RoundOutput output = new RoundOutput(peers, pool, round);
     Map<Integer, Delivery> deliveries = new LinkedHashMap<>();
     for (ShardAssignment shard : shards) {
       deliveries.put(
@@ -153,13 +171,13 @@ final class SuperstepRun {
     }
     List<BatchEntry> chunks = receiver.takeInput(round);
     // The order of slot values does not matter.
-    chunks.addAll(job.retainedChunks.takeChunks(superstep));
+    chunks.addAll(retainedChunks.takeChunks(superstep));
     for (BatchEntry chunk : chunks) {
       requireNonNull(inputs.get(chunk.targetShard())).add(requireNonNull(chunk.payload()));
     }
     Map<Integer, Delivery> nextDeliveries = new HashMap<>();
     boolean canDeliverEarly =
-        participants.targets().size() == peers.getShards().size() && !job.logWriter.isBacklogged();
+        participants.targets().size() == peers.getShards().size() && !logWriter.isBacklogged();
     if (canDeliverEarly && peers.allowsEarlyDelivery()) {
       for (ShardAssignment shard : getOwnTargets()) {
         nextDeliveries.put(
@@ -178,7 +196,7 @@ final class SuperstepRun {
         progress.addAllReports(
             supersteps.continueSupersteps(
                 shardIds.subList(progress.getReportsCount(), shardIds.size()),
-                job::hasWaitingStep));
+                executor::hasWaitingStep));
         if (progress.getReportsCount() == shardIds.size()) {
           finishEarlyDelivery(canDeliverEarly, progress);
         }
@@ -244,8 +262,8 @@ final class SuperstepRun {
     return new Delivery(
         denseChannels,
         targets,
-        job.subscriptions.getSubscriptions(source.getId()),
-        job.retainedChunks.getListedRanges(source.getId(), roundNumber),
+        subscriptionTable.getSubscriptions(source.getId()),
+        retainedChunks.getListedRanges(source.getId(), roundNumber),
         peers::isOnSameHost,
         output);
   }

@@ -7,13 +7,16 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.shard.ShardSet;
 
 /**
  * The supersteps that shards started in earlier epochs. They continue whenever the epoch has no
  * step to run, and the next step suspends them again.
  */
 final class SuspendedSupersteps {
-  private final WorkerJob job;
+  private final ShardSet shardSet;
+  private final ShardExecutor executor;
+  private final Runnable onProgress;
   private final EpochSteps steps;
   private final IndexClient indexes;
   private final Consumer<List<ShardReport>> onCompleted;
@@ -21,11 +24,15 @@ final class SuspendedSupersteps {
   private boolean isComputing;
 
   SuspendedSupersteps(
-      WorkerJob job,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      Runnable onProgress,
       EpochSteps steps,
       IndexClient indexes,
       Consumer<List<ShardReport>> onCompleted) {
-    this.job = job;
+    this.shardSet = shardSet;
+    this.executor = executor;
+    this.onProgress = onProgress;
     this.steps = steps;
     this.indexes = indexes;
     this.onCompleted = onCompleted;
@@ -53,8 +60,8 @@ final class SuspendedSupersteps {
             .map(Map.Entry::getKey)
             .toList();
     isComputing = true;
-    job.runOnShards(
-        () -> job.shards.getSupersteps().continueSupersteps(shardIds, job::hasWaitingStep),
+    executor.runOnShards(
+        () -> shardSet.getSupersteps().continueSupersteps(shardIds, executor::hasWaitingStep),
         reports -> {
           isComputing = reports.size() < shardIds.size();
           if (isComputing) {
@@ -64,7 +71,7 @@ final class SuspendedSupersteps {
             reports.forEach(report -> superstepsByShard.remove(report.getShard()));
             onCompleted.accept(reports);
           }
-          job.advanceEpoch();
+          onProgress.run();
         },
         // The failure of a superstep is permanent, so it is reported and never retried.
         throwable -> steps.scheduleRetry(throwable, 1, () -> {}));
@@ -72,6 +79,6 @@ final class SuspendedSupersteps {
 
   private void finishLookup() {
     isComputing = false;
-    job.advanceEpoch();
+    onProgress.run();
   }
 }

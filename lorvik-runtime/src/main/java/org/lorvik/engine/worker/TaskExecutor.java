@@ -63,7 +63,7 @@ final class TaskExecutor {
             Scheduler.ExecutorKind.CONCURRENT,
             () -> deleteDirectory(getJobDirectory() + "/" + oldNumber),
             _ -> {},
-            WorkerJob::rethrowFailure);
+            JobChannel::rethrowFailure);
       }
     }
   }
@@ -75,13 +75,14 @@ final class TaskExecutor {
       }
       return true;
     } catch (IOException exception) {
-      LOGGER.warn("{} cannot delete temporary files: {}", channel.logPrefix, exception.toString());
+      LOGGER.warn(
+          "{} cannot delete temporary files: {}", channel.getLogPrefix(), exception.toString());
       return false;
     }
   }
 
   private String getJobDirectory() {
-    return Long.toHexString(channel.incarnation) + "-" + channel.jobNumber;
+    return Long.toHexString(channel.getIncarnation()) + "-" + channel.getJobNumber();
   }
 
   private void startTask(RunTask task) {

@@ -268,7 +268,7 @@ public final class Worker implements WorkerEvents {
                 WorkerMetrics.newBuilder()
                     .setNativeMemoryBytes(NativeAllocator.getAllocatedBytes())
                     .setLogBytes(jobs.getLogBytes())
-                    .setComputeMs(job == null ? 0 : job.lastBusyMillis)
+                    .setComputeMs(job == null ? 0 : job.getLastBusyMillis())
                     .setRejectedFrameCount(fence.getRejectedFrameCount()))
             .build());
     releaseIdleMemory();

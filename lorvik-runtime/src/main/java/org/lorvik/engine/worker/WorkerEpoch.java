@@ -7,20 +7,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.PeerBlockStore;
 import org.lorvik.engine.checkpoint.PeerChains;
 import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.exchange.PayloadSink;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.EndPeerCheckpoint;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.Progress;
+import org.lorvik.engine.proto.RunSuperstep;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
+import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.shard.ShardLoad;
+import org.lorvik.engine.shard.ShardSet;
+import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +39,41 @@ import org.slf4j.LoggerFactory;
 final class WorkerEpoch {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerEpoch.class);
 
-  private final WorkerJob job;
+  /** What outlives the epoch. This class passes each of its parts only what that part uses. */
+  record JobScope(
+      JobChannel channel,
+      Storage storage,
+      BufferPool pool,
+      ShardSet shardSet,
+      ShardExecutor executor,
+      LogWriter logWriter,
+      PeerBlockStore peerBlocks,
+      SubscriptionTable subscriptionTable,
+      RetainedChunks retainedChunks,
+      ShardLoader loader,
+      MovePreparation move,
+      Runnable onProgress,
+      DoubleConsumer onBusyMillis,
+      Supplier<List<SuperstepRecord>> uncommittedRecords) {}
+
+  /** The phases, in their order. */
+  private sealed interface Phase {}
+
+  /** Waits for the states from peers, and for the exchanges of background loads. */
+  private record Fetching() implements Phase {}
+
+  /** Loads the other new shards, and sends the subscriptions. */
+  private record Configuring() implements Phase {}
+
+  /** Waits for the other owners' subscriptions, and then syncs with {@code reports}. */
+  private record Subscribing(List<ShardReport> reports) implements Phase {}
+
+  /** Has synced, and must still report the end of its background loads. */
+  private record Loading() implements Phase {}
+
+  private record Running() implements Phase {}
+
+  private final JobScope job;
   private final long number;
   private final Configure configuration;
   private final EpochPeers peers;
@@ -48,36 +90,59 @@ final class WorkerEpoch {
   private final IndexClient indexClient;
   private final IndexServer indexServer;
   private final EpochOutput epochOutput;
-  // The result of the load, until it is reported.
-  private @Nullable List<ShardReport> loadedReports;
-  private boolean isConfigured;
-  private boolean isLoadAnnounced;
+  private Phase phase = new Fetching();
 
-  WorkerEpoch(WorkerJob job, long number, Configure configuration) {
+  WorkerEpoch(JobScope job, long number, Configure configuration) {
     this.job = job;
     this.number = number;
     this.configuration = configuration;
-    this.peers = new EpochPeers(job.channel, number, configuration);
-    this.receiver = new EpochReceiver(peers, job.resources.pool(), this::reportMemoryLimit);
-    this.steps = new EpochSteps(job, number, this::advanceCommands);
-    this.indexClient = new IndexClient(job, peers, steps);
-    this.indexServer = new IndexServer(job, configuration, peers, steps);
-    this.epochOutput = new EpochOutput(job, peers, receiver, steps);
+    this.peers = new EpochPeers(job.channel(), number, configuration);
+    this.receiver = new EpochReceiver(peers, job.pool(), this::reportMemoryLimit);
+    this.steps =
+        new EpochSteps(
+            job.channel(), job.executor(), job.logWriter(), number, this::advanceCommands);
+    this.indexClient = new IndexClient(job.shardSet(), job.executor(), peers, steps);
+    this.indexServer = new IndexServer(job.shardSet(), job.executor(), configuration, peers, steps);
+    this.epochOutput =
+        new EpochOutput(job.channel(), job.pool(), job.shardSet(), peers, receiver, steps);
     this.suspended =
-        new SuspendedSupersteps(job, steps, indexClient, this::reportResumedSupersteps);
+        new SuspendedSupersteps(
+            job.shardSet(),
+            job.executor(),
+            job.onProgress(),
+            steps,
+            indexClient,
+            this::reportResumedSupersteps);
     this.supersteps =
         new SuperstepQueue(
-            job,
-            peers,
+            job.channel(),
+            job.executor(),
+            job.logWriter(),
+            job.loader(),
+            this::createRun,
+            job.onBusyMillis(),
             receiver,
             steps,
             suspended,
             indexClient,
             configuration.getRun().getMinSuperstepMs());
-    this.uploader = new CheckpointUploader(job, peers, steps);
-    this.copySender = new PeerCopySender(job, configuration, peers, steps);
-    this.copyHolder = new PeerCopyHolder(job, new PeerFrames(peers));
-    this.restore = new PeerRestore(job, peers, steps, configuration.getPeerCheckpoint());
+    this.uploader =
+        new CheckpointUploader(job.channel(), job.storage(), job.shardSet(), peers, steps);
+    this.copySender =
+        new PeerCopySender(job.channel(), job.pool(), job.shardSet(), configuration, peers, steps);
+    this.copyHolder =
+        new PeerCopyHolder(
+            job.channel(), job.pool(), job.logWriter(), job.peerBlocks(), new PeerFrames(peers));
+    this.restore =
+        new PeerRestore(
+            job.channel(),
+            job.pool(),
+            job.shardSet(),
+            job.executor(),
+            job.onProgress(),
+            peers,
+            steps,
+            configuration.getPeerCheckpoint());
     copyHolder.releaseCheckpoints(
         Integer.MAX_VALUE, PeerChains.listSupersteps(configuration.getPeerCheckpoint()));
     this.subscriptionRound =
@@ -94,34 +159,32 @@ final class WorkerEpoch {
 
   /** Loads the new shards that have no background load, and sends the missing subscriptions. */
   private void configureShards() {
-    isConfigured = true;
-    Map<Integer, ShardLoad> loads = job.loader.getLoadsByShardId();
-    Consumer<PayloadSink> sendListing =
-        job.retainedChunks.prepareListing(peers, job.resources.pool());
+    phase = new Configuring();
+    Map<Integer, ShardLoad> loads = job.loader().getLoadsByShardId();
+    Consumer<PayloadSink> sendListing = job.retainedChunks().prepareListing(peers, job.pool());
     receiver.relayRound(subscriptionRound);
     Map<Integer, List<ShardAssignment>> missingExporters =
-        job.subscriptions.listMissingExporters(peers);
-    missingExporters.keySet().removeIf(job.move::hasSubscribed);
+        job.subscriptionTable().listMissingExporters(peers);
+    missingExporters.keySet().removeIf(job.move()::hasSubscribed);
     StateSource peerStates =
-        job.move.getStates() != null ? job.move.getStates() : restore.getStates();
+        job.move().getStates() != null ? job.move().getStates() : restore.getStates();
     Map<Integer, Integer> startedSupersteps = new HashMap<>();
     steps.runStep(
         () -> {
-          job.shards.setPeerStates(peerStates);
+          job.shardSet().setPeerStates(peerStates);
           List<ShardReport> reports =
-              job.shards.configureShards(configuration, peers.getOwnShards(), loads);
-          try (RoundOutput output =
-              new RoundOutput(peers, job.resources.pool(), subscriptionRound)) {
+              job.shardSet().configureShards(configuration, peers.getOwnShards(), loads);
+          try (RoundOutput output = new RoundOutput(peers, job.pool(), subscriptionRound)) {
             missingExporters.forEach(
-                (id, exporters) -> job.shards.sendSubscriptions(id, exporters, output));
+                (id, exporters) -> job.shardSet().sendSubscriptions(id, exporters, output));
             sendListing.accept(output);
             output.sendBatches(peers.getOwnShards());
           }
-          startedSupersteps.putAll(job.shards.getSupersteps().getStartedSupersteps());
+          startedSupersteps.putAll(job.shardSet().getSupersteps().getStartedSupersteps());
           return reports;
         },
         reports -> {
-          loadedReports = new ArrayList<>(reports);
+          phase = new Subscribing(new ArrayList<>(reports));
           suspended.getSupersteps().putAll(startedSupersteps);
         });
   }
@@ -160,7 +223,7 @@ final class WorkerEpoch {
   }
 
   void reportBlockedSuperstep(Failure failure) {
-    LOGGER.warn("{} epoch={} {}", job.channel.logPrefix, number, failure.getMessage());
+    LOGGER.warn("{} epoch={} {}", job.channel().getLogPrefix(), number, failure.getMessage());
     steps.sendMessage(
         WorkerMessage.newBuilder().setFailure(failure.toBuilder().setBlocksSuperstep(true)));
   }
@@ -177,7 +240,7 @@ final class WorkerEpoch {
     indexClient.dropLookups();
     indexServer.dropRequests();
     supersteps.closeQueue();
-    receiver.drainInputs(job.retainedChunks::addChunks);
+    receiver.drainInputs(job.retainedChunks()::addChunks);
     receiver.close();
     restore.freeBuffers();
   }
@@ -193,33 +256,34 @@ final class WorkerEpoch {
     if (!steps.canStartStep()) {
       return;
     }
-    if (!isConfigured) {
-      if ((job.move.getStates() != null || restore.fetchStates()) && job.loader.canSubscribe()) {
+    if (phase instanceof Fetching) {
+      if ((job.move().getStates() != null || restore.fetchStates())
+          && job.loader().canSubscribe()) {
         configureShards();
       }
       return;
     }
-    if (loadedReports != null && receiver.hasCompleteInput(subscriptionRound)) {
+    if (phase instanceof Subscribing(List<ShardReport> loadedReports)
+        && receiver.hasCompleteInput(subscriptionRound)) {
       List<BatchEntry> entries = receiver.takeInput(subscriptionRound);
-      entries.removeIf(job.retainedChunks::readListing);
-      job.subscriptions.addSubscriptions(entries);
-      job.move.freeStates();
-      isLoadAnnounced = !job.loader.isIdle();
+      entries.removeIf(job.retainedChunks()::readListing);
+      job.subscriptionTable().addSubscriptions(entries);
+      job.move().freeStates();
+      phase = job.loader().isIdle() ? new Running() : new Loading();
       Progress.Builder progress =
           steps
               .createProgress(loadedReports)
-              .setIsLoading(isLoadAnnounced)
+              .setIsLoading(phase instanceof Loading)
               .putAllSuspendedSupersteps(suspended.getSupersteps())
-              .addAllUncommittedRecords(job.getUncommittedRecords());
+              .addAllUncommittedRecords(job.uncommittedRecords().get());
       steps.sendMessage(WorkerMessage.newBuilder().setSynced(progress));
-      loadedReports = null;
     }
     while (!commands.isEmpty() && commands.element().hasRunSuperstep()) {
       // No superstep starts before every owner has synced, and so has stored its subscriptions.
-      job.subscriptions.markAcknowledged(peers.getOwnShards(), peers.getShardIds());
+      job.subscriptionTable().markAcknowledged(peers.getOwnShards(), peers.getShardIds());
       supersteps.addSuperstep(commands.remove().getRunSuperstep());
     }
-    ShardAssignment loadedShard = job.loader.findEndedLoad();
+    ShardAssignment loadedShard = job.loader().findEndedLoad();
     if (loadedShard != null) {
       finishLoad(loadedShard);
       return;
@@ -227,7 +291,7 @@ final class WorkerEpoch {
     supersteps.advanceSupersteps();
     if (steps.canStartStep()
         && supersteps.isEmpty()
-        && job.loader.isIdle()
+        && job.loader().isIdle()
         && !commands.isEmpty()) {
       CoordinatorMessage command = commands.remove();
       if (command.hasTakeCheckpoint()) {
@@ -241,29 +305,42 @@ final class WorkerEpoch {
     }
   }
 
+  private SuperstepRun createRun(RunSuperstep command, @Nullable SuperstepRun lastRun) {
+    return new SuperstepRun(
+        job.pool(),
+        job.shardSet(),
+        job.executor(),
+        job.logWriter(),
+        job.subscriptionTable(),
+        job.retainedChunks(),
+        peers,
+        command,
+        lastRun);
+  }
+
   private void reportResumedSupersteps(List<ShardReport> reports) {
-    if (loadedReports == null) {
-      steps.sendMessage(WorkerMessage.newBuilder().setSuperstepDone(steps.createProgress(reports)));
+    if (phase instanceof Subscribing subscribing) {
+      subscribing.reports().addAll(reports);
     } else {
-      loadedReports.addAll(reports);
+      steps.sendMessage(WorkerMessage.newBuilder().setSuperstepDone(steps.createProgress(reports)));
     }
   }
 
   private void finishLoad(ShardAssignment shard) {
     steps.runStep(
         () -> {
-          job.shards.finishLoad(shard.getId(), configuration);
+          job.shardSet().finishLoad(shard.getId(), configuration);
           return true;
         },
         _ -> {
-          job.loader.removeLoad(shard);
+          job.loader().removeLoad(shard);
           reportEndOfLoad();
         });
   }
 
   private void reportEndOfLoad() {
-    if (isLoadAnnounced && job.loader.isIdle()) {
-      isLoadAnnounced = false;
+    if (phase instanceof Loading && job.loader().isIdle()) {
+      phase = new Running();
       steps.sendMessage(WorkerMessage.newBuilder().setLoaded(true));
     }
   }

@@ -5,9 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore;
 import org.lorvik.engine.job.Failures;
@@ -28,33 +25,32 @@ final class WorkerJob {
   // Peer copies and standby copies may each take this share of the log budget from the log.
   private static final int COPY_BUDGET_DIVISOR = 4;
 
-  final JobChannel channel;
-  final WorkerResources resources;
-  final LogWriter logWriter;
-  final MovePreparation move;
-  final PeerBlockStore peerBlocks;
+  private final JobChannel channel;
+  private final WorkerResources resources;
+  private final LogWriter logWriter;
+  private final MovePreparation move;
+  private final PeerBlockStore peerBlocks;
   private final StandbyCopies standbyCopies;
-  final StandbyCopier standbyCopier;
-  final SubscriptionTable subscriptions = new SubscriptionTable();
-  final RetainedChunks retainedChunks = new RetainedChunks();
-  final ShardLoader loader = new ShardLoader(this);
+  private final StandbyCopier standbyCopier;
+  private final SubscriptionTable subscriptions = new SubscriptionTable();
+  private final RetainedChunks retainedChunks = new RetainedChunks();
+  private final ShardLoader loader;
   // Used on the compute executor, except for its thread-safe methods.
-  final ShardSet shards;
-  double lastBusyMillis;
-  private final ShardPreloader preloader = new ShardPreloader(this);
-  private final OverdraftReporter overdrafts = new OverdraftReporter(this);
+  private final ShardSet shards;
+  private final ShardExecutor executor;
+  private final ShardPreloader preloader;
+  private final OverdraftReporter overdrafts;
   private final EpochFence fence;
   private final TaskExecutor taskExecutor;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
-  private final AtomicInteger waitingStepCount = new AtomicInteger();
   private List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
+  private double lastBusyMillis;
 
   WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, EpochFence fence) {
     this.channel = channel;
     this.resources = resources;
     this.fence = fence;
-    this.move = new MovePreparation(this, fence, preloader);
     this.taskExecutor = new TaskExecutor(channel, resources);
     long budgetBytes = config.logBudgetBytes();
     this.peerBlocks = new PeerBlockStore(resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
@@ -64,7 +60,7 @@ final class WorkerJob {
     this.logWriter =
         new LogWriter(
             channel, resources.logDisk(), () -> budgetBytes - getCopyBytes(), this::advanceEpoch);
-    this.standbyCopier = new StandbyCopier(this, standbyCopies);
+    this.executor = new ShardExecutor(channel, logWriter);
     this.shards =
         new ShardSet(
             new ShardResources(
@@ -73,18 +69,22 @@ final class WorkerJob {
                 resources.pool(),
                 resources.executor(),
                 logWriter,
-                channel.scheduler::getMonotonicNanos,
+                channel.getScheduler()::getMonotonicNanos,
                 this::awaitReadRetry,
                 channel::isClosed));
-  }
-
-  /** Ends the process for a failure of work that cannot fail. */
-  static void rethrowFailure(Throwable throwable) {
-    throw new IllegalStateException("a background operation failed", throwable);
+    this.standbyCopier = new StandbyCopier(channel, shards, standbyCopies);
+    this.loader =
+        new ShardLoader(channel, resources.storage(), shards, executor, this::advanceEpoch);
+    this.preloader = new ShardPreloader(channel, shards, executor, standbyCopier, this::isIdle);
+    this.overdrafts =
+        new OverdraftReporter(channel, resources.pool(), executor, this::suspendEpoch);
+    this.move =
+        new MovePreparation(
+            channel, resources.pool(), shards, executor, subscriptions, fence, preloader);
   }
 
   long getJobNumber() {
-    return channel.jobNumber;
+    return channel.getJobNumber();
   }
 
   /** Returns whether this worker owns no shard. */
@@ -96,8 +96,8 @@ final class WorkerJob {
     return logWriter.getUsedBytes();
   }
 
-  List<SuperstepRecord> getUncommittedRecords() {
-    return List.copyOf(uncommittedRecords.values());
+  double getLastBusyMillis() {
+    return lastBusyMillis;
   }
 
   void handleMessage(CoordinatorMessage message) {
@@ -118,7 +118,7 @@ final class WorkerJob {
       move.startRound(message.getEpoch(), message.getPrepareMove(), announcedShards);
     } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
       if (message.hasReleaseLog()) {
-        runCleanup(() -> shards.releaseLog(message.getReleaseLog()));
+        executor.runCleanup(() -> shards.releaseLog(message.getReleaseLog()));
       } else if (message.hasSpeculativeLoad()) {
         message.getSpeculativeLoad().getShardsList().forEach(loader::startSpeculativeLoad);
       } else {
@@ -141,42 +141,10 @@ final class WorkerJob {
     }
   }
 
-  /** Runs {@code work} on the compute executor, and then the log requests that it made. */
-  <T> void runOnShards(Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    channel.submitWork(
-        Scheduler.ExecutorKind.COMPUTE,
-        work,
-        result -> {
-          logWriter.submitRequests();
-          onSuccess.accept(result);
-        },
-        throwable -> {
-          logWriter.submitRequests();
-          onFailure.accept(throwable);
-        });
-  }
-
-  /** Like {@link #runOnShards}, but suspends a superstep that is computing. */
-  <T> void runStep(Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    waitingStepCount.incrementAndGet();
-    runOnShards(
-        () -> {
-          waitingStepCount.decrementAndGet();
-          return work.call();
-        },
-        onSuccess,
-        onFailure);
-  }
-
-  /** Thread-safe. */
-  boolean hasWaitingStep() {
-    return waitingStepCount.get() > 0;
-  }
-
   /** Ends the epoch and suspends its superstep, so that the shards allocate nothing more. */
-  void suspendEpoch() {
+  private void suspendEpoch() {
     closeEpoch();
-    runStep(() -> true, _ -> {}, WorkerJob::rethrowFailure);
+    executor.suspendSuperstep();
   }
 
   /** Ends the epoch for another job's sake. The shards and the log stay for the next epoch. */
@@ -192,21 +160,23 @@ final class WorkerJob {
   void closeJob(Runnable onStopped) {
     channel.closeChannel(
         () ->
-            channel.scheduler.submitWork(
-                Scheduler.ExecutorKind.LOG,
-                () -> {
-                  standbyCopies.close();
-                  peerBlocks.close();
-                  taskExecutor.deleteAllFiles();
-                  resources.logDisk().deleteUnusedFiles();
-                  resources.pool().freeUnusedBuffers();
-                  return true;
-                },
-                _ -> {
-                  onStopped.run();
-                  releaseFreePages();
-                },
-                WorkerJob::rethrowFailure));
+            channel
+                .getScheduler()
+                .submitWork(
+                    Scheduler.ExecutorKind.LOG,
+                    () -> {
+                      standbyCopies.close();
+                      peerBlocks.close();
+                      taskExecutor.deleteAllFiles();
+                      resources.logDisk().deleteUnusedFiles();
+                      resources.pool().freeUnusedBuffers();
+                      return true;
+                    },
+                    _ -> {
+                      onStopped.run();
+                      releaseFreePages();
+                    },
+                    JobChannel::rethrowFailure));
     closeEpoch();
     retainSubscriptions(new BitSet());
     move.cancelRounds();
@@ -214,7 +184,7 @@ final class WorkerJob {
     loader.cancelSpeculativeLoads();
     preloader.retainPreloads(List.of());
     overdrafts.disableOverdraft();
-    runCleanup(shards::close);
+    executor.runCleanup(shards::close);
   }
 
   private long getCopyBytes() {
@@ -223,20 +193,23 @@ final class WorkerJob {
 
   /** Takes tens of milliseconds, so the job's end does not wait for it. */
   private void releaseFreePages() {
-    channel.scheduler.submitWork(
-        Scheduler.ExecutorKind.LOG,
-        () -> {
-          NativeAllocator.releaseFreePages();
-          return true;
-        },
-        _ -> {},
-        WorkerJob::rethrowFailure);
+    channel
+        .getScheduler()
+        .submitWork(
+            Scheduler.ExecutorKind.LOG,
+            () -> {
+              NativeAllocator.releaseFreePages();
+              return true;
+            },
+            _ -> {},
+            JobChannel::rethrowFailure);
   }
 
   private void startEpoch(CoordinatorMessage message) {
     closeEpoch();
     move.startEpoch(message.getConfigure());
-    WorkerEpoch newEpoch = new WorkerEpoch(this, message.getEpoch(), message.getConfigure());
+    WorkerEpoch newEpoch =
+        new WorkerEpoch(createJobScope(), message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
     overdrafts.startEpoch(newEpoch);
     standbyCopier.setConfiguration(message.getConfigure());
@@ -254,9 +227,27 @@ final class WorkerJob {
     loader.cancelSpeculativeLoads();
     preloader.retainPreloads(message.getConfigure().getFutureShardsList());
     // Suspends a running superstep, which would take the cores from the new inboxes.
-    runStep(() -> true, _ -> {}, WorkerJob::rethrowFailure);
+    executor.suspendSuperstep();
     fence.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
     newEpoch.advanceCommands();
+  }
+
+  private WorkerEpoch.JobScope createJobScope() {
+    return new WorkerEpoch.JobScope(
+        channel,
+        resources.storage(),
+        resources.pool(),
+        shards,
+        executor,
+        logWriter,
+        peerBlocks,
+        subscriptions,
+        retainedChunks,
+        loader,
+        move,
+        this::advanceEpoch,
+        busyMillis -> lastBusyMillis = busyMillis,
+        () -> List.copyOf(uncommittedRecords.values()));
   }
 
   private void announceShards(List<ShardAssignment> ownShards) {
@@ -271,7 +262,7 @@ final class WorkerJob {
     retainSubscriptions(new BitSet());
     announceShards(List.of());
     overdrafts.disableOverdraft();
-    runCleanup(shards::dropShards);
+    executor.runCleanup(shards::dropShards);
   }
 
   /** Runs on a compute thread, whose superstep waits for storage. */
@@ -281,16 +272,19 @@ final class WorkerJob {
       return false;
     }
     if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
-      channel.scheduler.scheduleCallback(
-          0,
-          () -> {
-            if (epoch != null) {
-              epoch.reportBlockedSuperstep(failure);
-            }
-          });
+      channel
+          .getScheduler()
+          .scheduleCallback(
+              0,
+              () -> {
+                if (epoch != null) {
+                  epoch.reportBlockedSuperstep(failure);
+                }
+              });
     }
-    return channel.scheduler.sleepInWork(
-        Failures.getRetryDelayMillis(attemptCount, channel.incarnation));
+    return channel
+        .getScheduler()
+        .sleepInWork(Failures.getRetryDelayMillis(attemptCount, channel.getIncarnation()));
   }
 
   private void closeEpoch() {
@@ -301,7 +295,7 @@ final class WorkerJob {
     }
   }
 
-  void advanceEpoch() {
+  private void advanceEpoch() {
     if (epoch != null) {
       epoch.advanceCommands();
     }
@@ -318,16 +312,6 @@ final class WorkerJob {
     retainedChunks.retainShards(shardIds);
     // A delivery of the previous epoch may still be reading them.
     List<NativeBuffer> unused = subscriptions.retainShards(shardIds);
-    runCleanup(() -> unused.forEach(NativeBuffer::close));
-  }
-
-  void runCleanup(Runnable cleanup) {
-    runOnShards(
-        () -> {
-          cleanup.run();
-          return true;
-        },
-        _ -> {},
-        WorkerJob::rethrowFailure);
+    executor.runCleanup(() -> unused.forEach(NativeBuffer::close));
   }
 }
