@@ -18,24 +18,43 @@ final class AdvanceRound {
   // A busy worker sends its subscriptions between two steps of a superstep.
   private static final int TIMEOUT_SUPERSTEP_COUNT = 2;
 
+  private sealed interface Phase {}
+
+  private record Subscribing() implements Phase {}
+
+  /** The subscriptions are complete, and the states after {@code superstep} are requested. */
+  private record HandingOver(int superstep) implements Phase {}
+
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final JobMessages messages;
+  private final WorkerSpeeds workerSpeeds;
   private final Set<Long> awaitedOwners = new HashSet<>();
   private List<ShardAssignment> shards = List.of();
   private int number = Frame.OUTPUT_ROUND;
   private double deadlineMillis;
-  // The superstep of the last handover, which follows complete subscriptions, or -1.
-  private int handoverSuperstep = -1;
+  private Phase phase = new Subscribing();
 
-  AdvanceRound(ActiveJob job) {
+  AdvanceRound(
+      ActiveJob job,
+      LeaderContext context,
+      Membership membership,
+      JobMessages messages,
+      WorkerSpeeds workerSpeeds) {
     this.job = job;
+    this.context = context;
+    this.membership = membership;
+    this.messages = messages;
+    this.workerSpeeds = workerSpeeds;
   }
 
   /** Starts a round for {@code newShards}, unless the last round has them. */
   void requestRound(List<ShardAssignment> newShards) {
     if (!newShards.equals(shards)) {
       shards = newShards;
-      handoverSuperstep = -1;
-      startRound(job.createConfiguration(shards), shards);
+      phase = new Subscribing();
+      startRound(messages.createConfiguration(shards), shards);
     }
   }
 
@@ -44,27 +63,28 @@ final class AdvanceRound {
     if (movedShards.isEmpty() || !hasSubscriptions(movedShards)) {
       return false;
     }
-    if (superstep != handoverSuperstep) {
-      handoverSuperstep = superstep;
+    Phase handover = new HandingOver(superstep);
+    if (!handover.equals(phase)) {
+      phase = handover;
       startRound(
-          job.createConfiguration(shards).setHandoverSuperstep(superstep),
-          Stream.concat(job.data.getShardsList().stream(), shards.stream()).toList());
+          messages.createConfiguration(shards).setHandoverSuperstep(superstep),
+          Stream.concat(job.getData().getShardsList().stream(), shards.stream()).toList());
     }
     return isRunning();
   }
 
   private void startRound(Configure.Builder move, List<ShardAssignment> participantShards) {
     deadlineMillis =
-        job.context.getNowMillis()
+        context.getNowMillis()
             + MIN_TIMEOUT_MILLIS
-            + TIMEOUT_SUPERSTEP_COUNT * job.speeds.getSuperstepMillis();
+            + TIMEOUT_SUPERSTEP_COUNT * workerSpeeds.getSuperstepMillis();
     move.setAdvanceRound(--number);
     CoordinatorMessage message =
-        job.createMessage().setEpoch(job.data.getEpoch()).setPrepareMove(move).build();
+        messages.createMessage().setEpoch(job.getData().getEpoch()).setPrepareMove(move).build();
     awaitedOwners.clear();
     for (ShardAssignment shard : participantShards) {
       if (awaitedOwners.add(shard.getIncarnation())) {
-        job.membership.sendMessage(shard.getIncarnation(), message);
+        membership.sendMessage(shard.getIncarnation(), message);
       }
     }
   }
@@ -77,21 +97,21 @@ final class AdvanceRound {
 
   /** Returns whether the subscription round of {@code plannedShards} has completed or timed out. */
   boolean hasEnded(List<ShardAssignment> plannedShards) {
-    return plannedShards.equals(shards) && (handoverSuperstep >= 0 || !isRunning());
+    return plannedShards.equals(shards) && (phase instanceof HandingOver || !isRunning());
   }
 
   /** Forgets the round. Returns its number if it has completed for the new epoch's shards, or 0. */
   int startEpoch() {
-    boolean isComplete = hasSubscriptions(job.data.getShardsList());
+    boolean isComplete = hasSubscriptions(job.getData().getShardsList());
     shards = List.of();
     return isComplete ? number : 0;
   }
 
   private boolean hasSubscriptions(List<ShardAssignment> movedShards) {
-    return shards.equals(movedShards) && (handoverSuperstep >= 0 || awaitedOwners.isEmpty());
+    return shards.equals(movedShards) && (phase instanceof HandingOver || awaitedOwners.isEmpty());
   }
 
   private boolean isRunning() {
-    return !awaitedOwners.isEmpty() && job.context.getNowMillis() <= deadlineMillis;
+    return !awaitedOwners.isEmpty() && context.getNowMillis() <= deadlineMillis;
   }
 }

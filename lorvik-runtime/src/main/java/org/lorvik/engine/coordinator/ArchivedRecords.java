@@ -9,14 +9,16 @@ import org.lorvik.engine.proto.SuperstepRecord;
 /** Reads the archived records that a long redo needs, and caches the last ones that it has read. */
 final class ArchivedRecords {
   private final ActiveJob job;
+  private final LeaderContext context;
   private final SegmentFiles files;
   private final LinkedHashMap<Integer, SuperstepRecord> recordsBySuperstep = new LinkedHashMap<>();
   private boolean isReading;
   private String readError = "";
 
-  ArchivedRecords(ActiveJob job) {
+  ArchivedRecords(ActiveJob job, LeaderContext context) {
     this.job = job;
-    this.files = HistoryArchive.getRecordFiles(job.context, job.data);
+    this.context = context;
+    this.files = HistoryArchive.getRecordFiles(context, job.getData());
   }
 
   /** Returns the error of the read that is being retried, or "". */
@@ -29,7 +31,7 @@ final class ArchivedRecords {
     SuperstepRecord record = recordsBySuperstep.get(superstep);
     if (record == null && !isReading) {
       isReading = true;
-      job.context.runWithRetries(
+      context.runWithRetries(
           () -> files.readSegment(superstep), this::addSegment, this::handleFailure);
     }
     return record;

@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator;
 
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,28 +17,30 @@ final class BusyProcessDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(BusyProcessDetector.class);
 
   private final LeaderContext context;
+  private final CoordinatorNetwork network;
   private final WorkerInfo worker;
   private long nextProbeMillis = Long.MIN_VALUE;
   private long lastBusyMillis = Long.MIN_VALUE;
   private long lastWarningMillis = Long.MIN_VALUE;
   private boolean isProbePending;
 
-  BusyProcessDetector(LeaderContext context, WorkerInfo worker) {
+  BusyProcessDetector(LeaderContext context, CoordinatorNetwork network, WorkerInfo worker) {
     this.context = context;
+    this.network = network;
     this.worker = worker;
   }
 
   /** Starts a probe if one is due, and {@code silenceMillis} exceeds half the heartbeat timeout. */
   void probeIfSilent(long silenceMillis) {
-    long timeoutMillis = context.config.heartbeatTimeoutMillis();
-    if (!context.config.probesProcesses()
+    long timeoutMillis = context.getConfig().heartbeatTimeoutMillis();
+    if (!context.getConfig().probesProcesses()
         || silenceMillis <= timeoutMillis / 2
         || isProbePending
         || context.getNowMillis() < nextProbeMillis) {
       return;
     }
     isProbePending = true;
-    context.network.probeProcess(
+    network.probeProcess(
         worker,
         isBusy -> {
           isProbePending = false;
@@ -50,7 +53,7 @@ final class BusyProcessDetector {
 
   /** Returns whether the worker stays a member although {@code silenceMillis} is past its limit. */
   boolean shouldDelayEviction(long silenceMillis) {
-    long timeoutMillis = context.config.heartbeatTimeoutMillis();
+    long timeoutMillis = context.getConfig().heartbeatTimeoutMillis();
     long nowMillis = context.getNowMillis();
     if (silenceMillis > MAX_TIMEOUT_FACTOR * timeoutMillis) {
       return false;

@@ -76,16 +76,16 @@ final class CheckpointRetention {
   }
 
   /** Deletes the older checkpoints, committed or not, except the previous one and the bases. */
-  static void deleteObsoleteCheckpoints(ActiveJob job) {
-    Storage storage = job.context.storage;
+  static void deleteObsoleteCheckpoints(ActiveJob job, LeaderContext context) {
+    Storage storage = context.getStorage();
     String jobDirectory = job.getLocations().jobDirectory();
-    String lastDirectory = job.data.getCheckpoint().getDirectory();
+    String lastDirectory = job.getData().getCheckpoint().getDirectory();
     List<String> keptDirectories =
         List.of(
-            job.data.getCheckpoint().getBase().getDirectory(),
-            job.data.getPreviousCheckpoint().getDirectory(),
-            job.data.getPreviousCheckpoint().getBase().getDirectory());
-    job.context.runCleanup(
+            job.getData().getCheckpoint().getBase().getDirectory(),
+            job.getData().getPreviousCheckpoint().getDirectory(),
+            job.getData().getPreviousCheckpoint().getBase().getDirectory());
+    context.runCleanup(
         () -> {
           for (FileStatus child : storage.listDirectory(jobDirectory)) {
             String location = child.location();

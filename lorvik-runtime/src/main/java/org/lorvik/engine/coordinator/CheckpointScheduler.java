@@ -7,6 +7,7 @@ import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CommitCheckpoint;
+import org.lorvik.engine.proto.PeerCopy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TakeCheckpoint;
@@ -21,8 +22,6 @@ final class CheckpointScheduler {
   private static final double EARLY_CHECKPOINT_PRESSURE = 0.25;
   private static final double MAX_PACED_PRESSURE = 0.3;
   private static final double WAITING_PRESSURE = 0.5;
-  // After this time, supersteps continue without the upload until the log budget is exhausted.
-  private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
   // A paced upload takes this multiple of its cost, so that it can use the time in which workers
   // and storage servers would be idle (journal/checkpoint-after-recovery.md).
   private static final double PACING_FACTOR = 8;
@@ -34,28 +33,52 @@ final class CheckpointScheduler {
   private static final double LOCAL_VERTICES_PER_MILLI = 20_000;
   private static final double REMOTE_VERTICES_PER_MILLI = 3500;
 
-  final PeerCheckpointScheduler peers;
+  private final PeerCheckpointScheduler peers;
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final JobMessages messages;
+  private final ShardRevocations revocations;
+  private final RedoPredictor redo;
+  private final CheckpointTrigger peerTrigger;
+  private final CheckpointTrigger storageTrigger;
   private final EpochOwners owners;
   private final MoveScheduler moves;
-  private CheckpointManifest.@Nullable Builder pending;
-  private long pendingStartMillis;
-  private boolean isFailing;
+  private @Nullable CheckpointUpload pending;
   private boolean hasPartialLog;
   private int lastStartedSuperstep;
   private double logPressure;
   private TimeCategory delayCause = TimeCategory.TIME_NONE;
   private List<ShardAssignment> readyMove = List.of();
 
-  CheckpointScheduler(ActiveJob job, EpochOwners owners, MoveScheduler moves) {
+  CheckpointScheduler(
+      ActiveJob job,
+      LeaderContext context,
+      Membership membership,
+      JobMessages messages,
+      ShardRevocations revocations,
+      RedoPredictor redo,
+      CheckpointTrigger peerTrigger,
+      CheckpointTrigger storageTrigger,
+      EpochOwners owners,
+      MoveScheduler moves) {
     this.job = job;
+    this.context = context;
+    this.membership = membership;
+    this.messages = messages;
+    this.revocations = revocations;
+    this.redo = redo;
+    this.peerTrigger = peerTrigger;
+    this.storageTrigger = storageTrigger;
     this.owners = owners;
     this.moves = moves;
-    this.hasPartialLog = !PeerCheckpoints.listShardsWithPartialLog(job.replicated).isEmpty();
-    this.lastStartedSuperstep = job.replicated.getCheckpointSuperstep();
-    job.storageTrigger.initializeCost(estimateCostMillis());
-    job.storageTrigger.cancelMeasurement();
-    this.peers = new PeerCheckpointScheduler(job, owners);
+    this.hasPartialLog = !PeerCheckpoints.listShardsWithPartialLog(job.getReplicated()).isEmpty();
+    this.lastStartedSuperstep = job.getReplicated().getCheckpointSuperstep();
+    storageTrigger.initializeCost(estimateCostMillis());
+    storageTrigger.cancelMeasurement();
+    this.peers =
+        new PeerCheckpointScheduler(
+            job, context, messages, redo, peerTrigger, storageTrigger, owners);
   }
 
   void addLogPressure(double pressure) {
@@ -68,13 +91,14 @@ final class CheckpointScheduler {
   }
 
   void markFailing() {
-    isFailing = true;
-    job.storageTrigger.cancelMeasurement();
+    if (pending != null) {
+      pending.markFailing();
+    }
+    storageTrigger.cancelMeasurement();
   }
 
   boolean isOverdue() {
-    return pending != null
-        && (isFailing || job.context.getNowMillis() - pendingStartMillis > UPLOAD_TIMEOUT_MILLIS);
+    return pending != null && pending.isOverdue(context.getNowMillis());
   }
 
   /** Returns the shards of a move whose checkpoint has committed at this barrier, or none. */
@@ -84,10 +108,10 @@ final class CheckpointScheduler {
 
   /** Called with the last record before {@link #passBarrier}. Ignores a repeated call. */
   void observeSuperstep(SuperstepRecord record) {
-    if (job.redo.addSuperstep(record, owners.getIncarnations().size())) {
-      for (CheckpointTrigger trigger : List.of(job.peerTrigger, job.storageTrigger)) {
+    if (redo.addSuperstep(record, owners.getIncarnations().size())) {
+      for (CheckpointTrigger trigger : List.of(peerTrigger, storageTrigger)) {
         trigger.addSuperstepTime(record.getMetrics().getDurationMs());
-        trigger.setMinCost(job.redo.getKeyframeMillis());
+        trigger.setMinCost(redo.getKeyframeMillis());
       }
     }
   }
@@ -114,7 +138,7 @@ final class CheckpointScheduler {
             || (isAutomatic && isAutomaticCheckpointDue())
             || hasPartialLog
             || moves.needsCheckpoint()
-            || job.revocations.needsCheckpoint()
+            || revocations.needsCheckpoint()
             || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
       startCheckpoint(superstep, isAutomatic && canPaceUpload());
       moves.countCheckpoint();
@@ -124,9 +148,9 @@ final class CheckpointScheduler {
         pending != null || lastStartedSuperstep == superstep
             ? TimeCategory.TIME_CHECKPOINTS
             : moves.hasPreloads() ? TimeCategory.TIME_MOVES : TimeCategory.TIME_NONE;
-    if (job.revocations.needsCheckpoint()) {
+    if (revocations.needsCheckpoint()) {
       if (pending == null) {
-        job.revocations.confirmCheckpoint();
+        revocations.confirmCheckpoint();
       }
       return false;
     }
@@ -148,9 +172,10 @@ final class CheckpointScheduler {
   /** Called once {@link #passBarrier} has returned true. */
   void leaveBarrier(int superstep) {
     peers.startIfDue(
-        superstep, isOverdue() ? job.replicated.getCheckpointSuperstep() : lastStartedSuperstep);
+        superstep,
+        isOverdue() ? job.getReplicated().getCheckpointSuperstep() : lastStartedSuperstep);
     if (pending != null) {
-      job.peerTrigger.cancelMeasurement();
+      peerTrigger.cancelMeasurement();
     }
     if (peers.isPending()) {
       delayCause = TimeCategory.TIME_CHECKPOINTS;
@@ -164,16 +189,19 @@ final class CheckpointScheduler {
     }
   }
 
+  void addPeerCopy(PeerCopy copy) {
+    peers.addCopy(copy);
+  }
+
   void addBlocks(List<CheckpointBlock> blocks) {
-    if (pending == null
-        || pending.addAllBlocks(blocks).getBlocksCount() < job.data.getShardsCount()) {
+    if (pending == null) {
       return;
     }
-    if (pending.getBlocksList().stream().noneMatch(CheckpointBlock::getNeedsBase)) {
-      pending.clearBase();
+    CheckpointManifest manifest = pending.addBlocks(blocks, job.getData().getShardsCount());
+    if (manifest == null) {
+      return;
     }
-    CheckpointManifest manifest = pending.build();
-    job.storageTrigger.setUploadMillis((double) (job.context.getNowMillis() - pendingStartMillis));
+    storageTrigger.setUploadMillis((double) pending.getElapsedMillis(context.getNowMillis()));
     job.proposeCommand(
         Command.newBuilder()
             .setCommitCheckpoint(
@@ -184,10 +212,11 @@ final class CheckpointScheduler {
         () -> {
           pending = null;
           logPressure = 0;
-          if (job.data.getCheckpoint().equals(manifest)) {
-            owners.broadcastMessage(job.createMessage().setReleaseLog(manifest.getSuperstep()));
-            CheckpointRetention.deleteObsoleteCheckpoints(job);
-            job.redo.removeCheckpointsBefore(manifest.getSuperstep());
+          if (job.getData().getCheckpoint().equals(manifest)) {
+            owners.broadcastMessage(
+                messages.createMessage().setReleaseLog(manifest.getSuperstep()));
+            CheckpointRetention.deleteObsoleteCheckpoints(job, context);
+            redo.removeCheckpointsBefore(manifest.getSuperstep());
           }
         });
   }
@@ -195,29 +224,30 @@ final class CheckpointScheduler {
   /** Starts the peer checkpoint of a due move, and returns whether the barrier waits for them. */
   private boolean awaitMoveFromPeers(int superstep) {
     if (!moves.needsCheckpoint()
-        || job.revocations.needsCheckpoint()
+        || revocations.needsCheckpoint()
         || !peers.requestCheckpoint(superstep)) {
       return false;
     }
     if (!peers.isPending()
-        && job.replicated.getRestoreSuperstep() == superstep
-        && PeerCheckpoints.survivesOneLoss(job.data.getPeerCheckpoint(), moves.getPreparedMove())) {
+        && job.getReplicated().getRestoreSuperstep() == superstep
+        && PeerCheckpoints.survivesOneLoss(
+            job.getData().getPeerCheckpoint(), moves.getPreparedMove())) {
       readyMove = moves.getPreparedMove();
     }
     return peers.isPending() || !readyMove.isEmpty();
   }
 
   private boolean isAutomaticCheckpointDue() {
-    RedoPredictor.Work work = job.redo.getWorkSince(lastStartedSuperstep);
+    RedoPredictor.Work work = redo.getWorkSince(lastStartedSuperstep);
     return work.runMillis() >= MAX_INTERVAL_MILLIS
-        || (!peers.boundsRedo() && job.storageTrigger.isDue(work, job.data.getEventTotals()));
+        || (!peers.boundsRedo() && storageTrigger.isDue(work, job.getData().getEventTotals()));
   }
 
   private double estimateCostMillis() {
     boolean isOnOneHost =
-        job.membership.getLiveWorkers().stream().map(WorkerInfo::getHost).distinct().count() == 1;
+        membership.getLiveWorkers().stream().map(WorkerInfo::getHost).distinct().count() == 1;
     return FIXED_COST_MILLIS
-        + (double) job.data.getGraph().getVertexCount()
+        + (double) job.getData().getGraph().getVertexCount()
             / owners.getIncarnations().size()
             / (isOnOneHost ? LOCAL_VERTICES_PER_MILLI : REMOTE_VERTICES_PER_MILLI);
   }
@@ -227,37 +257,37 @@ final class CheckpointScheduler {
     return peers.boundsRedo()
         && !moves.needsCheckpoint()
         && moves.getPreparedMove().isEmpty()
-        && !job.revocations.needsCheckpoint()
+        && !revocations.needsCheckpoint()
         && logPressure <= MAX_PACED_PRESSURE;
   }
 
   private double computePacingMillis() {
-    double millis = Math.min(MAX_PACING_MILLIS, PACING_FACTOR * job.storageTrigger.getCostMillis());
+    double millis = Math.min(MAX_PACING_MILLIS, PACING_FACTOR * storageTrigger.getCostMillis());
     // The log then grows by at most a third during the upload, and stays below WAITING_PRESSURE.
-    double logMillis = job.redo.getWorkSince(job.replicated.getCheckpointSuperstep()).runMillis();
+    double logMillis = redo.getWorkSince(job.getReplicated().getCheckpointSuperstep()).runMillis();
     return logPressure > EARLY_CHECKPOINT_PRESSURE ? Math.min(millis, logMillis / 3) : millis;
   }
 
   private void startCheckpoint(int superstep, boolean shouldPace) {
     String directory = CheckpointRetention.getDirectory(job, owners.getEpoch(), superstep);
-    pending = CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
-    pendingStartMillis = job.context.getNowMillis();
-    isFailing = false;
+    CheckpointManifest.Builder manifest =
+        CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
     hasPartialLog = false;
     lastStartedSuperstep = superstep;
-    job.redo.markCheckpoint();
+    redo.markCheckpoint();
     TakeCheckpoint.Builder request =
         TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory);
     if (shouldPace) {
       request.setPacingMs((long) computePacingMillis());
     } else {
-      job.storageTrigger.startMeasurement();
+      storageTrigger.startMeasurement();
     }
-    CheckpointManifest base = CheckpointRetention.selectBase(job.data);
+    CheckpointManifest base = CheckpointRetention.selectBase(job.getData());
     if (base != null) {
-      pending.setBase(base);
+      manifest.setBase(base);
       request.setBaseSuperstep(base.getSuperstep());
     }
-    owners.broadcastMessage(job.createMessage().setTakeCheckpoint(request));
+    pending = new CheckpointUpload(manifest, context.getNowMillis());
+    owners.broadcastMessage(messages.createMessage().setTakeCheckpoint(request));
   }
 }

@@ -9,9 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobSpec;
-import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
-import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerStatus;
@@ -110,11 +108,9 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
             ? Long.toHexString(scheduler.nextRandomLong())
             : spec.getSubmissionKey();
     JobSpec submitted = spec.toBuilder().setSubmissionKey(key).build();
-    LeaderContext context = getLeader().context;
+    Leader current = getLeader();
     CompletableFuture<String> request = openRequest();
-    context.proposeCommand(
-        Command.newBuilder().setSubmitJob(submitted),
-        () -> respondToSubmission(submitted, request));
+    current.submitJob(submitted, () -> respondToSubmission(submitted, request));
     return request;
   }
 
@@ -139,23 +135,17 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
       completeRequest(request, null);
       return request;
     }
-    JobDriver driver = current.findDriver(job);
-    ActiveJob handle =
-        driver != null ? driver.getJob() : new ActiveJob(current.context, current.membership, job);
-    handle.decideOutcome(
-        JobState.CANCELLED, "cancelled by a client", OutputManifest.getDefaultInstance());
-    awaitCancellation(current, job, request);
+    current.cancelJob(job, () -> completeRequest(request, null));
     return request;
   }
 
   @Override
   public CompletableFuture<Void> drainWorker(String workerId) {
     Leader current = getLeader();
-    for (WorkerInfo worker : current.membership.getLiveWorkers()) {
+    for (WorkerInfo worker : current.getLiveWorkers()) {
       if (worker.getId().equals(workerId)) {
         CompletableFuture<Void> request = openRequest();
-        current.membership.drainWorker(
-            worker.getIncarnation(), () -> completeRequest(request, null));
+        current.drainWorker(worker.getIncarnation(), () -> completeRequest(request, null));
         return request;
       }
     }
@@ -165,7 +155,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   @Override
   public List<JobStatus> listJobs() {
     return state.getJobs().stream()
-        .map(job -> StatusReports.describeJob(getLeader(), job).build())
+        .map(job -> getLeader().getReports().describeJob(job).build())
         .toList();
   }
 
@@ -174,15 +164,17 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
     return Optional.ofNullable(state.findJob(jobId))
         .map(
             job ->
-                StatusReports.describeJob(getLeader(), job)
-                    .addAllPartitions(StatusReports.describePartitions(getLeader(), job))
+                getLeader()
+                    .getReports()
+                    .describeJob(job)
+                    .addAllPartitions(getLeader().getReports().describePartitions(job))
                     .build());
   }
 
   @Override
   public EventRange getJobEvents(String jobId, int firstIndex) {
     ReplicatedJob job = state.findJob(jobId);
-    return job == null ? _ -> List.of() : getLeader().archive.getEvents(job, firstIndex);
+    return job == null ? _ -> List.of() : getLeader().getEvents(job, firstIndex);
   }
 
   @Override
@@ -195,23 +187,12 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
 
   @Override
   public long getTerm() {
-    return getLeader().context.term;
+    return getLeader().getTerm();
   }
 
   @Override
   public List<WorkerStatus> listWorkers() {
-    return StatusReports.describeWorkers(getLeader());
-  }
-
-  /** Answers once the job has ended, or once it is certain to complete. */
-  private void awaitCancellation(
-      Leader current, ReplicatedJob job, CompletableFuture<Void> request) {
-    if (job.hasEnded()
-        || job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED) {
-      completeRequest(request, null);
-    } else {
-      current.context.scheduleCallback(10, () -> awaitCancellation(current, job, request));
-    }
+    return getLeader().getReports().describeWorkers();
   }
 
   private Leader getLeader() {

@@ -1,13 +1,12 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.job.TopValues;
+import org.lorvik.engine.coordinator.EpochPhase.Supersteps;
+import org.lorvik.engine.coordinator.EpochPhase.Syncing;
+import org.lorvik.engine.coordinator.EpochPhase.WritingOutput;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobState;
@@ -32,50 +31,49 @@ final class EpochBarrier {
   private static final int WINDOW_LENGTH_PER_ADOPTER = 4;
 
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final JobMessages messages;
+  private final WorkerSpeeds workerSpeeds;
+  private final StagedFiles stagedFiles;
   private final RecordSequence records;
   private final EpochOwners owners;
   private final ShardProgress progress;
   private final CheckpointScheduler checkpoints;
   private final MoveScheduler moves;
-  private final long startNanos;
   private final int windowLength;
-  private final Set<Long> awaitedOwners;
-  private final Map<Integer, SuperstepRecord> uncommittedRecords = new HashMap<>();
-  private final Map<Long, String> storageErrors = new LinkedHashMap<>();
-  // The owners whose superstep waits for storage.
-  private final Set<Long> blockedOwners = new HashSet<>();
-  // The owners that have synced, but still read an adopted shard.
-  private final Set<Long> loadingOwners = new HashSet<>();
-  private final OutputManifest.Builder output = OutputManifest.newBuilder();
+  private final EpochRecovery recovery;
+  private final StorageErrors storageErrors = new StorageErrors();
+  private EpochPhase phase;
   private AttachedBatches batches = new AttachedBatches();
-  private boolean isSynced;
-  private boolean isRecovering;
-  private boolean isBlocked;
-  private boolean isHandoverRunning;
-  private boolean isWritingOutput;
-  private long loadedNanos;
-  private int recoveryTarget;
   private int nextSuperstep;
 
   EpochBarrier(
       ActiveJob job,
+      LeaderContext context,
+      JobMessages messages,
+      WorkerSpeeds workerSpeeds,
+      StagedFiles stagedFiles,
       RecordSequence records,
       EpochOwners owners,
       MoveScheduler moves,
+      CheckpointScheduler checkpoints,
       long startNanos) {
     this.job = job;
+    this.context = context;
+    this.messages = messages;
+    this.workerSpeeds = workerSpeeds;
+    this.stagedFiles = stagedFiles;
     this.records = records;
     this.owners = owners;
     this.moves = moves;
     this.progress =
-        new ShardProgress(job.data.getShardsList(), job.replicated.getRestoreSuperstep());
-    this.checkpoints = new CheckpointScheduler(job, owners, moves);
-    this.startNanos = startNanos;
-    this.windowLength = computeWindowLength(job.data);
-    this.awaitedOwners = new HashSet<>(owners.getIncarnations());
-    this.isRecovering = job.data.getRecoveringShardsCount() > 0;
+        new ShardProgress(job.getData().getShardsList(), job.getReplicated().getRestoreSuperstep());
+    this.checkpoints = checkpoints;
+    this.windowLength = computeWindowLength(job.getData());
+    this.phase = new Syncing(owners.getIncarnations());
+    this.recovery = new EpochRecovery(job.getData().getRecoveringShardsCount() > 0, startNanos);
     owners.broadcastConfiguration(
-        moves.startEpoch(owners.getIncarnations()), moves.advanceRound.startEpoch());
+        moves.startEpoch(owners.getIncarnations()), moves.endAdvanceRound());
   }
 
   boolean areOwnersConnected() {
@@ -83,94 +81,98 @@ final class EpochBarrier {
   }
 
   boolean isSynced() {
-    return isSynced;
+    return !(phase instanceof Syncing);
   }
 
   boolean isRecovering() {
-    return isRecovering;
+    return recovery.isRunning();
   }
 
   /** Returns the shards of a move that can start now, or an empty list. */
   List<ShardAssignment> getReadyMove() {
-    return isRecovering || isHandoverRunning ? List.of() : checkpoints.getReadyMove();
+    return isRecovering() || phase == Supersteps.HANDING_OVER
+        ? List.of()
+        : checkpoints.getReadyMove();
   }
 
   /** Returns why no superstep can run, or "". */
   String getPauseReason() {
+    boolean isBlocked = phase == Supersteps.BLOCKED || phase == Supersteps.HANDING_OVER;
     boolean needsStorage =
-        !isSynced
-            || isWritingOutput
-            || isBlocked
-            || !blockedOwners.isEmpty()
-            || !loadingOwners.isEmpty();
-    if (storageErrors.isEmpty() || !needsStorage) {
+        phase != Supersteps.RUNNING || storageErrors.blocksSuperstep() || recovery.isLoading();
+    String error = storageErrors.findOldestError();
+    if (error == null || !needsStorage) {
       return isBlocked && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
           : records.getReadError();
     }
-    String error = storageErrors.values().iterator().next();
     return (isBlocked ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
     long incarnation = worker.getIncarnation();
     if (message.hasFailure()) {
-      storageErrors.putIfAbsent(incarnation, message.getFailure().getMessage());
-      if (message.getFailure().getBlocksSuperstep()) {
-        blockedOwners.add(incarnation);
-      } else {
+      storageErrors.addFailure(incarnation, message.getFailure());
+      if (!message.getFailure().getBlocksSuperstep()) {
         checkpoints.markFailing();
       }
     } else if (message.hasSuperstepDone()) {
-      if (blockedOwners.remove(incarnation)) {
-        storageErrors.remove(incarnation);
-      }
+      storageErrors.unblockOwner(incarnation);
       addProgress(message.getSuperstepDone());
       batches.addBatches(message.getSuperstepDone());
       if (isNormalSuperstep(message.getSuperstepDone().getReports(0).getSuperstep())) {
         owners.addMeasurements(worker, message.getSuperstepDone());
       }
     } else if (message.hasLoaded()) {
-      loadingOwners.remove(incarnation);
-      storageErrors.remove(incarnation);
-      loadedNanos = job.context.scheduler.getMonotonicNanos();
+      storageErrors.clearError(incarnation);
+      recovery.confirmLoad(incarnation, context.getNowNanos());
     } else if (message.hasPeerCopyWritten()) {
-      checkpoints.peers.addCopy(message.getPeerCopyWritten());
+      checkpoints.addPeerCopy(message.getPeerCopyWritten());
     } else if (message.hasFileStaged()) {
-      job.stagedFiles.addFile(message.getFileStaged());
+      stagedFiles.addFile(message.getFileStaged());
     } else if (message.hasCheckpointWritten()) {
-      storageErrors.remove(incarnation);
+      storageErrors.clearError(incarnation);
       checkpoints.addBlocks(message.getCheckpointWritten().getBlocksList());
-    } else if (awaitedOwners.remove(incarnation)) {
-      blockedOwners.remove(incarnation);
-      storageErrors.remove(incarnation);
-      if (message.hasOutputWritten()) {
-        TopValues.mergeOutput(output, message.getOutputWritten(), job.getRun().getTopCount());
-      } else {
-        addProgress(message.getSynced());
-        if (message.getSynced().getIsLoading()) {
-          loadingOwners.add(incarnation);
-        }
+    } else if (phase instanceof WritingOutput writing && message.hasOutputWritten()) {
+      writing.addReport(incarnation, message.getOutputWritten());
+      storageErrors.unblockOwner(incarnation);
+      storageErrors.clearError(incarnation);
+    } else if (phase instanceof Syncing syncing
+        && syncing.addReport(incarnation, message.getSynced())) {
+      storageErrors.unblockOwner(incarnation);
+      storageErrors.clearError(incarnation);
+      addProgress(message.getSynced());
+      if (message.getSynced().getIsLoading()) {
+        recovery.addLoadingOwner(incarnation);
       }
     }
   }
 
   void advanceSupersteps() {
-    if (!awaitedOwners.isEmpty()) {
-      return;
+    switch (phase) {
+      case Syncing syncing -> {
+        if (syncing.isComplete()) {
+          finishSync(syncing);
+          runSupersteps();
+        }
+      }
+      case Supersteps _ -> runSupersteps();
+      case WritingOutput writing -> {
+        if (writing.isComplete()) {
+          job.decideOutcome(JobState.COMPLETED, "", writing.buildManifest());
+        }
+      }
     }
-    if (isWritingOutput) {
-      job.decideOutcome(JobState.COMPLETED, "", output.build());
-      return;
-    }
-    if (!isSynced) {
-      finishSync();
-    }
+  }
+
+  private void runSupersteps() {
     if (!completeSupersteps()) {
       return;
     }
-    if (isRecovering && loadingOwners.isEmpty() && progress.getMinSuperstep() >= recoveryTarget) {
-      completeRecovery();
+    if (recovery.canComplete(progress.getMinSuperstep())) {
+      RecoveryCompleted.Builder result = recovery.completeRecovery(context.getNowNanos());
+      job.proposeCommand(
+          Command.newBuilder().setCompleteRecovery(result.setEpoch(owners.getEpoch())), () -> {});
     }
     records.checkSuperstepLimit();
     startSupersteps();
@@ -184,16 +186,16 @@ final class EpochBarrier {
     WriteOutput.Builder command =
         WriteOutput.newBuilder()
             .setDirectory(job.getLocations().stagingDirectory() + "/epoch-" + owners.getEpoch())
-            .setStagedFiles(job.stagedFiles.getIndexes());
-    output.addAllDirectories(job.stagedFiles.listDirectories());
-    isWritingOutput = true;
-    awaitedOwners.addAll(owners.getIncarnations());
-    owners.broadcastMessage(job.createMessage().setWriteOutput(command));
+            .setStagedFiles(stagedFiles.getIndexes());
+    OutputManifest.Builder output = OutputManifest.newBuilder();
+    output.addAllDirectories(stagedFiles.listDirectories());
+    phase = new WritingOutput(owners.getIncarnations(), output, job.getRun().getTopCount());
+    owners.broadcastMessage(messages.createMessage().setWriteOutput(command));
   }
 
   /** Excludes redo, and the first supersteps after a load, which are not representative. */
   private boolean isNormalSuperstep(int superstep) {
-    return isSynced && superstep > recoveryTarget + 2;
+    return isSynced() && recovery.isAfterWarmUp(superstep);
   }
 
   /** Returns how many supersteps may be started beyond the last completed one. */
@@ -216,22 +218,19 @@ final class EpochBarrier {
   private void addProgress(Progress report) {
     report.getReportsList().forEach(progress::addReport);
     progress.addSuspendedSupersteps(report.getSuspendedSuperstepsMap());
-    report.getReportsList().forEach(job.computeCounts::addReport);
-    report
-        .getUncommittedRecordsList()
-        .forEach(record -> uncommittedRecords.put(record.getSuperstep(), record));
+    report.getReportsList().forEach(job.getComputeCounts()::addReport);
     checkpoints.addLogPressure(report.getLogPressure());
   }
 
-  private void finishSync() {
-    isSynced = true;
-    loadedNanos = job.context.scheduler.getMonotonicNanos();
-    records.adoptRecords(uncommittedRecords);
+  private void finishSync(Syncing syncing) {
+    phase = Supersteps.RUNNING;
+    long nowNanos = context.getNowNanos();
+    records.adoptRecords(syncing.getUncommittedRecords());
     records.markLoaded();
+    recovery.startRedo(Math.max(progress.getMaxSuperstep(), records.getCount() - 1), nowNanos);
     if (records.getCount() == 0) {
-      job.speeds.setLoadMillis((loadedNanos - startNanos) / 1e6);
+      workerSpeeds.setLoadMillis(recovery.getLoadMillis());
     }
-    recoveryTarget = Math.max(progress.getMaxSuperstep(), records.getCount() - 1);
   }
 
   /** Returns false while the record of a reported superstep is being computed or read. */
@@ -243,7 +242,7 @@ final class EpochBarrier {
           return false;
         }
         if (isNormalSuperstep(superstep)) {
-          job.speeds.addSuperstepTime(records.getLastRecord().getMetrics().getDurationMs());
+          workerSpeeds.addSuperstepTime(records.getLastRecord().getMetrics().getDurationMs());
         }
       }
       SuperstepRecord record = records.findRecord(superstep);
@@ -254,19 +253,6 @@ final class EpochBarrier {
     }
     nextSuperstep = Math.max(nextSuperstep, progress.getMinSuperstep() + 1);
     return true;
-  }
-
-  private void completeRecovery() {
-    isRecovering = false;
-    long now = job.context.scheduler.getMonotonicNanos();
-    job.proposeCommand(
-        Command.newBuilder()
-            .setCompleteRecovery(
-                RecoveryCompleted.newBuilder()
-                    .setEpoch(owners.getEpoch())
-                    .setReloadMs((loadedNanos - startNanos) / 1e6)
-                    .setRedoMs((now - loadedNanos) / 1e6)),
-        () -> {});
   }
 
   private void startSupersteps() {
@@ -280,12 +266,11 @@ final class EpochBarrier {
         checkpoints.observeSuperstep(records.getLastRecord());
       }
       // Every shard waits at the same superstep, which is the only time to take a checkpoint.
-      isBlocked = !checkpoints.passBarrier(minSuperstep);
-      isHandoverRunning =
-          isBlocked && moves.advanceRound.awaitHandover(moves.getPreparedMove(), minSuperstep);
-      if (isBlocked) {
+      if (!checkpoints.passBarrier(minSuperstep)) {
+        phase = moves.awaitHandover(minSuperstep) ? Supersteps.HANDING_OVER : Supersteps.BLOCKED;
         return;
       }
+      phase = Supersteps.RUNNING;
       checkpoints.leaveBarrier(minSuperstep);
     }
     while (nextSuperstep <= Math.min(lastSuperstep, minSuperstep + windowLength)) {
@@ -302,7 +287,7 @@ final class EpochBarrier {
         RunSuperstep.newBuilder()
             .setSuperstep(superstep)
             .setTargetShards(progress.selectTargets(superstep))
-            .setCommittedSuperstep(job.replicated.getCommittedSuperstep())
+            .setCommittedSuperstep(job.getReplicated().getCommittedSuperstep())
             .setForwardsBatches(superstep == records.getCount());
     if (previous != null) {
       boolean isSparse = previous.getDenseChannels() == 0;

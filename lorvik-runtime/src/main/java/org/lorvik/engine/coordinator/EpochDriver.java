@@ -24,6 +24,12 @@ final class EpochDriver {
   private static final long JOIN_DELAY_MILLIS = 1000;
 
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final ClusterState cluster;
+  private final Membership membership;
+  private final JobMemory memory;
+  private final ShardRevocations revocations;
+  private final EpochFactory factory;
   private final RecordSequence records;
   private MoveScheduler moves;
   private final PeerFaults peerFaults = new PeerFaults();
@@ -34,11 +40,27 @@ final class EpochDriver {
   private String peerCheckpointError = "";
   private String recoveryReason = "";
 
-  EpochDriver(ActiveJob job, JobMaster master) {
+  EpochDriver(
+      ActiveJob job,
+      LeaderContext context,
+      ClusterState cluster,
+      Membership membership,
+      JobMessages messages,
+      JobMemory memory,
+      HostSpeeds hostSpeeds,
+      JobMaster master) {
     this.job = job;
-    this.records = new RecordSequence(job, master);
-    this.moves = new MoveScheduler(job);
-    this.speculativeLoads = new SpeculativeLoads(job);
+    this.context = context;
+    this.cluster = cluster;
+    this.membership = membership;
+    this.memory = memory;
+    this.revocations = new ShardRevocations(job, memory);
+    this.factory =
+        new EpochFactory(
+            job, context, cluster, membership, messages, memory, hostSpeeds, revocations);
+    this.records = factory.createRecordSequence(master);
+    this.moves = factory.createMoveScheduler();
+    this.speculativeLoads = new SpeculativeLoads(job, cluster, membership, messages, memory);
   }
 
   void advanceEpochs() {
@@ -64,7 +86,7 @@ final class EpochDriver {
   /** Matches {@code WorkerJob.deactivateJob}, which closes the epoch and drops the preloads. */
   void endEpoch() {
     barrier = null;
-    moves = new MoveScheduler(job);
+    moves = factory.createMoveScheduler();
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
@@ -73,18 +95,18 @@ final class EpochDriver {
       return;
     }
     EpochBarrier current = barrier;
-    if (current == null || message.getEpoch() != job.data.getEpoch()) {
+    if (current == null || message.getEpoch() != job.getData().getEpoch()) {
       return;
     }
     Failure failure = message.getFailure();
     if (message.hasMovePrepared()) {
-      moves.advanceRound.confirmRound(worker.getIncarnation(), message.getMovePrepared());
+      moves.confirmAdvanceRound(worker.getIncarnation(), message.getMovePrepared());
     } else if (message.hasPeerUnreachable()) {
       handleUnreachablePeer(current, worker, message.getPeerUnreachable());
     } else if (!message.hasFailure() || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       current.handleMessage(worker, message);
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
-      job.membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
+      membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.LOST_PEER_CHECKPOINT) {
       peerCheckpointError = failure.getMessage();
       barrier = null;
@@ -103,10 +125,10 @@ final class EpochDriver {
   private void handleMemoryShortage(EpochBarrier current, WorkerInfo worker, Failure failure) {
     // If a recovery, a move or a paused job took the memory, another placement may fit.
     boolean isFirstPlacement =
-        job.data.getNextShardId() == job.data.getShardsCount()
+        job.getData().getNextShardId() == job.getData().getShardsCount()
             && !moves.hasPreloads()
-            && job.getOtherJobsBytes() == 0;
-    if (current.isRecovering() && job.revocations.revokeRecoveringShards(worker)) {
+            && memory.getOtherJobsBytes() == 0;
+    if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT
         && speculativeLoads.disableLoads(worker.getIncarnation())) {
@@ -116,10 +138,10 @@ final class EpochDriver {
       job.failJob(failure.getMessage());
     } else if (moves.isGainingPartitions(worker)) {
       // The next epoch drops the preloads that exceed the limit.
-      job.lowerMemoryLimit(worker, /* revokedBytes= */ 0);
+      memory.lowerMemoryLimit(worker, /* revokedBytes= */ 0);
       barrier = null;
     } else {
-      job.revocations.revokeAfterCheckpoint(worker);
+      revocations.revokeAfterCheckpoint(worker);
       if (failure.getBlocksSuperstep()) {
         barrier = null;
       }
@@ -136,7 +158,7 @@ final class EpochDriver {
       return;
     }
     List<ShardAssignment> movedShards = current.getReadyMove();
-    if (job.revocations.hasRevokedShards()) {
+    if (revocations.hasRevokedShards()) {
       barrier = null;
       planEpoch();
     } else if (!movedShards.isEmpty()) {
@@ -158,8 +180,7 @@ final class EpochDriver {
   }
 
   private void planEpoch() {
-    Membership membership = job.membership;
-    List<ShardAssignment> shards = job.data.getShardsList();
+    List<ShardAssignment> shards = job.getData().getShardsList();
     List<ShardAssignment> liveShards =
         shards.stream().filter(shard -> membership.isLive(shard.getIncarnation())).toList();
     if (!isMembershipStable(liveShards) || !checkRepeatedExits()) {
@@ -171,25 +192,25 @@ final class EpochDriver {
             || !CheckpointIntervals.keepsLog(job.getRun())
             || (hasLostShard
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
-    ShardPlanner.Plan plan = new ShardPlanner(job).planRecovery(restoresAll);
+    ShardPlanner.Plan plan = factory.createPlanner().planRecovery(restoresAll);
     if (plan.shards().isEmpty()) {
       // A graph that fitted before a worker was lost waits for another worker.
       boolean neverFitted =
           shards.isEmpty() && !membership.getUsableWorkers().isEmpty() && !hasLostWorker();
-      if (neverFitted && job.getOtherJobsBytes() == 0) {
+      if (neverFitted && memory.getOtherJobsBytes() == 0) {
         job.failJob(plan.failureReason());
       } else {
-        job.pauseForMemory(plan.failureReason());
+        memory.pauseForMemory(plan.failureReason());
       }
       return;
     }
     boolean revokesAdoption =
-        job.data.getRecoveringShardsList().stream().anyMatch(job.revocations::isRevoked);
+        job.getData().getRecoveringShardsList().stream().anyMatch(revocations::isRevoked);
     boolean isRecovery = !shards.isEmpty() && (hasLostShard || restoresAll || revokesAdoption);
     if (!damagedCheckpoint.isEmpty()) {
       recoveryReason =
           "recomputing every partition from "
-              + CheckpointRetention.describeFallback(job.data)
+              + CheckpointRetention.describeFallback(job.getData())
               + ": "
               + damagedCheckpoint;
     } else if (revokesAdoption) {
@@ -213,51 +234,52 @@ final class EpochDriver {
   }
 
   private void discardUnusablePeerCheckpoint(StartEpoch.Builder start) {
-    if (!PeerCheckpoints.canRestoreShards(job.data, start.getShardsList())) {
+    if (!PeerCheckpoints.canRestoreShards(job.getData(), start.getShardsList())) {
       peerCheckpointError = "more peer copies were lost than their parity can rebuild";
     }
     if (!peerCheckpointError.isEmpty()) {
       recoveryReason = "restoring from storage: " + peerCheckpointError;
-      PeerCheckpoints.discardCheckpoint(job.replicated, start);
+      PeerCheckpoints.discardCheckpoint(job.getReplicated(), start);
     }
   }
 
   /** Returns false while workers are expected to connect, or to be evicted. */
   private boolean isMembershipStable(List<ShardAssignment> liveShards) {
     if (!liveShards.isEmpty()) {
-      return liveShards.stream()
-          .allMatch(shard -> job.membership.isConnected(shard.getIncarnation()));
+      return liveShards.stream().allMatch(shard -> membership.isConnected(shard.getIncarnation()));
     }
-    return job.membership.areAllConnected()
-        && (job.data.getShardsCount() == 0
-            || job.membership.getMillisSinceLastJoin() >= JOIN_DELAY_MILLIS);
+    return membership.areAllConnected()
+        && (job.getData().getShardsCount() == 0
+            || membership.getMillisSinceLastJoin() >= JOIN_DELAY_MILLIS);
   }
 
   private boolean hasLostWorker() {
-    return job.data.getEventTotals().getLostWorkerCount() > 0;
+    return job.getData().getEventTotals().getLostWorkerCount() > 0;
   }
 
   private void proposeEpoch(StartEpoch.Builder start) {
     Set<ShardAssignment> keptShards = new HashSet<>(start.getShardsList());
     List<ShardAssignment> retiredShards =
-        job.data.getShardsList().stream().filter(shard -> !keptShards.contains(shard)).toList();
+        job.getData().getShardsList().stream()
+            .filter(shard -> !keptShards.contains(shard))
+            .toList();
     if (!retiredShards.isEmpty()) {
-      start.addAllRetiredComputeCounts(job.computeCounts.getTotalCounts(retiredShards));
+      start.addAllRetiredComputeCounts(job.getComputeCounts().getTotalCounts(retiredShards));
     }
     start.setAdopters(
         AdopterMap.updateMap(
-            job.data.getAdopters(), start.getShardsList(), job.context.state.getWorkers()));
+            job.getData().getAdopters(), start.getShardsList(), cluster.getWorkers()));
     barrier = null;
     isEpochProposed = true;
-    job.revocations.startEpoch(start.getShardsList());
-    long startNanos = job.context.scheduler.getMonotonicNanos();
+    revocations.startEpoch(start.getShardsList());
+    long startNanos = context.getNowNanos();
     job.proposeCommand(
         Command.newBuilder().setStartEpoch(start),
         () -> {
           isEpochProposed = false;
-          EpochOwners owners = new EpochOwners(job);
+          EpochOwners owners = factory.createOwners();
           if (!job.isOutcomeProposed() && owners.areAllConnected()) {
-            barrier = new EpochBarrier(job, records, owners, moves, startNanos);
+            barrier = factory.createBarrier(records, owners, moves, startNanos);
           }
         });
   }
@@ -266,9 +288,9 @@ final class EpochDriver {
    * Fails the job if a partition keeps killing its workers, and returns whether to place it now.
    */
   private boolean checkRepeatedExits() {
-    int[] exitCounts = new int[job.data.getGraph().getPartitionCostsCount()];
+    int[] exitCounts = new int[job.getData().getGraph().getPartitionCostsCount()];
     int maxCount = 0;
-    for (ShardAssignment shard : job.data.getCrashedShardsList()) {
+    for (ShardAssignment shard : job.getData().getCrashedShardsList()) {
       for (int partition : PartitionRange.of(shard).streamPartitions().toArray()) {
         maxCount = Math.max(maxCount, ++exitCounts[partition]);
         if (maxCount == Membership.MAX_EXIT_COUNT) {
@@ -279,26 +301,26 @@ final class EpochDriver {
         }
       }
     }
-    return !job.membership.shouldDelayAttempt(maxCount);
+    return !membership.shouldDelayAttempt(maxCount);
   }
 
   /** Delivers the lost frames again in a new epoch, or evicts one of a pair that keeps failing. */
   private void handleUnreachablePeer(EpochBarrier current, WorkerInfo reporter, long peer) {
     boolean isFirstReport =
         peerFaults.addReport(
-            reporter.getIncarnation(), peer, job.data.getEpoch(), records.getCount());
+            reporter.getIncarnation(), peer, job.getData().getEpoch(), records.getCount());
     if (isFirstReport) {
-      job.context.scheduleCallback(
+      context.scheduleCallback(
           peerFaults.getRedeliveryDelayMillis(),
           () -> {
             if (current.equals(barrier)) {
               barrier = null;
-              job.membership.logUnreachablePeer(reporter, peer);
+              membership.logUnreachablePeer(reporter, peer);
               peerFaults
-                  .startRedelivery(job.membership::isLive)
+                  .startRedelivery(membership::isLive)
                   .ifPresent(
                       incarnation ->
-                          job.membership.quarantineWorker(
+                          membership.quarantineWorker(
                               incarnation, "other workers cannot exchange frames with it"));
             }
           });

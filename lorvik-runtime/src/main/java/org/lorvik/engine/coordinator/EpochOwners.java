@@ -20,6 +20,11 @@ final class EpochOwners {
   private static final int MAX_THREADS_PER_CORE = 2;
 
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final JobMessages messages;
+  private final JobMemory memory;
+  private final WorkerSpeeds workerSpeeds;
   private final long epoch;
   private final Map<Long, Long> connectionIds = new LinkedHashMap<>();
   private final Map<Long, Double> costs = new HashMap<>();
@@ -27,20 +32,30 @@ final class EpochOwners {
   private final Map<String, Integer> threadCountsByHost = new HashMap<>();
   private long checkedVersion = -1;
 
-  EpochOwners(ActiveJob job) {
+  EpochOwners(
+      ActiveJob job,
+      LeaderContext context,
+      Membership membership,
+      JobMessages messages,
+      JobMemory memory,
+      WorkerSpeeds workerSpeeds) {
     this.job = job;
-    this.epoch = job.data.getEpoch();
-    for (ShardAssignment shard : job.data.getShardsList()) {
-      connectionIds.put(
-          shard.getIncarnation(), job.membership.getConnectionId(shard.getIncarnation()));
+    this.context = context;
+    this.membership = membership;
+    this.messages = messages;
+    this.memory = memory;
+    this.workerSpeeds = workerSpeeds;
+    this.epoch = job.getData().getEpoch();
+    for (ShardAssignment shard : job.getData().getShardsList()) {
+      connectionIds.put(shard.getIncarnation(), membership.getConnectionId(shard.getIncarnation()));
       int first = shard.getFirstPartition();
       firstPartitionsByShard.put(shard.getId(), first);
       costs.merge(
           shard.getIncarnation(),
-          (double) job.getPartitionSizes().getCost(first, first + shard.getPartitionCount()),
+          (double) memory.getPartitionSizes().getCost(first, first + shard.getPartitionCount()),
           Double::sum);
     }
-    for (WorkerInfo worker : job.membership.getLiveWorkers()) {
+    for (WorkerInfo worker : membership.getLiveWorkers()) {
       threadCountsByHost.merge(worker.getHost(), worker.getThreadCount(), Integer::sum);
     }
   }
@@ -52,19 +67,20 @@ final class EpochOwners {
   /** Learns an owner's speed and its partitions' costs from a normal superstep. */
   void addMeasurements(WorkerInfo owner, Progress progress) {
     double cost = costs.getOrDefault(owner.getIncarnation(), 0.0);
-    job.speeds.addBusyTime(owner.getIncarnation(), cost, progress.getBusyMs());
+    workerSpeeds.addBusyTime(owner.getIncarnation(), cost, progress.getBusyMs());
     // On an oversubscribed host, a time mostly measures the wait for a core.
     if (threadCountsByHost.getOrDefault(owner.getHost(), 0)
         > MAX_THREADS_PER_CORE * owner.getCoreCount()) {
       return;
     }
-    job.speeds.addSpeedSample(owner, cost, progress.getBusyMs());
+    workerSpeeds.addSpeedSample(owner, cost, progress.getBusyMs());
     Map<Integer, List<Integer>> microsByFirstPartition = new HashMap<>();
     for (ShardReport report : progress.getReportsList()) {
       microsByFirstPartition.put(
           firstPartitionsByShard.get(report.getShard()), report.getComputeMicrosList());
     }
-    job.getPartitionCosts()
+    memory
+        .getPartitionCosts()
         .addSample(microsByFirstPartition, progress.getBusyMs() * owner.getThreadCount());
   }
 
@@ -74,31 +90,31 @@ final class EpochOwners {
 
   /** Returns whether every owner still has its connection, so that no message was lost. */
   boolean areAllConnected() {
-    if (checkedVersion != job.membership.getVersion()) {
+    if (checkedVersion != membership.getVersion()) {
       for (Map.Entry<Long, Long> owner : connectionIds.entrySet()) {
-        long connectionId = job.membership.getConnectionId(owner.getKey());
+        long connectionId = membership.getConnectionId(owner.getKey());
         if (connectionId == Membership.NO_CONNECTION || connectionId != owner.getValue()) {
           return false;
         }
       }
-      checkedVersion = job.membership.getVersion();
+      checkedVersion = membership.getVersion();
     }
     return true;
   }
 
   void broadcastMessage(CoordinatorMessage.Builder message) {
     CoordinatorMessage built = message.setEpoch(epoch).build();
-    connectionIds.values().forEach(id -> job.context.network.sendToWorker(id, built));
+    connectionIds.values().forEach(id -> context.sendToWorker(id, built));
   }
 
   /** Sends {@code run} to every owner, with its batch if it has one. */
   void broadcastSuperstep(RunSuperstep.Builder run, Map<Long, ByteString> batchesByIncarnation) {
-    CoordinatorMessage.Builder message = job.createMessage().setEpoch(epoch);
+    CoordinatorMessage.Builder message = messages.createMessage().setEpoch(epoch);
     CoordinatorMessage sharedMessage = message.setRunSuperstep(run).build();
     connectionIds.forEach(
         (incarnation, id) -> {
           ByteString batch = batchesByIncarnation.get(incarnation);
-          job.context.network.sendToWorker(
+          context.sendToWorker(
               id,
               batch == null ? sharedMessage : message.setRunSuperstep(run.setBatch(batch)).build());
         });
@@ -106,13 +122,14 @@ final class EpochOwners {
 
   void broadcastConfiguration(List<FutureShard> futureShards, int advanceRound) {
     Configure.Builder configuration =
-        job.createConfiguration(job.data.getShardsList())
+        messages
+            .createConfiguration(job.getData().getShardsList())
             .setAdvanceRound(advanceRound)
-            .setAdopters(job.data.getAdopters())
+            .setAdopters(job.getData().getAdopters())
             .addAllFutureShards(futureShards);
-    if (job.data.hasPeerCheckpoint()) {
-      configuration.setPeerCheckpoint(PeerCheckpoints.describeForWorkers(job.replicated));
+    if (job.getData().hasPeerCheckpoint()) {
+      configuration.setPeerCheckpoint(PeerCheckpoints.describeForWorkers(job.getReplicated()));
     }
-    broadcastMessage(job.createMessage().setConfigure(configuration));
+    broadcastMessage(messages.createMessage().setConfigure(configuration));
   }
 }

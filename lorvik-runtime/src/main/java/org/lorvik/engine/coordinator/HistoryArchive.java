@@ -27,19 +27,21 @@ final class HistoryArchive {
   private static final long RETRY_DELAY_MILLIS = 5000;
 
   private final LeaderContext context;
+  private final ClusterState cluster;
   private boolean isBusy;
   private long deletedJobCount;
 
-  HistoryArchive(LeaderContext context) {
+  HistoryArchive(LeaderContext context, ClusterState cluster) {
     this.context = context;
+    this.cluster = cluster;
   }
 
   /** Records are only for redo, so they are deleted with the job's directory. */
   static SegmentFiles getRecordFiles(LeaderContext context, JobDataOrBuilder job) {
     return new SegmentFiles(
-        context.storage,
+        context.getStorage(),
         context.getJobLocations(job).jobDirectory() + "/records/from-",
-        context.config.historySegmentLength());
+        context.getConfig().historySegmentLength());
   }
 
   EventRange getEvents(ReplicatedJob job, int firstIndex) {
@@ -60,22 +62,21 @@ final class HistoryArchive {
 
   /** Starts the next write or deletion, unless one is running. */
   void advanceArchive() {
-    for (ReplicatedJob job : context.state.getJobs()) {
+    for (ReplicatedJob job : cluster.getJobs()) {
       if (!isBusy) {
         archiveNextSegment(job);
       }
     }
-    if (!isBusy && deletedJobCount < context.state.getExpiredJobCount()) {
+    if (!isBusy && deletedJobCount < cluster.getExpiredJobCount()) {
       deleteExpiredJobs();
     }
   }
 
   private void archiveNextSegment(ReplicatedJob job) {
     JobDataOrBuilder data = job.getData();
-    int length = context.config.historySegmentLength();
+    int length = context.getConfig().historySegmentLength();
     boolean isOld =
-        job.hasEnded()
-            && data.getEndNumber() <= context.state.getEndedJobCount() - RECENT_JOB_COUNT;
+        job.hasEnded() && data.getEndNumber() <= cluster.getEndedJobCount() - RECENT_JOB_COUNT;
     // One segment stays in memory, for the clients that follow the job and for an ordinary redo.
     if (data.getRecordsCount() >= 2 * length) {
       int firstIndex = data.getArchivedRecordCount();
@@ -109,22 +110,22 @@ final class HistoryArchive {
 
   private void deleteExpiredJobs() {
     String directory = getEventDirectory();
-    long expiredJobCount = context.state.getExpiredJobCount();
-    long lastJobNumber = context.state.getLastJobNumber();
+    long expiredJobCount = cluster.getExpiredJobCount();
+    long lastJobNumber = cluster.getLastJobNumber();
     Set<Long> retainedNumbers =
-        context.state.getJobs().stream()
+        cluster.getJobs().stream()
             .map(job -> job.getData().getNumber())
             .collect(Collectors.toSet());
     runOperation(
         () -> {
-          for (FileStatus child : context.storage.listDirectory(directory)) {
+          for (FileStatus child : context.getStorage().listDirectory(directory)) {
             long number =
                 child.getName().matches("\\d{1,18}")
                     ? Long.parseLong(child.getName())
                     : Long.MAX_VALUE;
             // A deposed leader must not delete the events of jobs that it does not know yet.
             if (number <= lastJobNumber && !retainedNumbers.contains(number)) {
-              context.storage.deleteRecursively(child.location());
+              context.getStorage().deleteRecursively(child.location());
             }
           }
           return true;
@@ -149,9 +150,9 @@ final class HistoryArchive {
 
   private SegmentFiles getEventFiles(JobDataOrBuilder job) {
     return new SegmentFiles(
-        context.storage,
+        context.getStorage(),
         getEventDirectory() + "/" + job.getNumber() + "/from-",
-        context.config.historySegmentLength());
+        context.getConfig().historySegmentLength());
   }
 
   private String getEventDirectory() {

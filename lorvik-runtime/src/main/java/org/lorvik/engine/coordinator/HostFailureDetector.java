@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
 
 /**
  * Distinguishes a dead host from a slow process, whose kernel still accepts connections. The leader
@@ -59,6 +60,8 @@ final class HostFailureDetector {
   }
 
   private final LeaderContext context;
+  private final ClusterState cluster;
+  private final CoordinatorNetwork network;
   private final Membership membership;
   private final BiConsumer<WorkerInfo, String> onUnreachable;
   // By incarnation. The worker that was heard last is last.
@@ -68,14 +71,20 @@ final class HostFailureDetector {
 
   /** {@code onUnreachable} receives a worker to evict, and the cause. */
   HostFailureDetector(
-      LeaderContext context, Membership membership, BiConsumer<WorkerInfo, String> onUnreachable) {
+      LeaderContext context,
+      ClusterState cluster,
+      CoordinatorNetwork network,
+      Membership membership,
+      BiConsumer<WorkerInfo, String> onUnreachable) {
     this.context = context;
+    this.cluster = cluster;
+    this.network = network;
     this.membership = membership;
     this.onUnreachable = onUnreachable;
   }
 
   void addWorker(WorkerInfo worker, int timeoutFactor) {
-    if (context.config.probesHosts()) {
+    if (context.getConfig().probesHosts()) {
       Target target = new Target(worker, timeoutFactor);
       target.lastResponseMillis = context.getNowMillis();
       targets.putIfAbsent(worker.getIncarnation(), target);
@@ -116,7 +125,7 @@ final class HostFailureDetector {
   /** Called every {@link #TICK_MILLIS}. */
   void checkHosts() {
     suspects = Set.of();
-    ReplicatedJob job = context.state.getActiveJob();
+    ReplicatedJob job = cluster.getActiveJob();
     if (job == null || job.getData().getShardsCount() == 0) {
       // No barrier waits for a dead host yet, and an import makes healthy hosts slowest to answer.
       targets.values().forEach(target -> target.suspicion = null);
@@ -174,7 +183,7 @@ final class HostFailureDetector {
   }
 
   private void probeHost(Target target) {
-    context.network.probeHost(
+    network.probeHost(
         target.worker,
         getTimeoutMillis(target),
         isReachable -> {
@@ -187,7 +196,7 @@ final class HostFailureDetector {
   private void requestProbes(WorkerInfo worker, Suspicion suspicion, long timeoutMillis) {
     CoordinatorMessage request =
         CoordinatorMessage.newBuilder()
-            .setTerm(context.term)
+            .setTerm(context.getTerm())
             .setProbeHost(
                 HostProbe.newBuilder()
                     .setTarget(worker)

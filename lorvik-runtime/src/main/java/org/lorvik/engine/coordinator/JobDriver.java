@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.program.JobMaster;
+import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -11,6 +12,12 @@ import org.lorvik.engine.proto.WorkerMessage;
 /** Takes a started job through its phases: stages, supersteps, and publication or cleanup. */
 final class JobDriver {
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final ClusterState cluster;
+  private final Membership membership;
+  private final HostSpeeds hostSpeeds;
+  private final JobMessages messages;
+  private final JobMemory memory;
   private final OutputClaimer claimer;
   private final JobFinisher finisher;
   private @Nullable JobMaster master;
@@ -18,23 +25,54 @@ final class JobDriver {
   private @Nullable EpochDriver epochs;
   private long lastUnblockedMillis;
 
-  JobDriver(ActiveJob job) {
+  JobDriver(
+      ActiveJob job,
+      LeaderContext context,
+      ClusterState cluster,
+      Membership membership,
+      HostSpeeds hostSpeeds) {
     this.job = job;
-    this.lastUnblockedMillis = job.context.getNowMillis();
-    this.claimer = new OutputClaimer(job);
-    this.finisher = new JobFinisher(job);
-    if (job.data.getState().getState() == JobState.QUEUED) {
+    this.context = context;
+    this.cluster = cluster;
+    this.membership = membership;
+    this.hostSpeeds = hostSpeeds;
+    this.messages = new JobMessages(context.getTerm(), cluster, job.getData());
+    this.memory = new JobMemory(job, cluster, membership);
+    this.lastUnblockedMillis = context.getNowMillis();
+    this.claimer = new OutputClaimer(job, context);
+    this.finisher = new JobFinisher(job, context, membership, messages);
+    if (job.getData().getState().getState() == JobState.QUEUED) {
       job.proposeState(JobState.LOADING, "");
     }
-    if (job.data.getSpec().hasRun()) {
+    if (job.getData().getSpec().hasRun()) {
       loadProgram();
     } else {
-      stages = new StageDriver(job, GraphRequirements.getDefaultInstance());
+      stages =
+          new StageDriver(
+              job,
+              context,
+              membership,
+              messages,
+              memory,
+              hostSpeeds,
+              GraphRequirements.getDefaultInstance());
     }
   }
 
   ActiveJob getJob() {
     return job;
+  }
+
+  boolean isActive() {
+    return job.getReplicated().equals(cluster.getActiveJob());
+  }
+
+  boolean lacksMemory() {
+    return memory.lacksMemory();
+  }
+
+  CoordinatorMessage createEndMessage() {
+    return messages.createEndMessage();
   }
 
   int getCompletedTaskCount() {
@@ -44,44 +82,43 @@ final class JobDriver {
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
     boolean canProceed = claimer.advanceClaim();
-    if (job.data.hasOutcome()) {
+    if (job.getData().hasOutcome()) {
       closeMaster();
       if (canProceed) {
         finisher.advanceCleanup();
       }
     } else if (canProceed && !job.isOutcomeProposed() && stages != null) {
-      int liveCount = job.membership.getLiveCount();
-      int minWorkers = job.replicated.getMinWorkerCount();
+      int liveCount = membership.getLiveCount();
+      int minWorkers = job.getReplicated().getMinWorkerCount();
       if (liveCount < minWorkers) {
         job.proposeState(
             JobState.PAUSED,
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
-      } else if (!job.isActive()) {
-        String activeId =
-            Objects.requireNonNull(job.context.state.getActiveJob()).getData().getId();
+      } else if (!isActive()) {
+        String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
             JobState.PAUSED,
             "waiting for " + activeId + ", which started while this job lacked workers or memory");
-      } else if (epochs != null && job.data.hasGraph()) {
+      } else if (epochs != null && job.getData().hasGraph()) {
         epochs.advanceEpochs();
       } else {
         stages.advanceStages();
       }
     }
-    if (job.isActive() && !isBlocked()) {
-      lastUnblockedMillis = job.context.getNowMillis();
+    if (isActive() && !isBlocked()) {
+      lastUnblockedMillis = context.getNowMillis();
     }
   }
 
   /** Returns whether the job waits for more workers or more memory. */
   boolean isBlocked() {
     return !job.isOutcomeProposed()
-        && (job.membership.getLiveCount() < job.replicated.getMinWorkerCount()
-            || job.lacksMemory());
+        && (membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
+            || memory.lacksMemory());
   }
 
   long getBlockedMillis() {
-    return isBlocked() ? job.context.getNowMillis() - lastUnblockedMillis : 0;
+    return isBlocked() ? context.getNowMillis() - lastUnblockedMillis : 0;
   }
 
   /** Returns whether another job can use the workers without any loss to this one. */
@@ -117,16 +154,19 @@ final class JobDriver {
 
   private void loadProgram() {
     JobMaster newMaster =
-        job.context
-            .config
+        context
+            .getConfig()
             .masterFactory()
-            .createMaster(job.getRun().getProgram(), job.context.storage);
+            .createMaster(job.getRun().getProgram(), context.getStorage());
     master = newMaster;
-    job.context.runWithRetries(
+    context.runWithRetries(
         newMaster::loadProgram,
         requirements -> {
-          stages = new StageDriver(job, requirements);
-          epochs = new EpochDriver(job, newMaster);
+          stages =
+              new StageDriver(job, context, membership, messages, memory, hostSpeeds, requirements);
+          epochs =
+              new EpochDriver(
+                  job, context, cluster, membership, messages, memory, hostSpeeds, newMaster);
         },
         (failure, isRetried) -> {
           if (!isRetried) {

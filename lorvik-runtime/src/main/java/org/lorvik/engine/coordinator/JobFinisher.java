@@ -17,16 +17,27 @@ final class JobFinisher {
   private static final long STOP_TIMEOUT_MILLIS = 5000;
   private static final int MAX_CLEANUP_ATTEMPT_COUNT = 3;
 
+  private enum Phase {
+    NOT_STARTED,
+    STOPPING_WORKERS,
+    PUBLISHING,
+    DELETING_FILES
+  }
+
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final JobMessages messages;
   // The connection on which each worker was told to stop, until it confirms.
   private final Map<Long, Long> stoppingWorkers = new HashMap<>();
-  private boolean isStopRequested;
-  private boolean isStopped;
-  private boolean isDeleting;
+  private Phase phase = Phase.NOT_STARTED;
   private int cleanupAttemptCount;
 
-  JobFinisher(ActiveJob job) {
+  JobFinisher(ActiveJob job, LeaderContext context, Membership membership, JobMessages messages) {
     this.job = job;
+    this.context = context;
+    this.membership = membership;
+    this.messages = messages;
   }
 
   void confirmStopped(long incarnation) {
@@ -34,59 +45,58 @@ final class JobFinisher {
   }
 
   void advanceCleanup() {
-    if (!isStopRequested) {
-      isStopRequested = true;
+    if (phase == Phase.NOT_STARTED) {
+      phase = Phase.STOPPING_WORKERS;
       stopWorkers();
     }
-    if (!isStopped
+    if (phase == Phase.STOPPING_WORKERS
         && stoppingWorkers.entrySet().stream()
-            .noneMatch(
-                entry -> job.membership.getConnectionId(entry.getKey()) == entry.getValue())) {
-      isStopped = true;
-      StateChanged finalState = job.data.getOutcome().getFinalState();
+            .noneMatch(entry -> membership.getConnectionId(entry.getKey()) == entry.getValue())) {
+      phase = Phase.PUBLISHING;
+      StateChanged finalState = job.getData().getOutcome().getFinalState();
       if (finalState.getState() != JobState.COMPLETED) {
         deleteFiles(finalState);
-      } else if (!job.data.hasPublicationResult()) {
-        new OutputPublisher(job).publishOutput();
+      } else if (!job.getData().hasPublicationResult()) {
+        new OutputPublisher(job, context).publishOutput();
       }
     }
-    if (isStopped && !isDeleting && job.data.hasPublicationResult()) {
-      deleteFiles(job.data.getPublicationResult());
+    if (phase == Phase.PUBLISHING && job.getData().hasPublicationResult()) {
+      deleteFiles(job.getData().getPublicationResult());
     }
   }
 
   /** Waits for the workers, so that none recreates a directory after it was deleted. */
   private void stopWorkers() {
-    CoordinatorMessage message = job.createEndMessage();
-    for (WorkerInfo worker : job.membership.getLiveWorkers()) {
-      long connectionId = job.membership.getConnectionId(worker.getIncarnation());
+    CoordinatorMessage message = messages.createEndMessage();
+    for (WorkerInfo worker : membership.getLiveWorkers()) {
+      long connectionId = membership.getConnectionId(worker.getIncarnation());
       if (connectionId != Membership.NO_CONNECTION) {
         stoppingWorkers.put(worker.getIncarnation(), connectionId);
-        job.membership.sendMessage(worker.getIncarnation(), message);
+        membership.sendMessage(worker.getIncarnation(), message);
       }
     }
-    job.context.scheduleCallback(STOP_TIMEOUT_MILLIS, stoppingWorkers::clear);
+    context.scheduleCallback(STOP_TIMEOUT_MILLIS, stoppingWorkers::clear);
   }
 
   private void deleteFiles(StateChanged finalState) {
-    isDeleting = true;
-    Storage storage = job.context.storage;
-    String output = job.data.getSpec().getOutputLocation();
+    phase = Phase.DELETING_FILES;
+    Storage storage = context.getStorage();
+    String output = job.getData().getSpec().getOutputLocation();
     String stagingDirectory = job.getLocations().stagingDirectory();
     boolean isCompleted = finalState.getState() == JobState.COMPLETED;
-    boolean deletesOutput = !isCompleted && job.data.getClaim().getIsNewDirectory();
+    boolean deletesOutput = !isCompleted && job.getData().getClaim().getIsNewDirectory();
     // A completed job's moves without tokens select the uploads that no leader committed.
     Map<String, String> tokens =
-        isCompleted ? Map.of() : job.data.getPublication().getMoveTokensMap();
+        isCompleted ? Map.of() : job.getData().getPublication().getMoveTokensMap();
     List<PreparedMove> moves =
-        job.data.hasPublicationResult()
+        job.getData().hasPublicationResult()
             ? OutputPublisher.listMoves(
-                OutputPublisher.listFileNames(job.data.getOutcome().getOutput()), tokens)
+                OutputPublisher.listFileNames(job.getData().getOutcome().getOutput()), tokens)
             : List.of();
-    Callable<Boolean> deletion = StorageSweeper.prepareDeletion(job.context, job.data);
+    Callable<Boolean> deletion = StorageSweeper.prepareDeletion(context, job.getData());
     Runnable finish =
         () -> job.proposeCommand(Command.newBuilder().setFinishJob(finalState), () -> {});
-    job.context.runWithRetries(
+    context.runWithRetries(
         () -> {
           if (!moves.isEmpty()) {
             storage.abortMoves(stagingDirectory, output, moves);

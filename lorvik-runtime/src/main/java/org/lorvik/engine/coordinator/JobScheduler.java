@@ -21,17 +21,26 @@ final class JobScheduler {
   private static final long YIELD_DELAY_MILLIS = 5000;
 
   private final LeaderContext context;
+  private final ClusterState cluster;
   private final Membership membership;
+  private final HostSpeeds hostSpeeds;
   private final Map<Long, JobDriver> driversByNumber = new TreeMap<>();
   private boolean isActivationProposed;
 
-  JobScheduler(LeaderContext context, Membership membership) {
+  JobScheduler(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
+    this.cluster = cluster;
     this.membership = membership;
+    this.hostSpeeds = new HostSpeeds(context::getNowMillis);
   }
 
   @Nullable JobDriver findDriver(long jobNumber) {
     return driversByNumber.get(jobNumber);
+  }
+
+  /** Returns the driver of {@code job}, if that has started and not ended. */
+  @Nullable JobDriver findDriver(ReplicatedJob job) {
+    return job.hasEnded() ? null : findDriver(job.getData().getNumber());
   }
 
   void closeMasters() {
@@ -40,16 +49,18 @@ final class JobScheduler {
 
   void advanceJobs() {
     removeEndedJobs();
-    if (context.state.getClusterName().isEmpty() || isActivationProposed) {
+    if (cluster.getClusterName().isEmpty() || isActivationProposed) {
       return;
     }
-    for (ReplicatedJob job : context.state.getStartedJobs()) {
+    for (ReplicatedJob job : cluster.getStartedJobs()) {
       JobDriver driver =
           driversByNumber.computeIfAbsent(
               job.getData().getNumber(),
-              _ -> new JobDriver(new ActiveJob(context, membership, job)));
+              _ ->
+                  new JobDriver(
+                      new ActiveJob(context, job), context, cluster, membership, hostSpeeds));
       driver.advanceJob();
-      if (driver.getJob().isActive()
+      if (driver.isActive()
           && driver.getBlockedMillis() >= YIELD_DELAY_MILLIS
           && driver.canYieldWorkers()) {
         yieldWorkers(driver);
@@ -60,14 +71,14 @@ final class JobScheduler {
   private void removeEndedJobs() {
     for (JobDriver driver : List.copyOf(driversByNumber.values())) {
       ActiveJob job = driver.getJob();
-      if (job.replicated.hasEnded()) {
+      if (job.getReplicated().hasEnded()) {
         // Workers that were disconnected when the job's outcome was decided learn of it here.
-        CoordinatorMessage message = job.createEndMessage();
+        CoordinatorMessage message = driver.createEndMessage();
         membership
             .getLiveWorkers()
             .forEach(worker -> membership.sendMessage(worker.getIncarnation(), message));
         driver.closeMaster();
-        driversByNumber.remove(job.data.getNumber());
+        driversByNumber.remove(job.getData().getNumber());
       }
     }
   }
@@ -75,7 +86,7 @@ final class JobScheduler {
   /** Activates the first job in the queue that can run, if there is one. */
   private void yieldWorkers(JobDriver blockedDriver) {
     List<JobSpec> skippedJobs = new ArrayList<>();
-    for (ReplicatedJob job : context.state.getUnfinishedJobs()) {
+    for (ReplicatedJob job : cluster.getUnfinishedJobs()) {
       JobSpec spec = job.getData().getSpec();
       JobDriver driver = findDriver(job.getData().getNumber());
       boolean canRun =

@@ -1,6 +1,10 @@
 package org.lorvik.engine.coordinator;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
@@ -9,11 +13,12 @@ import org.lorvik.storage.Storage;
 
 /** One leadership: dispatches the workers' messages and drives the jobs. */
 final class Leader {
-  final LeaderContext context;
-  final Membership membership;
-  final HistoryArchive archive;
-  final Registrar registrar;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final HistoryArchive archive;
+  private final Registrar registrar;
   private final JobScheduler jobs;
+  private final StatusReports reports;
 
   Leader(
       CoordinatorConfig config,
@@ -23,12 +28,14 @@ final class Leader {
       Storage storage,
       long term) {
     this.context =
-        new LeaderContext(config, state, scheduler, network, storage, term, this::handleChange);
-    this.membership = new Membership(context);
-    this.archive = new HistoryArchive(context);
-    this.jobs = new JobScheduler(context, membership);
-    this.registrar = new Registrar(context, membership);
-    new StorageSweeper(context, membership).scheduleSweep();
+        new LeaderContext(
+            config, state::getClusterName, scheduler, network, storage, term, this::handleChange);
+    this.membership = new Membership(context, state, network);
+    this.archive = new HistoryArchive(context, state);
+    this.jobs = new JobScheduler(context, state, membership);
+    this.registrar = new Registrar(context, state, membership);
+    this.reports = new StatusReports(context, state, membership, registrar, jobs);
+    new StorageSweeper(context, state, membership).scheduleSweep();
   }
 
   void endLeadership() {
@@ -36,9 +43,37 @@ final class Leader {
     jobs.closeMasters();
   }
 
-  /** Returns the driver of {@code job}, if that has started and not ended. */
-  @Nullable JobDriver findDriver(ReplicatedJob job) {
-    return job.hasEnded() ? null : jobs.findDriver(job.getData().getNumber());
+  long getTerm() {
+    return context.getTerm();
+  }
+
+  StatusReports getReports() {
+    return reports;
+  }
+
+  List<WorkerInfo> getLiveWorkers() {
+    return membership.getLiveWorkers();
+  }
+
+  EventRange getEvents(ReplicatedJob job, int firstIndex) {
+    return archive.getEvents(job, firstIndex);
+  }
+
+  void drainWorker(long incarnation, Runnable onApplied) {
+    membership.drainWorker(incarnation, onApplied);
+  }
+
+  void submitJob(JobSpec spec, Runnable onApplied) {
+    context.proposeCommand(Command.newBuilder().setSubmitJob(spec), onApplied);
+  }
+
+  /** Runs {@code onDecided} once the job has ended, or once it is certain to complete. */
+  void cancelJob(ReplicatedJob job, Runnable onDecided) {
+    JobDriver driver = jobs.findDriver(job);
+    ActiveJob handle = driver != null ? driver.getJob() : new ActiveJob(context, job);
+    handle.decideOutcome(
+        JobState.CANCELLED, "cancelled by a client", OutputManifest.getDefaultInstance());
+    awaitCancellation(job, onDecided);
   }
 
   void handleMessage(long connectionId, WorkerMessage message) {
@@ -52,12 +87,12 @@ final class Leader {
       membership.acknowledgeHeartbeat(connectionId, message);
       return;
     } else if (message.hasKeepalive()) {
-      membership.hostDetector.recordMessage(worker.getIncarnation(), /* sendsKeepalives= */ true);
+      membership.recordKeepalive(worker.getIncarnation());
       return;
     } else if (message.hasLeave()) {
       membership.handleLeaveRequest(worker.getIncarnation());
     } else if (message.hasHostProbed()) {
-      membership.hostDetector.recordProbeResult(worker, message.getHostProbed());
+      membership.recordProbeResult(worker, message.getHostProbed());
     } else if (driver != null) {
       driver.handleMessage(worker, message);
     }
@@ -68,6 +103,15 @@ final class Leader {
     registrar.removeConnection(connectionId);
     membership.detachConnection(connectionId);
     advanceJobs();
+  }
+
+  private void awaitCancellation(ReplicatedJob job, Runnable onDecided) {
+    if (job.hasEnded()
+        || job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED) {
+      onDecided.run();
+    } else {
+      context.scheduleCallback(10, () -> awaitCancellation(job, onDecided));
+    }
   }
 
   private void handleChange() {

@@ -3,10 +3,12 @@ package org.lorvik.engine.coordinator;
 import java.util.concurrent.Callable;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
@@ -14,30 +16,29 @@ import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 
 /**
- * What the parts of one leadership share. Each callback is followed by {@code onChange}, and none
- * runs once the leadership has ended.
+ * One leadership's access to the clock, the executors, the network and storage. Each callback is
+ * followed by {@code onChange}, and none runs once the leadership has ended.
  */
 final class LeaderContext {
-  final CoordinatorConfig config;
-  final ClusterState state;
-  final Scheduler scheduler;
-  final CoordinatorNetwork network;
-  final Storage storage;
-  final long term;
-  final HostSpeeds hostSpeeds = new HostSpeeds(this::getNowMillis);
+  private final CoordinatorConfig config;
+  private final Scheduler scheduler;
+  private final CoordinatorNetwork network;
+  private final Storage storage;
+  private final long term;
+  private final Supplier<String> clusterName;
   private final Runnable onChange;
   private boolean isActive = true;
 
   LeaderContext(
       CoordinatorConfig config,
-      ClusterState state,
+      Supplier<String> clusterName,
       Scheduler scheduler,
       CoordinatorNetwork network,
       Storage storage,
       long term,
       Runnable onChange) {
     this.config = config;
-    this.state = state;
+    this.clusterName = clusterName;
     this.scheduler = scheduler;
     this.network = network;
     this.storage = storage;
@@ -49,12 +50,41 @@ final class LeaderContext {
     isActive = false;
   }
 
+  CoordinatorConfig getConfig() {
+    return config;
+  }
+
+  Storage getStorage() {
+    return storage;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns the scheduler whose callbacks also run after the leadership has ended. */
+  Scheduler getUnguardedScheduler() {
+    return scheduler;
+  }
+
+  long nextRandomLong() {
+    return scheduler.nextRandomLong();
+  }
+
+  long getWallClockMillis() {
+    return scheduler.getWallClockMillis();
+  }
+
+  long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+
   long getNowMillis() {
     return scheduler.getMonotonicMillis();
   }
 
   String getClusterDirectory() {
-    return config.storageLocation() + "/" + state.getClusterName();
+    return config.storageLocation() + "/" + clusterName.get();
   }
 
   JobLocations getJobLocations(JobDataOrBuilder job) {
@@ -71,8 +101,12 @@ final class LeaderContext {
         storage,
         job.getSpec().getRun().getInput().getLocation(),
         job.getSpec().getOutputLocation(),
-        state.getClusterName(),
+        clusterName.get(),
         job.getId());
+  }
+
+  void sendToWorker(long connectionId, CoordinatorMessage message) {
+    network.sendToWorker(connectionId, message);
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {

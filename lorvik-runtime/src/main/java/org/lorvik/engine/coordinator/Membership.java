@@ -7,13 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerMetrics;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,15 +43,21 @@ final class Membership {
     boolean isLeaving;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
-    Member(LeaderContext context, WorkerInfo info, long lastMessageMillis) {
+    Member(
+        LeaderContext context,
+        CoordinatorNetwork network,
+        WorkerInfo info,
+        long lastMessageMillis) {
       this.info = info;
-      this.busyDetector = new BusyProcessDetector(context, info);
+      this.busyDetector = new BusyProcessDetector(context, network, info);
       this.lastMessageMillis = lastMessageMillis;
     }
   }
 
-  final HostFailureDetector hostDetector;
+  private final HostFailureDetector hostDetector;
   private final LeaderContext context;
+  private final ClusterState cluster;
+  private final CoordinatorNetwork network;
   private final UnreachableHosts unreachableHosts;
   // The replicated members, less those whose eviction is proposed.
   private final Map<Long, Member> members = new LinkedHashMap<>();
@@ -61,15 +70,22 @@ final class Membership {
   private long lastExitMillis = Long.MIN_VALUE;
   private long lastTickMillis;
 
-  Membership(LeaderContext context) {
+  Membership(LeaderContext context, ClusterState cluster, CoordinatorNetwork network) {
     this.context = context;
-    this.hostDetector = new HostFailureDetector(context, this, this::evictUnreachableWorker);
+    this.cluster = cluster;
+    this.network = network;
+    this.hostDetector =
+        new HostFailureDetector(context, cluster, network, this, this::evictUnreachableWorker);
     this.unreachableHosts = new UnreachableHosts(context);
     this.lastTickMillis = context.getNowMillis();
-    for (WorkerInfo worker : context.state.getWorkers().values()) {
+    for (WorkerInfo worker : cluster.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
       Member member =
-          new Member(context, worker, lastTickMillis + context.config.heartbeatTimeoutMillis());
+          new Member(
+              context,
+              network,
+              worker,
+              lastTickMillis + context.getConfig().heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
       probeMember(member);
@@ -143,7 +159,7 @@ final class Membership {
         members.values().stream()
             .filter(member -> member.connectionId != NO_CONNECTION)
             .map(member -> member.info)
-            .filter(worker -> !context.state.isDraining(worker.getIncarnation()))
+            .filter(worker -> !cluster.isDraining(worker.getIncarnation()))
             .toList();
     List<WorkerInfo> healthyWorkers =
         workers.stream()
@@ -155,13 +171,14 @@ final class Membership {
   void sendMessage(long incarnation, CoordinatorMessage message) {
     long connectionId = getConnectionId(incarnation);
     if (connectionId != NO_CONNECTION) {
-      context.network.sendToWorker(connectionId, message);
+      context.sendToWorker(connectionId, message);
     }
   }
 
   void addMember(WorkerInfo worker) {
     lastJoinMillis = context.getNowMillis();
-    members.putIfAbsent(worker.getIncarnation(), new Member(context, worker, lastJoinMillis));
+    members.putIfAbsent(
+        worker.getIncarnation(), new Member(context, network, worker, lastJoinMillis));
     hostDetector.addWorker(worker, backoff.getTimeoutFactor(worker, lastJoinMillis));
     unreachableHosts.removeHost(worker.getHost());
     version++;
@@ -185,8 +202,20 @@ final class Membership {
       member.lastMessageMillis = context.getNowMillis();
       member.metrics = message.getHeartbeat();
       hostDetector.recordMessage(member.info.getIncarnation(), message.getSendsKeepalives());
-      context.network.sendToWorker(connectionId, unreachableHosts.createHeartbeat());
+      context.sendToWorker(connectionId, unreachableHosts.createHeartbeat());
     }
+  }
+
+  void recordKeepalive(long incarnation) {
+    hostDetector.recordMessage(incarnation, /* sendsKeepalives= */ true);
+  }
+
+  void recordProbeResult(WorkerInfo witness, HostProbe result) {
+    hostDetector.recordProbeResult(witness, result);
+  }
+
+  Set<Long> getSuspects() {
+    return hostDetector.getSuspects();
   }
 
   void detachConnection(long connectionId) {
@@ -233,9 +262,8 @@ final class Membership {
     if (!member.isLeaving) {
       member.isLeaving = true;
       drainWorker(incarnation, () -> {});
-    } else if (context.state.isDraining(incarnation)
-        && (!isNeeded(incarnation)
-            || members.keySet().stream().allMatch(context.state::isDraining))) {
+    } else if (cluster.isDraining(incarnation)
+        && (!isNeeded(incarnation) || members.keySet().stream().allMatch(cluster::isDraining))) {
       LOGGER.info("worker {} leaves the cluster", member.info.getId());
       long connectionId = member.connectionId;
       membersByConnection.remove(connectionId);
@@ -245,16 +273,19 @@ final class Membership {
           "the worker was stopped",
           /* hasExited= */ false,
           () ->
-              context.network.sendToWorker(
+              context.sendToWorker(
                   connectionId,
-                  CoordinatorMessage.newBuilder().setTerm(context.term).setFenced(true).build()));
+                  CoordinatorMessage.newBuilder()
+                      .setTerm(context.getTerm())
+                      .setFenced(true)
+                      .build()));
     }
   }
 
   /** A job without a graph may have tasks or temporary files on the worker. */
   private boolean isNeeded(long incarnation) {
-    ReplicatedJob job = context.state.getActiveJob();
-    return context.state.ownsShards(incarnation) || (job != null && !job.getData().hasGraph());
+    ReplicatedJob job = cluster.getActiveJob();
+    return cluster.ownsShards(incarnation) || (job != null && !job.getData().hasGraph());
   }
 
   /** Stops using a worker at once. Commands proposed from now on apply after its removal. */
@@ -286,7 +317,7 @@ final class Membership {
                 RemoveWorker.newBuilder()
                     .setIncarnation(incarnation)
                     .setCause(cause)
-                    .setIsDraining(context.state.isDraining(incarnation))
+                    .setIsDraining(cluster.isDraining(incarnation))
                     .setHasExited(hasExited)),
         onCommitted);
   }
@@ -309,13 +340,13 @@ final class Membership {
     version++;
     if (member.connectionId != NO_CONNECTION) {
       membersByConnection.remove(member.connectionId);
-      context.network.closeConnection(member.connectionId);
+      network.closeConnection(member.connectionId);
     }
   }
 
   /** Tells an exited process from a lost connection, which only costs a new epoch. */
   private void probeMember(Member member) {
-    context.network.probeWorker(
+    network.probeWorker(
         member.info,
         context.guardCallback(
             () -> {
@@ -331,7 +362,7 @@ final class Membership {
     // While this process did not run, it could not have heard anything.
     long pausedMillis = Math.max(0, now - lastTickMillis - 2 * TICK_MILLIS);
     lastTickMillis = now;
-    long timeout = context.config.heartbeatTimeoutMillis();
+    long timeout = context.getConfig().heartbeatTimeoutMillis();
     long shortestSilence = Long.MAX_VALUE;
     for (Member member : members.values()) {
       if (member.lastMessageMillis < now) {

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.proto.Adopters;
@@ -29,8 +30,15 @@ final class MoveScheduler {
   private static final double AMORTIZATION_MILLIS = 90_000;
   private static final int MIN_AMORTIZATION_SUPERSTEP_COUNT = 50;
 
-  final AdvanceRound advanceRound;
+  private final AdvanceRound advanceRound;
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final ClusterState cluster;
+  private final Membership membership;
+  private final JobMemory memory;
+  private final WorkerSpeeds workerSpeeds;
+  private final MoveCosts moveCosts;
+  private final Supplier<ShardPlanner> plannerFactory;
   private final PreloadTracker preloads;
   private long plannedVersion = -1;
   private long plannedEpoch;
@@ -50,10 +58,27 @@ final class MoveScheduler {
   private int checkpointsUntilWait;
   private long waitEndMillis;
 
-  MoveScheduler(ActiveJob job) {
+  MoveScheduler(
+      ActiveJob job,
+      LeaderContext context,
+      ClusterState cluster,
+      Membership membership,
+      JobMemory memory,
+      WorkerSpeeds workerSpeeds,
+      MoveCosts moveCosts,
+      Supplier<ShardPlanner> plannerFactory,
+      AdvanceRound advanceRound,
+      PreloadTracker preloads) {
     this.job = job;
-    this.advanceRound = new AdvanceRound(job);
-    this.preloads = new PreloadTracker(job);
+    this.context = context;
+    this.cluster = cluster;
+    this.membership = membership;
+    this.memory = memory;
+    this.workerSpeeds = workerSpeeds;
+    this.moveCosts = moveCosts;
+    this.plannerFactory = plannerFactory;
+    this.advanceRound = advanceRound;
+    this.preloads = preloads;
   }
 
   /** Drops the plan, and returns the preloads that the new epoch's {@code owners} must keep. */
@@ -70,13 +95,12 @@ final class MoveScheduler {
   /** Plans after a change of membership or epoch, and periodically while there is no plan. */
   void updatePlan(boolean isCheckpointDue) {
     boolean isPlanningDue =
-        isCheckpointDue || job.context.getNowMillis() > plannedMillis + PLANNING_INTERVAL_MILLIS;
-    if (plannedVersion != job.membership.getVersion()
-        || (plannedShards.isEmpty() && isPlanningDue)) {
+        isCheckpointDue || context.getNowMillis() > plannedMillis + PLANNING_INTERVAL_MILLIS;
+    if (plannedVersion != membership.getVersion() || (plannedShards.isEmpty() && isPlanningDue)) {
       planMove();
     }
     if (!isPreloaded()) {
-      job.speeds.markDelayed();
+      workerSpeeds.markDelayed();
     }
   }
 
@@ -90,7 +114,7 @@ final class MoveScheduler {
     List<ShardAssignment> shards =
         plannedShards.isEmpty() ? getAssignments(reservedShards) : plannedShards;
     return countPartitions(shards, incarnation)
-        > countPartitions(job.data.getShardsList(), incarnation);
+        > countPartitions(job.getData().getShardsList(), incarnation);
   }
 
   void confirmPreload(FutureShard shard) {
@@ -98,10 +122,24 @@ final class MoveScheduler {
     requestRoundIfPreloaded();
   }
 
+  void confirmAdvanceRound(long incarnation, int roundNumber) {
+    advanceRound.confirmRound(incarnation, roundNumber);
+  }
+
+  /** Starts the prepared move's handover if it can, and returns whether the barrier waits. */
+  boolean awaitHandover(int superstep) {
+    return advanceRound.awaitHandover(getPreparedMove(), superstep);
+  }
+
+  /** Returns the number of the advance round that has prepared the new epoch, or 0. */
+  int endAdvanceRound() {
+    return advanceRound.startEpoch();
+  }
+
   void countCheckpoint() {
     checkpointsUntilWait--;
     waitEndMillis =
-        job.context.getNowMillis()
+        context.getNowMillis()
             + (areShardsSmall(plannedShards)
                 ? SMALL_PRELOAD_TIMEOUT_MILLIS
                 : PRELOAD_TIMEOUT_MILLIS);
@@ -115,8 +153,9 @@ final class MoveScheduler {
     boolean utilizesMoreWorkers =
         !reservedShards.isEmpty()
             || getAssignments(futureShards).stream()
-                .anyMatch(shard -> job.replicated.getShardsOf(shard.getIncarnation()).isEmpty());
-    job.moveCosts.countMove(!isDraining && !utilizesMoreWorkers);
+                .anyMatch(
+                    shard -> job.getReplicated().getShardsOf(shard.getIncarnation()).isEmpty());
+    moveCosts.countMove(!isDraining && !utilizesMoreWorkers);
   }
 
   /** Returns whether the barrier of the last checkpoint should wait for a running preload. */
@@ -124,7 +163,7 @@ final class MoveScheduler {
     return checkpointsUntilWait == 0
         && !plannedShards.isEmpty()
         && getPreparedMove().isEmpty()
-        && job.context.getNowMillis() < waitEndMillis;
+        && context.getNowMillis() < waitEndMillis;
   }
 
   /** Returns the shards after the move, or none if there is no move or its preloads still run. */
@@ -139,43 +178,43 @@ final class MoveScheduler {
   }
 
   private void planMove() {
-    plannedVersion = job.membership.getVersion();
-    plannedEpoch = job.data.getEpoch();
-    plannedMillis = job.context.getNowMillis();
+    plannedVersion = membership.getVersion();
+    plannedEpoch = job.getData().getEpoch();
+    plannedMillis = context.getNowMillis();
     retainValidReservations();
-    int superstep = job.replicated.getCommittedSuperstep();
+    int superstep = job.getReplicated().getCommittedSuperstep();
     int remainingCount =
         MoveCosts.estimateRemainingSupersteps(
             job.getRun(),
             superstep < 0
                 ? SuperstepRecord.getDefaultInstance()
-                : job.replicated.getHistory().getRecord(superstep));
+                : job.getReplicated().getHistory().getRecord(superstep));
     int horizonSuperstepCount =
         Math.max(
             MIN_AMORTIZATION_SUPERSTEP_COUNT,
-            (int) (AMORTIZATION_MILLIS / job.speeds.getSuperstepMillis()));
+            (int) (AMORTIZATION_MILLIS / workerSpeeds.getSuperstepMillis()));
     int amortizationSuperstepCount =
-        job.moveCosts.allowsOptionalMove()
+        moveCosts.allowsOptionalMove()
             ? (int)
-                (job.speeds.estimateDeclineFactor()
+                (workerSpeeds.estimateDeclineFactor()
                     * Math.min(horizonSuperstepCount, remainingCount))
             : 1;
     // An explicit interval bounds the time until a new worker has its share.
     boolean mustAmortizeJoin =
         CheckpointIntervals.isAutomatic(job.getRun())
             && reservedShards.isEmpty()
-            && !areShardsSmall(job.data.getShardsList());
+            && !areShardsSmall(job.getData().getShardsList());
     plannedShards =
-        new ShardPlanner(job)
+        plannerFactory
+            .get()
             .planMoves(
                 getAssignments(reservedShards),
                 amortizationSuperstepCount,
                 mustAmortizeJoin ? remainingCount : Double.POSITIVE_INFINITY)
             .orElse(List.of());
-    Set<ShardAssignment> currentShards = Set.copyOf(job.data.getShardsList());
+    Set<ShardAssignment> currentShards = Set.copyOf(job.getData().getShardsList());
     isDraining =
-        currentShards.stream()
-            .anyMatch(shard -> job.context.state.isDraining(shard.getIncarnation()));
+        currentShards.stream().anyMatch(shard -> cluster.isDraining(shard.getIncarnation()));
     futureShards =
         plannedShards.stream()
             .filter(shard -> !currentShards.contains(shard))
@@ -183,7 +222,7 @@ final class MoveScheduler {
                 shard ->
                     FutureShard.newBuilder()
                         .setAssignment(shard.toBuilder().clearId())
-                        .setMemoryBytes(job.getMemoryBytes(List.of(shard)))
+                        .setMemoryBytes(memory.getMemoryBytes(List.of(shard)))
                         .build())
             .toList();
     reservedShards =
@@ -203,8 +242,8 @@ final class MoveScheduler {
   }
 
   private void requestRoundIfPreloaded() {
-    if (plannedVersion == job.membership.getVersion()
-        && plannedEpoch == job.data.getEpoch()
+    if (plannedVersion == membership.getVersion()
+        && plannedEpoch == job.getData().getEpoch()
         && !plannedShards.isEmpty()
         && isPreloaded()) {
       advanceRound.requestRound(plannedShards);
@@ -216,8 +255,7 @@ final class MoveScheduler {
   }
 
   private Adopters planAdopters() {
-    return AdopterMap.updateMap(
-        job.data.getAdopters(), plannedShards, job.context.state.getWorkers());
+    return AdopterMap.updateMap(job.getData().getAdopters(), plannedShards, cluster.getWorkers());
   }
 
   private void planPartialMove() {
@@ -226,7 +264,7 @@ final class MoveScheduler {
     partialMove =
         Collections.disjoint(shards, overdueShards)
             ? List.of()
-            : new ShardPlanner(job).overlayShards(getAssignments(shards));
+            : plannerFactory.get().overlayShards(getAssignments(shards));
   }
 
   private List<FutureShard> findReadyShards() {
@@ -235,11 +273,11 @@ final class MoveScheduler {
 
   private boolean areShardsSmall(List<ShardAssignment> shards) {
     return shards.stream()
-        .allMatch(shard -> job.getMemoryBytes(List.of(shard)) < SMALL_SHARD_BYTES);
+        .allMatch(shard -> memory.getMemoryBytes(List.of(shard)) < SMALL_SHARD_BYTES);
   }
 
   private void retainValidReservations() {
-    List<WorkerInfo> workers = job.membership.getUsableWorkers();
+    List<WorkerInfo> workers = membership.getUsableWorkers();
     reservedShards =
         reservedShards.stream()
             .filter(shard -> workers.stream().anyMatch(worker -> canReserveShard(worker, shard)))
@@ -250,10 +288,11 @@ final class MoveScheduler {
   private boolean canReserveShard(WorkerInfo worker, FutureShard shard) {
     long incarnation = worker.getIncarnation();
     return incarnation == shard.getAssignment().getIncarnation()
-        && 2 * countPartitions(job.data.getShardsList(), incarnation)
+        && 2 * countPartitions(job.getData().getShardsList(), incarnation)
             < shard.getAssignment().getPartitionCount()
-        && job.getMemoryBytes(job.replicated.getShardsOf(incarnation)) + shard.getMemoryBytes()
-            <= job.getMemoryLimit(worker);
+        && memory.getMemoryBytes(job.getReplicated().getShardsOf(incarnation))
+                + shard.getMemoryBytes()
+            <= memory.getMemoryLimit(worker);
   }
 
   private static int countPartitions(List<ShardAssignment> shards, long incarnation) {

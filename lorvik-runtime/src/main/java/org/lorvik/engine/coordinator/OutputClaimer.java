@@ -29,10 +29,10 @@ final class OutputClaimer {
 
   private record Attempt(boolean isNewDirectory, Optional<String> conflict) {}
 
-  OutputClaimer(ActiveJob job) {
+  OutputClaimer(ActiveJob job, LeaderContext context) {
     this.job = job;
-    this.context = job.context;
-    this.claim = context.getOutputClaim(job.data);
+    this.context = context;
+    this.claim = context.getOutputClaim(job.getData());
   }
 
   /** Returns whether the job can proceed: it has its claim, or needs none and is writing none. */
@@ -47,10 +47,10 @@ final class OutputClaimer {
 
   /** Only release 0.1.0 decides that a job completes before it has a claim. */
   private boolean needsClaim() {
-    return !job.data.hasClaim()
-        && !job.data.hasPublicationResult()
-        && (!job.data.hasOutcome()
-            || job.data.getOutcome().getFinalState().getState() == JobState.COMPLETED);
+    return !job.getData().hasClaim()
+        && !job.getData().hasPublicationResult()
+        && (!job.getData().hasOutcome()
+            || job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED);
   }
 
   private void startAttempt() {
@@ -59,23 +59,26 @@ final class OutputClaimer {
     }
     isWriting = true;
     Set<String> publishedNames =
-        job.data.hasOutcome()
-            ? OutputPublisher.listFileNames(job.data.getOutcome().getOutput())
+        job.getData().hasOutcome()
+            ? OutputPublisher.listFileNames(job.getData().getOutcome().getOutput())
             : Set.of();
-    JobSpec spec = job.data.getSpec();
+    JobSpec spec = job.getData().getSpec();
     String output = spec.getOutputLocation();
     OutputAccess access =
-        new OutputAccess(context.storage, output, job.getLocations().jobDirectory());
-    context.scheduler.submitWork(
-        Scheduler.ExecutorKind.CONCURRENT,
-        () -> {
-          NestedLocations.checkOutput(spec, context.config.storageLocation());
-          return new Attempt(
-              access.retryOperation(() -> context.storage.getStatus(output).isEmpty()),
-              access.retryOperation(() -> claim.acquireClaim(context.term, publishedNames)));
-        },
-        attempt -> finishWrite(() -> finishAttempt(attempt)),
-        throwable -> finishWrite(() -> handleFailure(Failures.classifyFailure(throwable))));
+        new OutputAccess(context.getStorage(), output, job.getLocations().jobDirectory());
+    context
+        .getUnguardedScheduler()
+        .submitWork(
+            Scheduler.ExecutorKind.CONCURRENT,
+            () -> {
+              NestedLocations.checkOutput(spec, context.getConfig().storageLocation());
+              return new Attempt(
+                  access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty()),
+                  access.retryOperation(
+                      () -> claim.acquireClaim(context.getTerm(), publishedNames)));
+            },
+            attempt -> finishWrite(() -> finishAttempt(attempt)),
+            throwable -> finishWrite(() -> handleFailure(Failures.classifyFailure(throwable))));
   }
 
   private void finishWrite(Runnable leaderCallback) {
@@ -96,13 +99,12 @@ final class OutputClaimer {
     if (attempt.conflict().isEmpty()) {
       ClaimedOutput.Builder claimed =
           ClaimedOutput.newBuilder()
-              .setDirectoryName(claim.getDirectoryName(context.term))
+              .setDirectoryName(claim.getDirectoryName(context.getTerm()))
               .setIsNewDirectory(attempt.isNewDirectory());
       job.proposeCommand(Command.newBuilder().setClaimOutput(claimed), () -> {});
     } else if (++conflictCount < MAX_CONFLICT_COUNT) {
       context.scheduleCallback(
-          Math.floorMod(
-              context.scheduler.nextRandomLong(), Failures.getRetryDelayMillis(conflictCount)),
+          Math.floorMod(context.nextRandomLong(), Failures.getRetryDelayMillis(conflictCount)),
           this::startAttempt);
     } else {
       failJob(attempt.conflict().get());
@@ -110,7 +112,7 @@ final class OutputClaimer {
   }
 
   private void failJob(String reason) {
-    if (!job.data.hasOutcome()) {
+    if (!job.getData().hasOutcome()) {
       job.failJob(reason);
     } else if (needsClaim()) {
       OutputPublisher.failPublication(job, reason);
@@ -123,24 +125,31 @@ final class OutputClaimer {
    */
   private void scheduleCommitCheck(int remainingCount) {
     if (remainingCount == 0
-        || job.data.getClaim().getDirectoryName().equals(claim.getDirectoryName(context.term))) {
+        || job.getData()
+            .getClaim()
+            .getDirectoryName()
+            .equals(claim.getDirectoryName(context.getTerm()))) {
       return;
     }
     Runnable repeatCheck =
         () ->
-            context.scheduler.scheduleCallback(
-                COMMIT_CHECK_INTERVAL_MILLIS, () -> scheduleCommitCheck(remainingCount - 1));
+            context
+                .getUnguardedScheduler()
+                .scheduleCallback(
+                    COMMIT_CHECK_INTERVAL_MILLIS, () -> scheduleCommitCheck(remainingCount - 1));
     if (needsClaim() || isWriting) {
       repeatCheck.run();
       return;
     }
-    context.scheduler.submitWork(
-        Scheduler.ExecutorKind.CONCURRENT,
-        () -> {
-          claim.withdrawClaim(context.term);
-          return true;
-        },
-        _ -> {},
-        _ -> repeatCheck.run());
+    context
+        .getUnguardedScheduler()
+        .submitWork(
+            Scheduler.ExecutorKind.CONCURRENT,
+            () -> {
+              claim.withdrawClaim(context.getTerm());
+              return true;
+            },
+            _ -> {},
+            _ -> repeatCheck.run());
   }
 }

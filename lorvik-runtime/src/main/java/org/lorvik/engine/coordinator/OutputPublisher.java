@@ -36,17 +36,19 @@ final class OutputPublisher {
   }
 
   private final ActiveJob job;
+  private final LeaderContext context;
   private final Storage storage;
   private final String output;
   private final String stagingDirectory;
   private final OutputManifest manifest;
 
-  OutputPublisher(ActiveJob job) {
+  OutputPublisher(ActiveJob job, LeaderContext context) {
     this.job = job;
-    this.storage = job.context.storage;
-    this.output = job.data.getSpec().getOutputLocation();
+    this.context = context;
+    this.storage = context.getStorage();
+    this.output = job.getData().getSpec().getOutputLocation();
     this.stagingDirectory = job.getLocations().stagingDirectory();
-    this.manifest = job.data.getOutcome().getOutput();
+    this.manifest = job.getData().getOutcome().getOutput();
   }
 
   static Set<String> listFileNames(OutputManifest manifest) {
@@ -69,13 +71,13 @@ final class OutputPublisher {
 
   /** Continues after the last committed step, until the job has a publication result. */
   void publishOutput() {
-    if (!job.data.hasPublication()) {
+    if (!job.getData().hasPublication()) {
       runStep(
           () -> Command.newBuilder().setPreparePublication(prepareMoves()), this::publishOutput);
       return;
     }
-    PreparedPublication publication = job.data.getPublication();
-    StateChanged finalState = job.data.getOutcome().getFinalState();
+    PreparedPublication publication = job.getData().getPublication();
+    StateChanged finalState = job.getData().getOutcome().getFinalState();
     runStep(
         () -> {
           completeMoves(publication);
@@ -85,7 +87,7 @@ final class OutputPublisher {
   }
 
   private void runStep(Callable<Command.Builder> step, Runnable onCommitted) {
-    job.context.runWithRetries(
+    context.runWithRetries(
         step,
         command -> job.proposeCommand(command, onCommitted),
         (failure, isRetried) -> {

@@ -21,6 +21,11 @@ final class PeerCheckpointScheduler {
   private static final int MAX_CHAIN_SIZE_FACTOR = 4;
 
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final JobMessages messages;
+  private final RedoPredictor redo;
+  private final CheckpointTrigger peerTrigger;
+  private final CheckpointTrigger storageTrigger;
   private final EpochOwners owners;
   private final int interval;
   private PeerCheckpoint.@Nullable Builder pending;
@@ -30,21 +35,33 @@ final class PeerCheckpointScheduler {
   private long lostHolderCount;
   private boolean hasFailed;
 
-  PeerCheckpointScheduler(ActiveJob job, EpochOwners owners) {
+  PeerCheckpointScheduler(
+      ActiveJob job,
+      LeaderContext context,
+      JobMessages messages,
+      RedoPredictor redo,
+      CheckpointTrigger peerTrigger,
+      CheckpointTrigger storageTrigger,
+      EpochOwners owners) {
     this.job = job;
+    this.context = context;
+    this.messages = messages;
+    this.redo = redo;
+    this.peerTrigger = peerTrigger;
+    this.storageTrigger = storageTrigger;
     this.owners = owners;
     this.interval =
         owners.getIncarnations().size() > 1 ? job.getRun().getPeerCheckpointInterval() : 0;
-    this.lastStartedSuperstep = job.replicated.getRestoreSuperstep();
+    this.lastStartedSuperstep = job.getReplicated().getRestoreSuperstep();
     this.lostHolderCount =
-        job.data.getPeerCheckpoint().getCopiesList().stream()
+        job.getData().getPeerCheckpoint().getCopiesList().stream()
             .flatMap(copy -> copy.getSlicesList().stream())
             .map(PeerSlice::getHolder)
             .filter(holder -> !owners.getIncarnations().contains(holder))
             .distinct()
             .count();
-    job.peerTrigger.initializeCost(INITIAL_COST_FACTOR * job.storageTrigger.getCostMillis());
-    job.peerTrigger.cancelMeasurement();
+    peerTrigger.initializeCost(INITIAL_COST_FACTOR * storageTrigger.getCostMillis());
+    peerTrigger.cancelMeasurement();
   }
 
   /** Returns whether peer checkpoints bound the redo, so that storage checkpoints need not. */
@@ -70,7 +87,7 @@ final class PeerCheckpointScheduler {
   /** Starts a checkpoint at this barrier if it can, and returns whether the barrier has one. */
   boolean requestCheckpoint(int superstep) {
     if (interval != 0 && pending == null && superstep > lastStartedSuperstep) {
-      startCheckpoint(superstep, canExtendChain(job.replicated.getCheckpointSuperstep()));
+      startCheckpoint(superstep, canExtendChain(job.getReplicated().getCheckpointSuperstep()));
     }
     return superstep == lastStartedSuperstep;
   }
@@ -81,7 +98,7 @@ final class PeerCheckpointScheduler {
       return;
     }
     PeerCheckpoint checkpoint = pending.build();
-    job.peerTrigger.setUploadMillis((double) (job.context.getNowMillis() - pendingStartMillis));
+    peerTrigger.setUploadMillis((double) (context.getNowMillis() - pendingStartMillis));
     hasFailed = checkpoint.getCopiesList().contains(PeerCopy.getDefaultInstance());
     if (hasFailed) {
       endCheckpoint();
@@ -93,7 +110,7 @@ final class PeerCheckpointScheduler {
 
   /** Returns whether the last started checkpoint has committed in this epoch, and stays usable. */
   private boolean canExtendChain(int storageSuperstep) {
-    PeerCheckpoint last = job.data.getPeerCheckpoint();
+    PeerCheckpoint last = job.getData().getPeerCheckpoint();
     if (last.getEpoch() != owners.getEpoch()
         || last.getSuperstep() != lastStartedSuperstep
         || last.getSuperstep() < storageSuperstep) {
@@ -113,13 +130,13 @@ final class PeerCheckpointScheduler {
             .setSuperstep(superstep)
             .setEpoch(owners.getEpoch())
             .setIsIncremental(isIncremental);
-    pendingStartMillis = job.context.getNowMillis();
+    pendingStartMillis = context.getNowMillis();
     lastStartedSuperstep = superstep;
     lostHolderCount = 0;
-    job.redo.markCheckpoint();
-    job.peerTrigger.startMeasurement();
+    redo.markCheckpoint();
+    peerTrigger.startMeasurement();
     owners.broadcastMessage(
-        job.createMessage().setTakePeerCheckpoint(superstep).setIsIncremental(isIncremental));
+        messages.createMessage().setTakePeerCheckpoint(superstep).setIsIncremental(isIncremental));
   }
 
   private boolean isDue(int superstep, int storageSuperstep) {
@@ -135,21 +152,22 @@ final class PeerCheckpointScheduler {
     }
     int lastSuperstep = Math.max(lastStartedSuperstep, storageSuperstep);
     return isCheaperThanStorage()
-        && job.peerTrigger.isDue(job.redo.getWorkSince(lastSuperstep), job.data.getEventTotals());
+        && peerTrigger.isDue(redo.getWorkSince(lastSuperstep), job.getData().getEventTotals());
   }
 
   private boolean isCheaperThanStorage() {
-    return job.peerTrigger.getCostMillis() < job.storageTrigger.getCostMillis();
+    return peerTrigger.getCostMillis() < storageTrigger.getCostMillis();
   }
 
   private void endCheckpoint() {
     pending = null;
     owners.broadcastMessage(
-        job.createMessage()
+        messages
+            .createMessage()
             .setEndPeerCheckpoint(
                 EndPeerCheckpoint.newBuilder()
                     .setSuperstep(lastStartedSuperstep)
                     .addAllCommittedSupersteps(
-                        PeerChains.listSupersteps(job.data.getPeerCheckpoint()))));
+                        PeerChains.listSupersteps(job.getData().getPeerCheckpoint()))));
   }
 }

@@ -15,11 +15,15 @@ final class PreloadTracker {
   private record Request(long connectionId, List<FutureShard> shards) {}
 
   private final ActiveJob job;
+  private final Membership membership;
+  private final JobMessages messages;
   private final Map<Long, Request> requestsByIncarnation = new TreeMap<>();
   private final Set<FutureShard> confirmedShards = new HashSet<>();
 
-  PreloadTracker(ActiveJob job) {
+  PreloadTracker(ActiveJob job, Membership membership, JobMessages messages) {
     this.job = job;
+    this.membership = membership;
+    this.messages = messages;
   }
 
   /** Makes the workers preload exactly {@code shards}. Returns whether any command was sent. */
@@ -32,23 +36,24 @@ final class PreloadTracker {
                     shard -> shard.getAssignment().getIncarnation(),
                     TreeMap::new,
                     Collectors.toList()));
-    requestsByIncarnation.keySet().removeIf(incarnation -> !job.membership.isLive(incarnation));
+    requestsByIncarnation.keySet().removeIf(incarnation -> !membership.isLive(incarnation));
     requestsByIncarnation.keySet().forEach(key -> shardsByIncarnation.putIfAbsent(key, List.of()));
     boolean hasSent = false;
     for (Map.Entry<Long, List<FutureShard>> entry : shardsByIncarnation.entrySet()) {
       // The commands and answers of an earlier connection may be lost.
-      Request request =
-          new Request(job.membership.getConnectionId(entry.getKey()), entry.getValue());
+      Request request = new Request(membership.getConnectionId(entry.getKey()), entry.getValue());
       if (!request.equals(requestsByIncarnation.put(entry.getKey(), request))) {
         hasSent = true;
-        job.membership.sendMessage(
+        membership.sendMessage(
             entry.getKey(),
-            job.createMessage()
-                .setEpoch(job.data.getEpoch())
+            messages
+                .createMessage()
+                .setEpoch(job.getData().getEpoch())
                 .setPreload(
-                    job.createConfiguration()
+                    messages
+                        .createConfiguration()
                         .setAdopters(
-                            job.replicated.getShardsOf(entry.getKey()).isEmpty()
+                            job.getReplicated().getShardsOf(entry.getKey()).isEmpty()
                                     && !request.shards().isEmpty()
                                 ? futureAdopters.get()
                                 : Adopters.getDefaultInstance())

@@ -21,6 +21,8 @@ import org.lorvik.engine.protocol.Scheduler;
  */
 final class RecordSequence {
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final MoveCosts moveCosts;
   private final JobMaster master;
   private final JobHistory history;
   private final ArchivedRecords archivedRecords;
@@ -30,12 +32,14 @@ final class RecordSequence {
   private boolean isMasterCalled;
   private @Nullable SuperstepRecord nextRecord;
 
-  RecordSequence(ActiveJob job, JobMaster master) {
+  RecordSequence(ActiveJob job, LeaderContext context, MoveCosts moveCosts, JobMaster master) {
     this.job = job;
+    this.context = context;
+    this.moveCosts = moveCosts;
     this.master = master;
-    this.history = job.replicated.getHistory();
-    this.archivedRecords = new ArchivedRecords(job);
-    this.lastRecordNanos = job.context.scheduler.getMonotonicNanos();
+    this.history = job.getReplicated().getHistory();
+    this.archivedRecords = new ArchivedRecords(job, context);
+    this.lastRecordNanos = context.getNowNanos();
   }
 
   int getCount() {
@@ -45,7 +49,7 @@ final class RecordSequence {
   /** Returns null while the record is being read from storage. An outdated digest is cleared. */
   @Nullable SuperstepRecord findRecord(int superstep) {
     SuperstepRecord record =
-        superstep < job.data.getArchivedRecordCount()
+        superstep < job.getData().getArchivedRecordCount()
             ? archivedRecords.findRecord(superstep)
             : getRecentRecord(superstep);
     return record == null || master.canReproduceDigest(record)
@@ -69,7 +73,7 @@ final class RecordSequence {
   /** Keeps the loading time out of superstep 0's duration. */
   void markLoaded() {
     if (getCount() == 0) {
-      lastRecordNanos = job.context.scheduler.getMonotonicNanos();
+      lastRecordNanos = context.getNowNanos();
     }
   }
 
@@ -93,18 +97,18 @@ final class RecordSequence {
       }
       return false;
     }
-    long now = job.context.scheduler.getMonotonicNanos();
+    long now = context.getNowNanos();
     SuperstepRecord.Builder record = nextRecord.toBuilder();
     record
         .getMetricsBuilder()
         .setSuperstep(getCount())
-        .setTimeMs(job.context.scheduler.getWallClockMillis())
+        .setTimeMs(context.getWallClockMillis())
         .setDelayCause(delayCause)
         .setDurationMs((now - lastRecordNanos) / 1e6)
         .setActiveVertexCount(reports.stream().mapToLong(ShardReport::getComputedVertexCount).sum())
         .setNetworkBytes(reports.stream().mapToLong(ShardReport::getNetworkBytes).sum())
         .setLogBytes(reports.stream().mapToLong(ShardReport::getLogBytes).sum());
-    job.moveCosts.addSuperstepTime(record.getMetrics().getDurationMs(), delayCause);
+    moveCosts.addSuperstepTime(record.getMetrics().getDurationMs(), delayCause);
     lastRecordNanos = now;
     appendRecord(record.build());
     return true;
@@ -135,10 +139,10 @@ final class RecordSequence {
 
   private void callMaster(List<ShardReport> reports) {
     isMasterCalled = true;
-    PreparedGraph graph = job.data.getGraph();
+    PreparedGraph graph = job.getData().getGraph();
     SuperstepRecord previous = getCount() == 0 ? null : getLastRecord();
     long digest = reports.stream().mapToLong(ShardReport::getDigest).sum();
-    job.context.submitWork(
+    context.submitWork(
         Scheduler.ExecutorKind.COMPUTE,
         () -> master.buildRecord(graph, previous, reports),
         record -> {

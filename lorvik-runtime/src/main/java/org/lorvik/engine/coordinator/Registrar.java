@@ -28,6 +28,7 @@ final class Registrar {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
 
   private final LeaderContext context;
+  private final ClusterState cluster;
   private final Membership membership;
   // Registrations that wait for the cluster's name, or for the commit of a worker with their id.
   private final Map<Long, Register> pendingByConnection = new LinkedHashMap<>();
@@ -35,21 +36,22 @@ final class Registrar {
   private final Map<String, Set<Long>> connectionsByProposedId = new HashMap<>();
   private final SequencedMap<String, WorkerStatus> refusedById = new LinkedHashMap<>();
 
-  Registrar(LeaderContext context, Membership membership) {
+  Registrar(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
+    this.cluster = cluster;
     this.membership = membership;
-    if (context.state.getClusterName().isEmpty()) {
-      initializeCluster("cluster-" + Long.toHexString(context.scheduler.nextRandomLong()));
+    if (cluster.getClusterName().isEmpty()) {
+      initializeCluster("cluster-" + Long.toHexString(context.nextRandomLong()));
     }
   }
 
   void registerWorker(long connectionId, Register register) {
     WorkerInfo worker = register.getInfo();
     long incarnation = worker.getIncarnation();
-    String clusterName = context.state.getClusterName();
+    String clusterName = cluster.getClusterName();
     CoordinatorMessage.Builder reply =
         CoordinatorMessage.newBuilder()
-            .setTerm(context.term)
+            .setTerm(context.getTerm())
             .setClusterName(clusterName)
             .setVersion(ProductVersion.CURRENT);
     Set<Long> waitingConnections = connectionsByProposedId.get(worker.getId());
@@ -63,15 +65,17 @@ final class Registrar {
       return;
     } else if (membership.isLive(incarnation)) {
       membership.attachConnection(incarnation, connectionId);
-      long lastEndedJobNumber = context.state.getLastEndedJobNumber();
-      reply.addAllUnfinishedJobNumbers(context.state.getUnfinishedNumbersBelow(lastEndedJobNumber));
+      long lastEndedJobNumber = cluster.getLastEndedJobNumber();
+      reply.addAllUnfinishedJobNumbers(cluster.getUnfinishedNumbersBelow(lastEndedJobNumber));
       reply.setWelcome(
           Welcome.newBuilder()
               .setLastEndedJobNumber(lastEndedJobNumber)
               .setKeepaliveIntervalMs(
-                  context.config.probesHosts() ? HostFailureDetector.KEEPALIVE_INTERVAL_MILLIS : 0)
-              .setHeartbeatTimeoutMs(context.config.heartbeatTimeoutMillis()));
-    } else if (context.state.getWorkers().containsKey(incarnation)) {
+                  context.getConfig().probesHosts()
+                      ? HostFailureDetector.KEEPALIVE_INTERVAL_MILLIS
+                      : 0)
+              .setHeartbeatTimeoutMs(context.getConfig().heartbeatTimeoutMillis()));
+    } else if (cluster.getWorkers().containsKey(incarnation)) {
       // Its eviction is not committed yet, and a new leader might still need its state.
       reply.setRefusal("its eviction is in progress");
     } else if (register.getIsMember()) {
@@ -84,7 +88,7 @@ final class Registrar {
       addWorker(connectionId, register);
       return;
     }
-    context.network.sendToWorker(connectionId, reply.build());
+    context.sendToWorker(connectionId, reply.build());
   }
 
   void removeConnection(long connectionId) {
@@ -159,9 +163,9 @@ final class Registrar {
   private void initializeCluster(String name) {
     context.runWithRetries(
         () -> {
-          String directory = context.config.storageLocation() + "/" + name;
-          context.storage.deleteUncommittedFiles(directory);
-          context.storage.writeFile(directory + "/nonce", name.getBytes(UTF_8));
+          String directory = context.getConfig().storageLocation() + "/" + name;
+          context.getStorage().deleteUncommittedFiles(directory);
+          context.getStorage().writeFile(directory + "/nonce", name.getBytes(UTF_8));
           return true;
         },
         _ ->
@@ -170,9 +174,9 @@ final class Registrar {
                 () -> retryRegistrations(List.copyOf(pendingByConnection.keySet()))),
         (failure, isTransient) -> {
           LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
-          ReplicatedJob job = context.state.getActiveJob();
+          ReplicatedJob job = cluster.getActiveJob();
           if (job != null) {
-            ActiveJob activeJob = new ActiveJob(context, membership, job);
+            ActiveJob activeJob = new ActiveJob(context, job);
             if (isTransient) {
               activeJob.proposeState(
                   JobState.PAUSED, "storage is unavailable: " + failure.getMessage());

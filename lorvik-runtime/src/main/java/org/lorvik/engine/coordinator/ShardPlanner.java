@@ -42,24 +42,44 @@ final class ShardPlanner {
   private static final double MIN_COLD_SPEED_FACTOR = 0.01;
 
   private final ActiveJob job;
+  private final JobMemory memory;
+  private final WorkerSpeeds workerSpeeds;
+  private final ShardRevocations revocations;
+  private final MoveCosts moveCosts;
+  private final CheckpointTrigger peerTrigger;
+  private final CheckpointTrigger storageTrigger;
   private final PartitionSizes sizes;
   private final List<WorkerInfo> workers;
   private final List<WorkerCapacity> capacities = new ArrayList<>();
   private final Map<Long, Integer> workerIndexes = new HashMap<>();
 
   /** Takes a snapshot of the membership. */
-  ShardPlanner(ActiveJob job) {
+  ShardPlanner(
+      ActiveJob job,
+      Membership membership,
+      JobMemory memory,
+      WorkerSpeeds workerSpeeds,
+      ShardRevocations revocations,
+      MoveCosts moveCosts,
+      CheckpointTrigger peerTrigger,
+      CheckpointTrigger storageTrigger) {
     this.job = job;
-    this.sizes = job.getPartitionSizes();
-    this.workers = job.membership.getLiveWorkers();
-    Set<WorkerInfo> usableWorkers = new HashSet<>(job.membership.getUsableWorkers());
-    double[] speeds = job.speeds.estimateSpeeds(workers);
+    this.memory = memory;
+    this.workerSpeeds = workerSpeeds;
+    this.revocations = revocations;
+    this.moveCosts = moveCosts;
+    this.peerTrigger = peerTrigger;
+    this.storageTrigger = storageTrigger;
+    this.sizes = memory.getPartitionSizes();
+    this.workers = membership.getLiveWorkers();
+    Set<WorkerInfo> usableWorkers = new HashSet<>(membership.getUsableWorkers());
+    double[] speeds = workerSpeeds.estimateSpeeds(workers);
     for (WorkerInfo worker : workers) {
       int index = capacities.size();
       workerIndexes.put(worker.getIncarnation(), index);
       capacities.add(
           new WorkerCapacity(
-              speeds[index], job.getMemoryLimit(worker), usableWorkers.contains(worker)));
+              speeds[index], memory.getMemoryLimit(worker), usableWorkers.contains(worker)));
     }
   }
 
@@ -71,17 +91,17 @@ final class ShardPlanner {
   Plan planRecovery(boolean restoresAll) {
     List<Placement> kept = new ArrayList<>();
     List<Placement> unplaced = new ArrayList<>();
-    for (ShardAssignment shard : job.data.getShardsList()) {
+    for (ShardAssignment shard : job.getData().getShardsList()) {
       Placement run =
-          job.revocations.isRevoked(shard)
+          revocations.isRevoked(shard)
               ? new Placement(
                   shard.getFirstPartition(), shard.getPartitionCount(), Placement.NO_WORKER)
               : convertShard(shard);
       (run.worker() == Placement.NO_WORKER ? unplaced : kept).add(run);
     }
-    if (job.data.getShardsCount() == 0) {
+    if (job.getData().getShardsCount() == 0) {
       unplaced.add(
-          new Placement(0, job.data.getGraph().getPartitionCostsCount(), Placement.NO_WORKER));
+          new Placement(0, job.getData().getGraph().getPartitionCostsCount(), Placement.NO_WORKER));
     }
     RecoveryModel model = createModel(kept);
     RecoveryPlanner planner =
@@ -104,7 +124,7 @@ final class ShardPlanner {
         planner.predictStallMillis(model, placed.get()) + predictFixedMillis(model);
     if (restoresAll) {
       predictedMillis =
-          Math.max(predictedMillis, model.redoSuperstepCount() * job.speeds.getSuperstepMillis());
+          Math.max(predictedMillis, model.redoSuperstepCount() * workerSpeeds.getSuperstepMillis());
     }
     kept.addAll(placed.get());
     return new Plan(assignShards(kept, !restoresAll), predictedMillis, "");
@@ -125,26 +145,27 @@ final class ShardPlanner {
   /** Returns the job's shards after a move of only {@code newShards}. */
   List<ShardAssignment> overlayShards(List<ShardAssignment> newShards) {
     return assignShards(
-        Placement.overlayRuns(convertShards(job.data.getShardsList()), convertShards(newShards)),
+        Placement.overlayRuns(
+            convertShards(job.getData().getShardsList()), convertShards(newShards)),
         true);
   }
 
   private MovePlanner createMovePlanner(
       int amortizationSuperstepCount, double joinAmortizationSuperstepCount) {
     // A move shortens, and its preloads lengthen, only the busy part of a superstep.
-    double busyFraction = job.speeds.getBusyFraction(workers);
+    double busyFraction = workerSpeeds.getBusyFraction(workers);
     MoveModel model =
         new MoveModel(
-            job.moveCosts.estimateCostMillis(
-                    job.speeds.getSuperstepMillis(),
-                    job.peerTrigger.getCostMillis(),
-                    job.storageTrigger.getCostMillis())
+            moveCosts.estimateCostMillis(
+                    workerSpeeds.getSuperstepMillis(),
+                    peerTrigger.getCostMillis(),
+                    storageTrigger.getCostMillis())
                 / busyFraction,
-            Math.min(MAX_MOVE_LOAD_FACTOR, job.speeds.getLoadFactor()),
+            Math.min(MAX_MOVE_LOAD_FACTOR, workerSpeeds.getLoadFactor()),
             amortizationSuperstepCount,
-            job.speeds.estimateNoise(),
+            workerSpeeds.estimateNoise(),
             joinAmortizationSuperstepCount);
-    return new MovePlanner(sizes, capacities, convertShards(job.data.getShardsList()), model);
+    return new MovePlanner(sizes, capacities, convertShards(job.getData().getShardsList()), model);
   }
 
   private List<Placement> convertShards(List<ShardAssignment> shards) {
@@ -156,13 +177,14 @@ final class ShardPlanner {
    * and the replay.
    */
   private double predictFixedMillis(RecoveryModel model) {
-    int superstep = job.replicated.getCommittedSuperstep();
+    int superstep = job.getReplicated().getCommittedSuperstep();
     double logBytes =
         superstep < 0
             ? 0
-            : (double) job.replicated.getHistory().getRecord(superstep).getMetrics().getLogBytes();
+            : (double)
+                job.getReplicated().getHistory().getRecord(superstep).getMetrics().getLogBytes();
     return EPOCH_MILLIS
-        + job.speeds.getSuperstepMillis() / 2
+        + workerSpeeds.getSuperstepMillis() / 2
         + model.redoSuperstepCount()
             * logBytes
             / workers.size()
@@ -172,7 +194,7 @@ final class ShardPlanner {
   /** Returns the capacities with each idle worker's speed reduced by its cold start. */
   private List<WorkerCapacity> slowColdWorkers(
       RecoveryModel model, List<Placement> kept, List<Placement> unplaced) {
-    if (kept.isEmpty() || !prefersAdopters() || job.speeds.getSuperstepMillis() == 0) {
+    if (kept.isEmpty() || !prefersAdopters() || workerSpeeds.getSuperstepMillis() == 0) {
       return capacities;
     }
     Set<Integer> owners = collectOwners(kept);
@@ -193,7 +215,7 @@ final class ShardPlanner {
   }
 
   private List<Placement> listAdopterRuns() {
-    return convertShards(AdopterMap.listRuns(job.data.getAdopters())).stream()
+    return convertShards(AdopterMap.listRuns(job.getData().getAdopters())).stream()
         .filter(run -> run.worker() != Placement.NO_WORKER)
         .toList();
   }
@@ -207,7 +229,8 @@ final class ShardPlanner {
     boolean hasIdleWorker =
         IntStream.range(0, capacities.size())
             .anyMatch(worker -> capacities.get(worker).acceptsWork() && !owners.contains(worker));
-    int redoCount = job.replicated.getCommittedSuperstep() - job.replicated.getRestoreSuperstep();
+    int redoCount =
+        job.getReplicated().getCommittedSuperstep() - job.getReplicated().getRestoreSuperstep();
     // At the next checkpoint, a move gives an idle worker its full share.
     int laterCount =
         hasIdleWorker && !CheckpointIntervals.isAutomatic(job.getRun())
@@ -216,7 +239,7 @@ final class ShardPlanner {
                 1,
                 RECOVERY_HORIZON_SUPERSTEP_COUNT)
             : RECOVERY_HORIZON_SUPERSTEP_COUNT;
-    double loadFactor = prefersAdopters() ? STANDBY_LOAD_FACTOR : job.speeds.getLoadFactor();
+    double loadFactor = prefersAdopters() ? STANDBY_LOAD_FACTOR : workerSpeeds.getLoadFactor();
     return new RecoveryModel(redoCount, laterCount, loadFactor, TRANSFER_MILLIS);
   }
 
@@ -225,7 +248,7 @@ final class ShardPlanner {
       return "every live worker is draining";
     }
     List<String> fullWorkerIds =
-        workers.stream().filter(job::hasLoweredMemoryLimit).map(WorkerInfo::getId).toList();
+        workers.stream().filter(memory::hasLoweredMemoryLimit).map(WorkerInfo::getId).toList();
     if (!fullWorkerIds.isEmpty()) {
       return "not enough memory: %d partitions fit on no worker, after %s ran out of memory for adopted partitions; add workers"
           .formatted(
@@ -237,7 +260,7 @@ final class ShardPlanner {
     for (int worker = 0; worker < workers.size(); worker++) {
       if (capacities.get(worker).acceptsWork()) {
         usableCount++;
-        availableBytes += job.getAvailableBytes(workers.get(worker));
+        availableBytes += memory.getAvailableBytes(workers.get(worker));
       }
     }
     long keptBytes =
@@ -266,10 +289,10 @@ final class ShardPlanner {
   private List<ShardAssignment> assignShards(List<Placement> runs, boolean reusesShards) {
     Map<Placement, ShardAssignment> existing = new HashMap<>();
     if (reusesShards) {
-      job.data.getShardsList().forEach(shard -> existing.put(convertShard(shard), shard));
+      job.getData().getShardsList().forEach(shard -> existing.put(convertShard(shard), shard));
     }
     List<ShardAssignment> shards = new ArrayList<>();
-    int nextId = job.data.getNextShardId();
+    int nextId = job.getData().getNextShardId();
     for (Placement run : Placement.sortRuns(runs)) {
       WorkerInfo worker = workers.get(run.worker());
       ShardAssignment shard = existing.get(run);

@@ -14,12 +14,14 @@ import org.lorvik.engine.proto.WorkerInfo;
  */
 final class ShardRevocations {
   private final ActiveJob job;
+  private final JobMemory memory;
   private final Set<ShardAssignment> revokedShards = new LinkedHashSet<>();
   // The workers that release their newest shard once a checkpoint holds its current state.
   private final Set<WorkerInfo> waitingWorkers = new LinkedHashSet<>();
 
-  ShardRevocations(ActiveJob job) {
+  ShardRevocations(ActiveJob job, JobMemory memory) {
     this.job = job;
+    this.memory = memory;
   }
 
   /**
@@ -27,7 +29,9 @@ final class ShardRevocations {
    */
   boolean revokeRecoveringShards(WorkerInfo worker) {
     List<ShardAssignment> shards =
-        getShards(worker).stream().filter(job.data.getRecoveringShardsList()::contains).toList();
+        getShards(worker).stream()
+            .filter(job.getData().getRecoveringShardsList()::contains)
+            .toList();
     if (!shards.isEmpty()) {
       revokeShards(worker, shards);
     }
@@ -39,7 +43,8 @@ final class ShardRevocations {
     List<ShardAssignment> shards = getShards(worker);
     if (shards.size() > 1
         || shards.stream()
-            .anyMatch(shard -> job.data.getRestoredSuperstepsOrDefault(shard.getId(), -1) >= 0)) {
+            .anyMatch(
+                shard -> job.getData().getRestoredSuperstepsOrDefault(shard.getId(), -1) >= 0)) {
       waitingWorkers.add(worker);
     }
   }
@@ -73,11 +78,11 @@ final class ShardRevocations {
   }
 
   private void revokeShards(WorkerInfo worker, List<ShardAssignment> shards) {
-    job.lowerMemoryLimit(worker, job.getMemoryBytes(shards));
+    memory.lowerMemoryLimit(worker, memory.getMemoryBytes(shards));
     revokedShards.addAll(shards);
   }
 
   private List<ShardAssignment> getShards(WorkerInfo worker) {
-    return job.replicated.getShardsOf(worker.getIncarnation());
+    return job.getReplicated().getShardsOf(worker.getIncarnation());
   }
 }

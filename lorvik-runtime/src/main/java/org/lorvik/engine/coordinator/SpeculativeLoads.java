@@ -18,13 +18,26 @@ import org.lorvik.engine.proto.WorkerInfo;
  */
 final class SpeculativeLoads {
   private final ActiveJob job;
+  private final ClusterState cluster;
+  private final Membership membership;
+  private final JobMessages messages;
+  private final JobMemory memory;
 
   private final Set<Long> loadingWorkers = new HashSet<>();
   private final Set<Long> disabledWorkers = new HashSet<>();
   private Set<Long> suspects = Set.of();
 
-  SpeculativeLoads(ActiveJob job) {
+  SpeculativeLoads(
+      ActiveJob job,
+      ClusterState cluster,
+      Membership membership,
+      JobMessages messages,
+      JobMemory memory) {
     this.job = job;
+    this.cluster = cluster;
+    this.membership = membership;
+    this.messages = messages;
+    this.memory = memory;
   }
 
   /**
@@ -38,7 +51,7 @@ final class SpeculativeLoads {
   /** Requests the loads if there is a new suspect. */
   void requestLoads() {
     Set<Long> previousSuspects = suspects;
-    suspects = job.membership.hostDetector.getSuspects();
+    suspects = membership.getSuspects();
     RecoveryStrategy strategy = job.getRun().getRecoveryStrategy();
     if (!previousSuspects.containsAll(suspects)
         && (strategy == RecoveryStrategy.PLANNED || strategy == RecoveryStrategy.STANDBY)) {
@@ -48,14 +61,14 @@ final class SpeculativeLoads {
 
   private Map<Long, SpeculativeLoad.Builder> planLoads() {
     BitSet partitions = new BitSet();
-    for (ShardAssignment shard : job.data.getShardsList()) {
+    for (ShardAssignment shard : job.getData().getShardsList()) {
       partitions.set(
           shard.getFirstPartition(),
           PartitionRange.of(shard).end(),
           suspects.contains(shard.getIncarnation()));
     }
     Map<Long, SpeculativeLoad.Builder> loadsByAdopter = new LinkedHashMap<>();
-    for (ShardAssignment run : AdopterMap.listRuns(job.data.getAdopters())) {
+    for (ShardAssignment run : AdopterMap.listRuns(job.getData().getAdopters())) {
       int runEnd = PartitionRange.of(run).end();
       int first = partitions.nextSetBit(run.getFirstPartition());
       while (first >= 0 && first < runEnd && !suspects.contains(run.getIncarnation())) {
@@ -70,16 +83,20 @@ final class SpeculativeLoads {
   }
 
   private void sendLoad(long adopter, SpeculativeLoad.Builder load) {
-    WorkerInfo worker = job.context.state.getWorkers().get(adopter);
+    WorkerInfo worker = cluster.getWorkers().get(adopter);
     long requiredBytes =
-        job.replicated.getMemoryBytesOn(adopter) + job.getMemoryBytes(load.getShardsList());
+        job.getReplicated().getMemoryBytesOn(adopter) + memory.getMemoryBytes(load.getShardsList());
     if (worker != null
         && !disabledWorkers.contains(adopter)
-        && requiredBytes <= job.getMemoryLimit(worker)) {
+        && requiredBytes <= memory.getMemoryLimit(worker)) {
       loadingWorkers.add(adopter);
-      job.membership.sendMessage(
+      membership.sendMessage(
           adopter,
-          job.createMessage().setEpoch(job.data.getEpoch()).setSpeculativeLoad(load).build());
+          messages
+              .createMessage()
+              .setEpoch(job.getData().getEpoch())
+              .setSpeculativeLoad(load)
+              .build());
     }
   }
 }

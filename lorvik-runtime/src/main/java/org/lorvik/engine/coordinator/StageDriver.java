@@ -44,6 +44,9 @@ final class StageDriver {
   private static final long SLOW_TASK_CHECK_MILLIS = 250;
 
   private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final JobMemory memory;
   private final TaskSpeeds speeds;
   private final GraphRequirements requirements;
   private final TaskQueue waitingTasks = new TaskQueue();
@@ -73,10 +76,20 @@ final class StageDriver {
   private boolean isStageFinished;
   private String pauseReason = "";
 
-  StageDriver(ActiveJob job, GraphRequirements requirements) {
+  StageDriver(
+      ActiveJob job,
+      LeaderContext context,
+      Membership membership,
+      JobMessages messages,
+      JobMemory memory,
+      HostSpeeds hostSpeeds,
+      GraphRequirements requirements) {
     this.job = job;
-    this.speeds = new TaskSpeeds(job.context.hostSpeeds);
-    attempts = new TaskAttempts(job);
+    this.context = context;
+    this.membership = membership;
+    this.memory = memory;
+    this.speeds = new TaskSpeeds(hostSpeeds);
+    attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
     beginStage();
   }
@@ -90,11 +103,11 @@ final class StageDriver {
   }
 
   void advanceStages() {
-    if (job.lacksMemory()) {
+    if (memory.lacksMemory()) {
       return;
     }
-    if (membershipVersion != job.membership.getVersion()) {
-      membershipVersion = job.membership.getVersion();
+    if (membershipVersion != membership.getVersion()) {
+      membershipVersion = membership.getVersion();
       requeueLostAttempts();
       recoverLostFiles();
     }
@@ -104,8 +117,8 @@ final class StageDriver {
       return;
     }
     if (hasNewWork
-        && job.membership.areAllConnected()
-        && exitCounts.values().stream().noneMatch(job.membership::shouldDelayAttempt)) {
+        && membership.areAllConnected()
+        && exitCounts.values().stream().noneMatch(membership::shouldDelayAttempt)) {
       hasNewWork = false;
       startAttempts();
     }
@@ -147,8 +160,8 @@ final class StageDriver {
       followPlan(result.getPlan());
     } else {
       attempts.cancelAttempts(other -> other.runsTask(taskIndex));
-      stragglers.recordCompletion(job.context.getNowMillis() - attempt.startMillis());
-      speeds.addTask(attempt.worker(), job.context.getNowMillis() - attempt.startMillis());
+      stragglers.recordCompletion(context.getNowMillis() - attempt.startMillis());
+      speeds.addTask(attempt.worker(), context.getNowMillis() - attempt.startMillis());
       waitingTasks.recordCompletion(taskIndex, incarnation);
       enqueuePlanningIfDone();
     }
@@ -157,7 +170,7 @@ final class StageDriver {
   private void beginStage() {
     lineage.startStage(getStage());
     stragglers = new StragglerDetector();
-    stageStartMillis = job.context.getNowMillis();
+    stageStartMillis = context.getNowMillis();
     isStageFinished = false;
     // A holder may have been lost while the stage was proposed.
     membershipVersion = -1;
@@ -167,12 +180,12 @@ final class StageDriver {
   }
 
   private Stage getStage() {
-    return job.data.getStage();
+    return job.getData().getStage();
   }
 
   private void enqueuePlanningIfDone() {
     if (hasAllResults()) {
-      planningStartMillis = job.context.getNowMillis();
+      planningStartMillis = context.getNowMillis();
       waitingTasks.addLastTask(PLANNING_TASK);
     }
   }
@@ -186,7 +199,7 @@ final class StageDriver {
     if (isStageFinished) {
       return;
     }
-    List<Integer> lostTasks = results.removeLostResults(job.membership::isLive);
+    List<Integer> lostTasks = results.removeLostResults(membership::isLive);
     if (!lostTasks.isEmpty()) {
       lostTasks.forEach(waitingTasks::addFirstTask);
       planningNumber++;
@@ -197,7 +210,7 @@ final class StageDriver {
       return;
     }
     int previousLossCount = lineage.getLossCount();
-    if (!lineage.markLostOutputs(getStage(), job.membership::isLive)) {
+    if (!lineage.markLostOutputs(getStage(), membership::isLive)) {
       restartStages(
           StageResults.getRestartStage(getStage()), "a worker with temporary files was lost");
     } else if (lineage.getLossCount() > previousLossCount) {
@@ -209,7 +222,7 @@ final class StageDriver {
   private void restartStages(Stage first, String cause) {
     LOGGER.warn(
         "job={} stage='{}' restarts at stage '{}': {}",
-        job.data.getId(),
+        job.getData().getId(),
         getStage().getName(),
         first.getName(),
         cause);
@@ -223,11 +236,11 @@ final class StageDriver {
   private void followPlan(StagePlan plan) {
     LOGGER.info(
         "job={} stage='{}' task_count={} tasks_ms={} planning_ms={}",
-        job.data.getId(),
+        job.getData().getId(),
         getStage().getName(),
         getStage().getTaskCount(),
         planningStartMillis - stageStartMillis,
-        job.context.getNowMillis() - planningStartMillis);
+        context.getNowMillis() - planningStartMillis);
     isStageFinished = true;
     speeds.endStage();
     if (plan.hasStage()) {
@@ -249,9 +262,9 @@ final class StageDriver {
   /** No leader repeats a stage once the graph is committed. */
   private void deleteRuns() {
     String directory = job.getLocations().getShuffleDirectory();
-    job.context.runCleanup(
+    context.runCleanup(
         () -> {
-          job.context.storage.deleteRecursively(directory);
+          context.getStorage().deleteRecursively(directory);
           return true;
         });
   }
@@ -275,7 +288,7 @@ final class StageDriver {
       }
       long failedStageNumber = stageNumber;
       long failedPlanningNumber = planningNumber;
-      job.context.scheduleCallback(
+      context.scheduleCallback(
           Failures.getRetryDelayMillis(failureCount, taskIndex),
           () -> {
             if (stageNumber == failedStageNumber
@@ -290,9 +303,9 @@ final class StageDriver {
       restartStages(Stage.getDefaultInstance(), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.LOCAL_FILE_UNAVAILABLE) {
       restartStages(StageResults.getRestartStage(getStage()), failure.getMessage());
-    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && job.getOtherJobsBytes() > 0) {
+    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.getOtherJobsBytes() > 0) {
       waitingTasks.addLastTask(taskIndex);
-      job.pauseForMemory(failure.getMessage());
+      memory.pauseForMemory(failure.getMessage());
     } else {
       job.failJob(failure.getMessage());
     }
@@ -320,10 +333,10 @@ final class StageDriver {
   private boolean countExit(Attempt attempt) {
     long incarnation = attempt.worker().getIncarnation();
     int taskIndex = attempt.task().getTaskIndex();
-    if (job.membership.isLive(incarnation)) {
-      return job.membership.isConnected(incarnation);
+    if (membership.isLive(incarnation)) {
+      return membership.isConnected(incarnation);
     }
-    if (job.membership.hasExited(incarnation)
+    if (membership.hasExited(incarnation)
         && exitCounts.merge(taskIndex, 1, Integer::sum) == Membership.MAX_EXIT_COUNT) {
       job.failJob(
           "%d worker processes in a row exited while they ran task %d of stage '%s'"
@@ -333,7 +346,7 @@ final class StageDriver {
   }
 
   private void startAttempts() {
-    List<WorkerInfo> workers = job.membership.getUsableWorkers();
+    List<WorkerInfo> workers = membership.getUsableWorkers();
     if (workers.isEmpty() || waitingTasks.isEmpty()) {
       return;
     }
@@ -385,7 +398,7 @@ final class StageDriver {
               .noneMatch(attempt -> output.equals(attempt.restoredOutput()))) {
         LOGGER.info(
             "job={} repeats task {} of stage '{}', whose files were lost",
-            job.data.getId(),
+            job.getData().getId(),
             output.task.getTaskIndex(),
             output.task.getStage().getName());
         RunTask.Builder task =
@@ -400,15 +413,15 @@ final class StageDriver {
 
   /** Starts a second attempt of each slow task on an idle worker of another host. */
   private void duplicateSlowTasks() {
-    long nowMillis = job.context.getNowMillis();
+    long nowMillis = context.getNowMillis();
     if (!waitingTasks.isEmpty()
         || nowMillis - slowTaskCheckMillis < SLOW_TASK_CHECK_MILLIS
-        || !job.membership.areAllConnected()) {
+        || !membership.areAllConnected()) {
       return;
     }
     slowTaskCheckMillis = nowMillis;
     Map<Long, Integer> runningCounts = attempts.countByIncarnation();
-    List<WorkerInfo> idleWorkers = new ArrayList<>(job.membership.getUsableWorkers());
+    List<WorkerInfo> idleWorkers = new ArrayList<>(membership.getUsableWorkers());
     idleWorkers.removeIf(worker -> runningCounts.containsKey(worker.getIncarnation()));
     for (Attempt attempt : attempts.streamActive().toList()) {
       int taskIndex = attempt.task().getTaskIndex();
@@ -422,7 +435,7 @@ final class StageDriver {
                   LOGGER.info(
                       "job={} starts a second attempt of task {} of stage '{}', which is slow on"
                           + " {}",
-                      job.data.getId(),
+                      job.getData().getId(),
                       taskIndex,
                       getStage().getName(),
                       attempt.worker().getId());
@@ -439,13 +452,13 @@ final class StageDriver {
         workers.stream()
             .mapToLong(
                 worker ->
-                    (worker.getMemoryBytes() - job.getOtherJobsBytes(worker))
+                    (worker.getMemoryBytes() - memory.getOtherJobsBytes(worker))
                         / worker.getThreadCount())
             .min()
             .orElseThrow();
     long hostCount = workers.stream().map(WorkerInfo::getHost).distinct().count();
     return RunTask.newBuilder()
-        .setSpec(job.data.getSpec())
+        .setSpec(job.getData().getSpec())
         .setRequirements(requirements)
         .setJobDirectory(job.getLocations().jobDirectory())
         .setStagingDirectory(job.getLocations().stagingDirectory())
@@ -463,7 +476,7 @@ final class StageDriver {
         .setTaskMemoryBytes((long) (bytesPerThread * TASK_MEMORY_FRACTION))
         // After a loss, a job waits for more memory instead of failing.
         .setClusterMemoryBytes(
-            job.data.getEventTotals().getLostWorkerCount() > 0
+            job.getData().getEventTotals().getLostWorkerCount() > 0
                 ? Long.MAX_VALUE
                 : workers.stream()
                     .mapToLong(WorkerInfo::getMemoryBytes)

@@ -16,12 +16,29 @@ import org.lorvik.engine.proto.WorkerStatus;
 
 /** Builds what clients see from the replicated state and the leader's latest reports. */
 final class StatusReports {
-  private StatusReports() {}
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final Membership membership;
+  private final Registrar registrar;
+  private final JobScheduler jobs;
+
+  StatusReports(
+      LeaderContext context,
+      ClusterState state,
+      Membership membership,
+      Registrar registrar,
+      JobScheduler jobs) {
+    this.context = context;
+    this.state = state;
+    this.membership = membership;
+    this.registrar = registrar;
+    this.jobs = jobs;
+  }
 
   /** Returns a job's status without its partitions. */
-  static JobStatus.Builder describeJob(Leader leader, ReplicatedJob job) {
+  JobStatus.Builder describeJob(ReplicatedJob job) {
     JobDataOrBuilder data = job.getData();
-    JobDriver driver = leader.findDriver(job);
+    JobDriver driver = jobs.findDriver(job);
     Stage stage = data.getStage();
     return JobStatus.newBuilder()
         .setId(data.getId())
@@ -33,26 +50,23 @@ final class StatusReports {
         .putAllSummary(data.getSummaryMap())
         .addAllTopValues(data.getTopValuesList())
         .setEventTotals(data.getEventTotals())
-        .setIsActive(job.equals(leader.context.state.getActiveJob()))
+        .setIsActive(job.equals(state.getActiveJob()))
         .setLacksMemory(
-            data.getState().getState() == JobState.PAUSED
-                && driver != null
-                && driver.getJob().lacksMemory())
+            data.getState().getState() == JobState.PAUSED && driver != null && driver.lacksMemory())
         .setStageName(stage.getName())
         .setStageTaskCount(stage.getTaskCount())
         .setStageCompletedTaskCount(
             driver == null ? 0 : Math.min(stage.getTaskCount(), driver.getCompletedTaskCount()))
         .setVertexCount(data.getGraph().getVertexCount())
         .setEdgeCount(data.getGraph().getEdgeCount())
-        .putAllTimeBreakdownMs(
-            job.getTimeBreakdown().computeTotals(leader.context.scheduler.getWallClockMillis()))
+        .putAllTimeBreakdownMs(job.getTimeBreakdown().computeTotals(context.getWallClockMillis()))
         .setSubmitTimeMs(data.getSubmitTimeMs());
   }
 
-  static List<PartitionStatus> describePartitions(Leader leader, ReplicatedJob job) {
-    JobDriver driver = leader.findDriver(job);
+  List<PartitionStatus> describePartitions(ReplicatedJob job) {
+    JobDriver driver = jobs.findDriver(job);
     ComputeCounts progress =
-        driver == null ? new ComputeCounts(job) : driver.getJob().computeCounts;
+        driver == null ? new ComputeCounts(job) : driver.getJob().getComputeCounts();
     List<ShardAssignment> shards = job.getData().getShardsList();
     List<Integer> finalCounts = job.getData().getOutcome().getComputeCountsList();
     List<Integer> counts = finalCounts.isEmpty() ? progress.getTotalCounts(shards) : finalCounts;
@@ -70,15 +84,14 @@ final class StatusReports {
     return partitions;
   }
 
-  static List<WorkerStatus> describeWorkers(Leader leader) {
-    ClusterState state = leader.context.state;
+  List<WorkerStatus> describeWorkers() {
     ReplicatedJob job = state.getActiveJob();
     Map<Long, List<ShardAssignment>> shardsByOwner =
         job == null
             ? Map.of()
             : job.getData().getShardsList().stream()
                 .collect(Collectors.groupingBy(ShardAssignment::getIncarnation));
-    Map<String, WorkerStatus> refusedById = leader.registrar.getRefusedWorkers();
+    Map<String, WorkerStatus> refusedById = registrar.getRefusedWorkers();
     Stream<WorkerInfo> lostWorkers =
         state.getLostWorkers().stream().filter(worker -> !refusedById.containsKey(worker.getId()));
     Stream<WorkerStatus> admitted =
@@ -88,10 +101,10 @@ final class StatusReports {
                   long incarnation = worker.getIncarnation();
                   return WorkerStatus.newBuilder()
                       .setInfo(worker)
-                      .setAlive(leader.membership.isLive(incarnation))
+                      .setAlive(membership.isLive(incarnation))
                       .setDraining(state.isDraining(incarnation))
                       .addAllShards(shardsByOwner.getOrDefault(incarnation, List.of()))
-                      .setMetrics(leader.membership.getMetrics(incarnation))
+                      .setMetrics(membership.getMetrics(incarnation))
                       .build();
                 });
     return Stream.concat(admitted, refusedById.values().stream()).toList();

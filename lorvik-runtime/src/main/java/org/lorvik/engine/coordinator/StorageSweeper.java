@@ -19,20 +19,22 @@ final class StorageSweeper {
   private static final int SWEEPS_PER_CHANGE = 2;
 
   private final LeaderContext context;
+  private final ClusterState cluster;
   private final Membership membership;
   private long membershipVersion = -1;
   private long endedJobCount;
   private int remainingSweepCount;
   private int runningDeletionCount;
 
-  StorageSweeper(LeaderContext context, Membership membership) {
+  StorageSweeper(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
+    this.cluster = cluster;
     this.membership = membership;
   }
 
   /** Returns the work that deletes everything that {@code job} wrote, except published files. */
   static Callable<Boolean> prepareDeletion(LeaderContext context, JobDataOrBuilder job) {
-    Storage storage = context.storage;
+    Storage storage = context.getStorage();
     JobLocations locations = context.getJobLocations(job);
     OutputClaim claim = context.getOutputClaim(job);
     return () -> {
@@ -52,14 +54,14 @@ final class StorageSweeper {
   private void sweepJobs() {
     scheduleSweep();
     if (membershipVersion != membership.getVersion()
-        || endedJobCount != context.state.getEndedJobCount()) {
+        || endedJobCount != cluster.getEndedJobCount()) {
       membershipVersion = membership.getVersion();
-      endedJobCount = context.state.getEndedJobCount();
+      endedJobCount = cluster.getEndedJobCount();
       remainingSweepCount = SWEEPS_PER_CHANGE;
     }
     if (remainingSweepCount > 0 && runningDeletionCount == 0) {
       remainingSweepCount--;
-      List.copyOf(context.state.getJobs()).reversed().stream()
+      List.copyOf(cluster.getJobs()).reversed().stream()
           .filter(ReplicatedJob::hasEnded)
           .sorted(Comparator.comparingLong(job -> -job.getData().getEndNumber()))
           .limit(MAX_JOB_COUNT)

@@ -29,12 +29,16 @@ final class TaskAttempts {
     }
   }
 
-  private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final JobMessages messages;
   private final Map<String, Attempt> activeByName = new LinkedHashMap<>();
   private final Map<String, Attempt> cancelledByName = new HashMap<>();
 
-  TaskAttempts(ActiveJob job) {
-    this.job = job;
+  TaskAttempts(LeaderContext context, Membership membership, JobMessages messages) {
+    this.context = context;
+    this.membership = membership;
+    this.messages = messages;
   }
 
   boolean isEmpty() {
@@ -63,14 +67,13 @@ final class TaskAttempts {
 
   void startAttempt(
       WorkerInfo worker, RunTask.Builder builder, StageLineage.@Nullable Output restoredOutput) {
-    RunTask task =
-        builder.setAttemptName(Long.toHexString(job.context.scheduler.nextRandomLong())).build();
-    long connectionId = job.membership.getConnectionId(worker.getIncarnation());
+    RunTask task = builder.setAttemptName(Long.toHexString(context.nextRandomLong())).build();
+    long connectionId = membership.getConnectionId(worker.getIncarnation());
     activeByName.put(
         task.getAttemptName(),
-        new Attempt(task, worker, connectionId, job.context.getNowMillis(), restoredOutput));
-    job.membership.sendMessage(
-        worker.getIncarnation(), job.createMessage().setRunTask(task).build());
+        new Attempt(task, worker, connectionId, context.getNowMillis(), restoredOutput));
+    membership.sendMessage(
+        worker.getIncarnation(), messages.createMessage().setRunTask(task).build());
   }
 
   /** Removes an attempt that has ended, and returns it unless it is cancelled or unknown. */
@@ -85,8 +88,9 @@ final class TaskAttempts {
     for (Attempt attempt : selected) {
       String name = attempt.task().getAttemptName();
       cancelledByName.put(name, attempt);
-      job.membership.sendMessage(
-          attempt.worker().getIncarnation(), job.createMessage().setCancelAttempt(name).build());
+      membership.sendMessage(
+          attempt.worker().getIncarnation(),
+          messages.createMessage().setCancelAttempt(name).build());
     }
     return selected;
   }
@@ -108,7 +112,6 @@ final class TaskAttempts {
   }
 
   private boolean isRunning(Attempt attempt) {
-    return job.membership.getConnectionId(attempt.worker().getIncarnation())
-        == attempt.connectionId();
+    return membership.getConnectionId(attempt.worker().getIncarnation()) == attempt.connectionId();
   }
 }

@@ -52,7 +52,7 @@ final class UnreachableHosts {
   /** Returns the leader's heartbeat, which lists the hosts for the workers. */
   CoordinatorMessage createHeartbeat() {
     return CoordinatorMessage.newBuilder()
-        .setTerm(context.term)
+        .setTerm(context.getTerm())
         .setHeartbeat(true)
         .addAllUnreachableHosts(expiryMillisByHost.keySet())
         .addAllUnreachableHosts(suspectedHosts)
@@ -60,7 +60,7 @@ final class UnreachableHosts {
   }
 
   private void updateStorage() {
-    if (context.storage instanceof ReplicatedStorage storage) {
+    if (context.getStorage() instanceof ReplicatedStorage storage) {
       storage.setUnreachableHosts(Set.copyOf(expiryMillisByHost.keySet()));
     }
   }

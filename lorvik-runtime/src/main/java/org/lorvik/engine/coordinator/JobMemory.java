@@ -1,0 +1,108 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.placement.MemoryReserve;
+import org.lorvik.engine.placement.PartitionSizes;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.WorkerInfo;
+
+/** Estimates the sizes of a job's partitions, and limits how much of them each worker may own. */
+final class JobMemory {
+  /** The same for a worker's next incarnation, unless that has more or less memory for the job. */
+  private record WorkerSize(String id, long memoryBytes) {}
+
+  private final ActiveJob job;
+  private final ClusterState cluster;
+  private final Membership membership;
+  private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
+  private @Nullable PartitionCosts partitionCosts;
+  private long memoryShortageVersion = -1;
+
+  JobMemory(ActiveJob job, ClusterState cluster, Membership membership) {
+    this.job = job;
+    this.cluster = cluster;
+    this.membership = membership;
+  }
+
+  /** Returns the costs of the prepared graph's partitions. */
+  PartitionCosts getPartitionCosts() {
+    if (partitionCosts == null) {
+      partitionCosts = new PartitionCosts(job.getData().getGraph());
+    }
+    return partitionCosts;
+  }
+
+  PartitionSizes getPartitionSizes() {
+    return getPartitionCosts().getSizes();
+  }
+
+  long getMemoryBytes(List<ShardAssignment> shards) {
+    return shards.stream()
+        .map(PartitionRange::of)
+        .mapToLong(range -> getPartitionSizes().getMemoryBytes(range.first(), range.end()))
+        .sum();
+  }
+
+  /** Returns the estimated size of the partitions that {@code worker} may own. */
+  long getMemoryLimit(WorkerInfo worker) {
+    return memoryLimits.getOrDefault(
+        getWorkerSize(worker), MemoryReserve.getPartitionBytes(getAvailableBytes(worker)));
+  }
+
+  /** Returns the worker's memory less the partitions of other jobs and their reserve. */
+  long getAvailableBytes(WorkerInfo worker) {
+    return worker.getMemoryBytes() - MemoryReserve.getRequiredBytes(getOtherJobsBytes(worker), 0);
+  }
+
+  /** Returns the size of the other jobs' partitions on {@code worker}. */
+  long getOtherJobsBytes(WorkerInfo worker) {
+    return cluster.getStartedJobs().stream()
+        .filter(other -> !other.equals(job.getReplicated()))
+        .mapToLong(other -> other.getMemoryBytesOn(worker.getIncarnation()))
+        .sum();
+  }
+
+  long getOtherJobsBytes() {
+    return membership.getLiveWorkers().stream().mapToLong(this::getOtherJobsBytes).sum();
+  }
+
+  /** Pauses the job. It lacks memory until the workers or the partitions on them change. */
+  void pauseForMemory(String reason) {
+    memoryShortageVersion = getCapacityVersion();
+    long otherBytes = getOtherJobsBytes();
+    job.proposeState(
+        JobState.PAUSED,
+        otherBytes == 0 ? reason : reason + "; other paused jobs hold " + otherBytes + " bytes");
+  }
+
+  boolean lacksMemory() {
+    return memoryShortageVersion == getCapacityVersion();
+  }
+
+  /**
+   * Records that the worker's partitions did not fit, although their estimate did. The new limit is
+   * a quarter below their size, or {@code revokedBytes} if that is less.
+   */
+  void lowerMemoryLimit(WorkerInfo worker, long revokedBytes) {
+    long usedBytes = job.getReplicated().getMemoryBytesOn(worker.getIncarnation());
+    memoryLimits.put(getWorkerSize(worker), Math.max(usedBytes - revokedBytes, usedBytes * 3 / 4));
+  }
+
+  boolean hasLoweredMemoryLimit(WorkerInfo worker) {
+    return memoryLimits.containsKey(getWorkerSize(worker));
+  }
+
+  private WorkerSize getWorkerSize(WorkerInfo worker) {
+    return new WorkerSize(worker.getId(), getAvailableBytes(worker));
+  }
+
+  /** Returns a number that grows whenever memory may have become available. */
+  private long getCapacityVersion() {
+    return membership.getVersion() + cluster.getEndedJobCount() + cluster.getLastEpoch();
+  }
+}
