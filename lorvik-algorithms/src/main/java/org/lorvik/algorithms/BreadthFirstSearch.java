@@ -8,9 +8,9 @@ import org.lorvik.api.LongProperty;
 import org.lorvik.api.Master;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
+import org.lorvik.api.SourceSet;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
-import org.lorvik.api.VertexSet;
 
 /**
  * Hop count from the nearest {@code source}, or {@link Long#MAX_VALUE} if none reaches the vertex.
@@ -20,13 +20,13 @@ public final class BreadthFirstSearch implements VertexProgram {
 
   private final LongProperty depth;
   private final LongChannel candidates;
-  private final VertexSet sources;
+  private final SourceSet sources;
   private final DistanceLimit limit;
   private final DeepSearch deepSearch;
 
-  /** Reads {@code source}, which is one id or several separated by commas. */
+  /** Reads {@code source}, which is one id or several separated by commas, or a source file. */
   public BreadthFirstSearch(Schema schema, Parameters parameters) {
-    sources = schema.requireVertices(parameters.getList("source"), "source");
+    sources = SourceSet.requireSources(schema, parameters);
     depth = schema.addLongProperty("depth");
     candidates =
         schema.addMonotoneChannel(
@@ -46,7 +46,7 @@ public final class BreadthFirstSearch implements VertexProgram {
     }
     if (vertex.getSuperstep() == 0) {
       vertex.setValue(depth, Long.MAX_VALUE);
-      candidate = sources.containsId(vertex.getId()) ? 0 : Long.MAX_VALUE;
+      candidate = sources.containsVertex(vertex) ? 0 : Long.MAX_VALUE;
     }
     if (candidate < vertex.getValue(depth)) {
       vertex.setValue(depth, candidate);

@@ -13,16 +13,16 @@ import org.lorvik.api.DoubleProperty;
 import org.lorvik.api.Master;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
+import org.lorvik.api.SourceSet;
 import org.lorvik.api.SuperstepContext;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
-import org.lorvik.api.VertexSet;
 
 /**
  * PageRank, optionally personalised ({@code source}) and weighted ({@code weighted}).
  *
  * <p>The initial rank, the teleported rank and the rank of dangling vertices are spread evenly over
- * the sources, or over all vertices if there are none.
+ * the sources, or over all vertices if there are none. Vertex values replace the initial ranks.
  */
 public final class PageRank implements VertexProgram {
   private static final int DEFAULT_ITERATION_COUNT = 20;
@@ -39,7 +39,8 @@ public final class PageRank implements VertexProgram {
   private final DoubleAggregator danglingRank;
   private final DoubleAggregator rankChange;
   private final DoubleGlobal teleportRank;
-  private final @Nullable VertexSet sources;
+  private final @Nullable SourceSet sources;
+  private final @Nullable InitialRanks initialRanks;
   private final double damping;
   private final double tolerance;
   private final boolean stopsAtTolerance;
@@ -63,10 +64,7 @@ public final class PageRank implements VertexProgram {
     checkParameter(tolerance > 0, "tolerance", "positive", tolerance);
     checkParameter(damping >= 0 && damping < 1, "damping", "at least 0 and below 1", damping);
     checkParameter(weighted.matches("true|false"), "weighted", "true or false", weighted);
-    sources =
-        parameters.hasValue("source")
-            ? schema.requireVertices(parameters.getList("source"), "source")
-            : null;
+    sources = SourceSet.findSources(schema, parameters).orElse(null);
 
     rank = schema.addDoubleProperty("rank");
     ChannelOptions options =
@@ -82,14 +80,21 @@ public final class PageRank implements VertexProgram {
     danglingRank = schema.addDoubleAggregator("dangling_rank", Combiner.SUM);
     rankChange = schema.addDoubleAggregator("l1_change", Combiner.SUM);
     teleportRank = schema.addDoubleGlobal("teleport_rank");
+    initialRanks = schema.hasVertexValues() ? new InitialRanks(schema, rank) : null;
   }
 
   @Override
   public void computeVertex(Vertex vertex) {
     int superstep = vertex.getSuperstep();
     double newRank = damping * vertex.getCombinedMessage(contributions);
-    if (sources == null || sources.containsId(vertex.getId())) {
+    if (superstep == 1 && initialRanks != null) {
+      newRank *= initialRanks.normalizeRank(vertex);
+    }
+    if (sources == null || sources.containsVertex(vertex)) {
       newRank += superstep == 0 ? getTeleportShare(vertex) : vertex.getGlobal(teleportRank);
+    }
+    if (superstep == 0 && initialRanks != null) {
+      newRank = initialRanks.takeRank(vertex, newRank);
     }
     if (superstep >= firstStoredSuperstep) {
       vertex.addToAggregate(rankChange, Math.abs(newRank - vertex.getValue(rank)));
@@ -152,7 +157,8 @@ public final class PageRank implements VertexProgram {
       master.setSummary("l1_change", Double.toString(change));
       master.haltJob();
     } else {
-      double spreadRank = 1 - damping + damping * master.getAggregate(danglingRank);
+      double scale = superstep == 0 && initialRanks != null ? initialRanks.computeScale(master) : 1;
+      double spreadRank = 1 - damping + damping * (scale * master.getAggregate(danglingRank));
       master.setGlobal(teleportRank, spreadRank * getTeleportShare(master));
       // Each iteration multiplies the change by at most damping.
       double convergenceCount =

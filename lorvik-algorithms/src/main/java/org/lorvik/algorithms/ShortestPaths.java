@@ -9,9 +9,9 @@ import org.lorvik.api.DoubleProperty;
 import org.lorvik.api.Master;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
+import org.lorvik.api.SourceSet;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
-import org.lorvik.api.VertexSet;
 
 /**
  * Weighted distance from the nearest {@code source}, or infinity if no source reaches the vertex.
@@ -19,14 +19,14 @@ import org.lorvik.api.VertexSet;
 public final class ShortestPaths implements VertexProgram {
   private final DoubleProperty distance;
   private final DoubleChannel candidates;
-  private final VertexSet sources;
+  private final SourceSet sources;
   private final DoubleAggregator minSourceWeight;
   private final DistanceLimit limit;
   private final DeepSearch deepSearch;
 
-  /** Reads {@code source}, which is one id or several separated by commas. */
+  /** Reads {@code source}, which is one id or several separated by commas, or a source file. */
   public ShortestPaths(Schema schema, Parameters parameters) {
-    sources = schema.requireVertices(parameters.getList("source"), "source");
+    sources = SourceSet.requireSources(schema, parameters);
     schema.requireNonNegativeWeights();
     distance = schema.addDoubleProperty("distance");
     candidates =
@@ -74,7 +74,7 @@ public final class ShortestPaths implements VertexProgram {
   }
 
   private void initializeVertex(Vertex vertex) {
-    boolean isSource = sources.containsId(vertex.getId());
+    boolean isSource = sources.containsVertex(vertex);
     vertex.setValue(distance, isSource ? 0 : Double.POSITIVE_INFINITY);
     if (isSource) {
       vertex.sendToNeighbors(candidates, 0);

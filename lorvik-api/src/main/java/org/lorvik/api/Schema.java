@@ -1,6 +1,7 @@
 package org.lorvik.api;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Collects a program's declarations. Every method throws IllegalStateException once the program's
@@ -80,4 +81,34 @@ public interface Schema {
 
   /** Fails the job before superstep 0 if an edge weight is negative, infinite or NaN. */
   void requireNonNegativeWeights();
+
+  /** Returns the vertices of {@code --source-file}. {@link SourceSet#findSources} calls this. */
+  Optional<SourceSet> readSourceFile();
+
+  /** Returns whether the job has {@code --vertex-values}. */
+  boolean hasVertexValues();
+
+  /**
+   * Sets {@code property} before superstep 0 from a column of {@code --vertex-values}, which the
+   * job must have. Columns are selected by the properties' names, or else in the order of these
+   * calls.
+   *
+   * @param defaultValue the value of a vertex that has no row
+   */
+  void addInputColumn(DoubleProperty property, double defaultValue);
+
+  /** Like {@link #addInputColumn(DoubleProperty, double)}, for longs other than vertex ids. */
+  void addInputColumn(LongProperty property, long defaultValue);
+
+  /** Fails the job before superstep 0 if an input column has a negative, infinite or NaN value. */
+  void requireNonNegativeValues();
+
+  /**
+   * Appends {@code property} to the output, which starts with the first property. Several columns
+   * are named after their properties.
+   */
+  void addOutputColumn(DoubleProperty property);
+
+  /** Like {@link #addOutputColumn(DoubleProperty)}, for longs and vertex ids. */
+  void addOutputColumn(LongProperty property);
 }

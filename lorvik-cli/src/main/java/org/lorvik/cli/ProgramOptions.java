@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -75,6 +76,8 @@ final class ProgramOptions {
               + " vertices. Write a comma in an id as '\\,'.")
   private List<String> sourceLists = new ArrayList<>();
 
+  @Mixin private TableOptions tables = new TableOptions();
+
   @Option(
       names = "--weighted",
       description = "pagerank: divide a rank in proportion to the edge weights.")
@@ -106,6 +109,9 @@ final class ProgramOptions {
     String programClass =
         algorithm != null ? resolveAlgorithm(algorithm, parameters) : resolveJarClass();
     JobRequest request = JobRequest.createRun(programClass, inputLocation, outputLocation);
+    checkUsage(
+        !tables.hasSourceFile() || sourceLists.isEmpty(), "give either --source or --source-file");
+    tables.addFields(request);
     if (iterationCount != null) {
       if (algorithm != null
           && PARAMETER_NAMES.getOrDefault(algorithm, Set.of()).contains("iterations")) {
@@ -165,9 +171,12 @@ final class ProgramOptions {
                         + key
                         + " does not apply to "
                         + name));
+    tables.checkAlgorithm(name, names.contains("source"));
     checkUsage(
-        parameters.containsKey("source") || !Set.of("sssp", "bfs").contains(name),
-        name + " requires --source");
+        parameters.containsKey("source")
+            || tables.hasSourceFile()
+            || !Set.of("sssp", "bfs").contains(name),
+        name + " requires --source or --source-file");
     return Algorithms.findProgramClass(name).orElseThrow().getName();
   }
 

@@ -49,8 +49,8 @@ final class DeterminismCheck {
                 + describeDifference(expectedRecord, record));
       }
     }
-    for (Map.Entry<Long, String> entry : expected.getTextValues().entrySet()) {
-      String value = actual.getTextValues().get(entry.getKey());
+    for (Map.Entry<Long, String> entry : expected.getRows().entrySet()) {
+      String value = actual.getRows().get(entry.getKey());
       if (!entry.getValue().equals(value)) {
         throw createError(
             job,

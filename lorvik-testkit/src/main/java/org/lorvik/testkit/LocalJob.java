@@ -29,6 +29,8 @@ public final class LocalJob {
   private final RunSpec.Builder run = RunSpec.newBuilder();
   private final StringBuilder edgeLines = new StringBuilder();
   private final StringBuilder vertexLines = new StringBuilder();
+  private final StringBuilder sourceLines = new StringBuilder();
+  private final StringBuilder valueLines = new StringBuilder();
 
   private LocalJob(Class<? extends VertexProgram> programClass) {
     run.setCheckpointInterval(CHECKPOINT_INTERVAL).setSuperstepLimit(DEFAULT_SUPERSTEP_LIMIT);
@@ -56,6 +58,30 @@ public final class LocalJob {
   public LocalJob addVertex(long id) {
     vertexLines.append(id).append('\n');
     run.getInputBuilder().setVertexFileLocation("mem:/vertices.txt");
+    return this;
+  }
+
+  /** Adds a row to the job's {@code --source-file}. */
+  public LocalJob addSource(long id) {
+    sourceLines.append(id).append('\n');
+    run.getProgramBuilder().getSourceFileBuilder().setLocation("mem:/sources.txt");
+    return this;
+  }
+
+  /** Sets whether sources may be absent from the graph, like {@code --skip-missing-sources}. */
+  public LocalJob setSkipMissingSources(boolean skip) {
+    run.getProgramBuilder().setSkipMissingSources(skip);
+    return this;
+  }
+
+  /** Adds a row to the job's {@code --vertex-values}, with one value per input column. */
+  public LocalJob addVertexValues(long id, Number... values) {
+    valueLines.append(id);
+    for (Number value : values) {
+      valueLines.append('\t').append(value);
+    }
+    valueLines.append('\n');
+    run.getProgramBuilder().getVertexValuesBuilder().setLocation("mem:/values.txt");
     return this;
   }
 
@@ -137,6 +163,8 @@ public final class LocalJob {
     InMemoryStorage storage = new InMemoryStorage();
     storage.writeFile("mem:/edges.txt", edgeLines.toString().getBytes(UTF_8));
     storage.writeFile("mem:/vertices.txt", vertexLines.toString().getBytes(UTF_8));
+    storage.writeFile("mem:/sources.txt", sourceLines.toString().getBytes(UTF_8));
+    storage.writeFile("mem:/values.txt", valueLines.toString().getBytes(UTF_8));
     JobSpec spec = JobSpec.newBuilder().setRun(run).setOutputLocation("mem:/output").build();
     ProgramClass programClass = ProgramClass.load(run.getProgram(), storage);
     TaskContext context =

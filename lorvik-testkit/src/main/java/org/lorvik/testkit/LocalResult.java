@@ -1,6 +1,5 @@
 package org.lorvik.testkit;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -10,27 +9,41 @@ import org.lorvik.engine.proto.SuperstepRecord;
 
 /** The output and the summary of a completed {@link LocalJob}. */
 public final class LocalResult {
-  private final SortedMap<Long, String> values;
+  private final List<String> columnNames;
+  // The values of each vertex, separated by tabs.
+  private final SortedMap<Long, String> rows;
   private final List<SuperstepRecord> records;
 
-  LocalResult(SortedMap<Long, String> values, List<SuperstepRecord> records) {
-    this.values = values;
+  LocalResult(
+      List<String> columnNames, SortedMap<Long, String> rows, List<SuperstepRecord> records) {
+    this.columnNames = columnNames;
+    this.rows = rows;
     this.records = records;
   }
 
   /** Returns the first property by vertex id, as the output files spell it. */
   public SortedMap<Long, String> getTextValues() {
-    return Collections.unmodifiableSortedMap(values);
+    return parseValues(0, text -> text);
   }
 
   /** Returns the first property, which must be a long property, by vertex id. */
   public SortedMap<Long, Long> getLongValues() {
-    return parseValues(Long::parseLong);
+    return parseValues(0, Long::parseLong);
+  }
+
+  /** Returns the output column {@code name}, which must be a long property, by vertex id. */
+  public SortedMap<Long, Long> getLongValues(String name) {
+    return parseValues(findColumn(name), Long::parseLong);
   }
 
   /** Returns the first property by vertex id. */
   public SortedMap<Long, Double> getDoubleValues() {
-    return parseValues(Double::parseDouble);
+    return parseValues(0, Double::parseDouble);
+  }
+
+  /** Returns the output column {@code name} by vertex id. */
+  public SortedMap<Long, Double> getDoubleValues(String name) {
+    return parseValues(findColumn(name), Double::parseDouble);
   }
 
   /** Returns the entries that the master set. */
@@ -47,9 +60,21 @@ public final class LocalResult {
     return records;
   }
 
-  private <T> SortedMap<Long, T> parseValues(Function<String, T> parser) {
+  SortedMap<Long, String> getRows() {
+    return rows;
+  }
+
+  private int findColumn(String name) {
+    if (!columnNames.contains(name)) {
+      throw new IllegalArgumentException(
+          "'" + name + "' is not one of the output columns " + columnNames);
+    }
+    return columnNames.indexOf(name);
+  }
+
+  private <T> SortedMap<Long, T> parseValues(int column, Function<String, T> parser) {
     SortedMap<Long, T> parsed = new TreeMap<>();
-    values.forEach((id, text) -> parsed.put(id, parser.apply(text)));
+    rows.forEach((id, row) -> parsed.put(id, parser.apply(row.split("\t", -1)[column])));
     return parsed;
   }
 }

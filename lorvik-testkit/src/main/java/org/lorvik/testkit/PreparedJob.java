@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.master.RecordBuilder;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.program.ProgramColumns;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.ShardReport;
@@ -50,7 +51,12 @@ record PreparedJob(Storage storage, RunSpec run, ProgramClass programClass, Prep
         }
       }
       cluster.writeOutput(RUN_DIRECTORY + "/output");
-      return new LocalResult(readValues(RUN_DIRECTORY + "/output"), records);
+      return new LocalResult(
+          master.schema().getColumns().getOutputColumns().stream()
+              .map(ProgramColumns.Column::name)
+              .toList(),
+          readValues(RUN_DIRECTORY + "/output"),
+          records);
     } finally {
       storage.deleteRecursively(RUN_DIRECTORY);
     }

@@ -26,7 +26,12 @@ public final class NestedLocations {
   public static void checkOutput(JobSpec spec, String storageLocation) {
     String output = resolveLinks(spec.getOutputLocation());
     InputSpec input = spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
-    for (String location : List.of(input.getLocation(), input.getVertexFileLocation())) {
+    for (String location :
+        List.of(
+            input.getLocation(),
+            input.getVertexFileLocation(),
+            spec.getRun().getProgram().getSourceFile().getLocation(),
+            spec.getRun().getProgram().getVertexValues().getLocation())) {
       if (!location.isEmpty()) {
         String resolved = resolveLinks(location);
         if (isWithin(output, Pattern.quote(resolved))

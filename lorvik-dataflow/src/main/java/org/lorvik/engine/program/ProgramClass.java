@@ -65,7 +65,7 @@ public final class ProgramClass {
 
   /** Calls the constructor, and checks that it declared an output and read every parameter. */
   public Instance createInstance() {
-    ProgramSchema schema = new ProgramSchema();
+    ProgramSchema schema = new ProgramSchema(spec);
     Parameters parameters = new Parameters(spec.getParametersMap());
     String name = spec.getClassName();
     VertexProgram program;
@@ -80,10 +80,11 @@ public final class ProgramClass {
     } catch (ReflectiveOperationException | Error | CancellationException exception) {
       throw describeFailure(describeConstructor(spec), exception);
     }
-    schema.sealDeclarations();
+
     if (schema.getPropertyCount() == 0) {
       throw new JobFailedException("program " + name + " declares no property to write as output");
     }
+    schema.sealDeclarations();
     if (!parameters.getUnreadNames().isEmpty()) {
       throw new JobFailedException(
           "program " + name + " does not use the parameters " + parameters.getUnreadNames());

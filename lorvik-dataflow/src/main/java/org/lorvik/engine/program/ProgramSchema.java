@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
@@ -19,9 +20,11 @@ import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Schema;
+import org.lorvik.api.SourceSet;
 import org.lorvik.api.VertexSet;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.ProgramSpec;
 
 /** The declarations of one program instance. */
 public final class ProgramSchema implements Schema {
@@ -33,27 +36,32 @@ public final class ProgramSchema implements Schema {
   private final List<Reducer> aggregators = new ArrayList<>();
   private final GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
   private final List<RequiredVertices> unresolvedSets = new ArrayList<>();
-  private int propertyCount;
+  private final ProgramColumns columns;
   private int globalCount;
-  private boolean outputIsDouble;
-  private boolean outputIsVertexId;
   private boolean isSealed;
+
+  /** Creates the schema of a job without tables. */
+  public ProgramSchema() {
+    this(ProgramSpec.getDefaultInstance());
+  }
+
+  ProgramSchema(ProgramSpec spec) {
+    columns = new ProgramColumns(spec);
+  }
 
   @Override
   public DoubleProperty addDoubleProperty(String name) {
-    outputIsDouble |= propertyCount == 0;
-    return new DoubleProperty(addProperty(name));
+    return new DoubleProperty(addProperty(name, ProgramColumns.Type.DOUBLE));
   }
 
   @Override
   public LongProperty addLongProperty(String name) {
-    return new LongProperty(addProperty(name));
+    return new LongProperty(addProperty(name, ProgramColumns.Type.LONG));
   }
 
   @Override
   public LongProperty addVertexIdProperty(String name) {
-    outputIsVertexId |= propertyCount == 0;
-    return addLongProperty(name);
+    return new LongProperty(addProperty(name, ProgramColumns.Type.VERTEX_ID));
   }
 
   @Override
@@ -87,7 +95,7 @@ public final class ProgramSchema implements Schema {
     return new LongChannel(
         addChannel(
             ChannelSpec.forLabels(
-                name, direction, Objects.checkIndex(label.index(), propertyCount))));
+                name, direction, Objects.checkIndex(label.index(), columns.getPropertyCount()))));
   }
 
   @Override
@@ -98,7 +106,7 @@ public final class ProgramSchema implements Schema {
   @Override
   public BytesProperty addBytesProperty(String name) {
     checkOpen(name);
-    if (propertyCount == 0) {
+    if (columns.getPropertyCount() == 0) {
       throw new IllegalArgumentException(
           "bytes property '"
               + name
@@ -140,12 +148,13 @@ public final class ProgramSchema implements Schema {
 
   /** Makes the program's vertex sets readable, given the prepared graph. Later calls do nothing. */
   public void resolveVertices(ByteString graphDescriptor) {
-    if (unresolvedSets.isEmpty()) {
+    if (unresolvedSets.isEmpty() && !columns.needsSourceCount()) {
       return;
     }
     try {
       GraphDescriptor graph = GraphDescriptor.parseFrom(graphDescriptor);
       unresolvedSets.forEach(vertices -> vertices.resolveIds(graph));
+      columns.setSourceCount(graph.getSourceCount());
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("graphDescriptor is not a GraphDescriptor", exception);
     }
@@ -158,9 +167,50 @@ public final class ProgramSchema implements Schema {
     requirements.setNonNegativeWeights(true);
   }
 
+  @Override
+  public Optional<SourceSet> readSourceFile() {
+    checkOpen("readSourceFile");
+    return columns.readSourceFile();
+  }
+
+  @Override
+  public boolean hasVertexValues() {
+    checkOpen("hasVertexValues");
+    return columns.hasVertexValues();
+  }
+
+  @Override
+  public void addInputColumn(DoubleProperty property, double defaultValue) {
+    addInputColumn(new LongProperty(property.index()), Double.doubleToLongBits(defaultValue));
+  }
+
+  @Override
+  public void addInputColumn(LongProperty property, long defaultValue) {
+    checkOpen("addInputColumn");
+    requirements.addInputColumns(columns.addInputColumn(property.index(), defaultValue));
+  }
+
+  @Override
+  public void requireNonNegativeValues() {
+    checkOpen("requireNonNegativeValues");
+    requirements.setNonNegativeValues(true);
+  }
+
+  @Override
+  public void addOutputColumn(DoubleProperty property) {
+    addOutputColumn(new LongProperty(property.index()));
+  }
+
+  @Override
+  public void addOutputColumn(LongProperty property) {
+    checkOpen("addOutputColumn");
+    columns.addOutputColumn(property.index());
+  }
+
   /** Rejects further declarations, for which partitions would have no memory. */
   void sealDeclarations() {
     isSealed = true;
+    columns.sealDeclarations();
   }
 
   public List<ChannelSpec> getChannels() {
@@ -185,7 +235,7 @@ public final class ProgramSchema implements Schema {
   }
 
   public int getPropertyCount() {
-    return propertyCount;
+    return columns.getPropertyCount();
   }
 
   int getGlobalCount() {
@@ -193,16 +243,16 @@ public final class ProgramSchema implements Schema {
   }
 
   public boolean isOutputDouble() {
-    return outputIsDouble;
+    return columns.getOutputColumns().getFirst().type() == ProgramColumns.Type.DOUBLE;
   }
 
-  public boolean isOutputVertexId() {
-    return outputIsVertexId;
+  public ProgramColumns getColumns() {
+    return columns;
   }
 
   /** Returns the number of int64 per vertex that a partition allocates for the properties. */
   public int getColumnCount() {
-    return propertyCount + 2 * bytesPropertyNames.size();
+    return columns.getPropertyCount() + 2 * bytesPropertyNames.size();
   }
 
   /** Returns what the program requires of the graph, apart from its channels' needs. */
@@ -229,9 +279,9 @@ public final class ProgramSchema implements Schema {
     return channels.size() - 1;
   }
 
-  private int addProperty(String name) {
+  private int addProperty(String name, ProgramColumns.Type type) {
     checkOpen(name);
-    return propertyCount++;
+    return columns.addProperty(name, type);
   }
 
   private int addAggregator(String name, Reducer reducer) {

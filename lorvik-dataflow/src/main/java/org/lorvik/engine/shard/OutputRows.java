@@ -17,39 +17,38 @@ import org.lorvik.engine.memory.NativeMemory;
 
 /**
  * The rows of one output file on the worker that writes it. They arrive in payloads of int64: the
- * file's index, some ids, and their values.
+ * file's index, some ids, and their values in each column.
  */
 final class OutputRows implements AutoCloseable {
-  /** A payload of this many rows fills a 256 KiB buffer. */
-  static final int MAX_PAYLOAD_ROW_COUNT = (1 << 14) - 1;
-
-  private static final long ROW_BYTES = 2L * Long.BYTES;
+  private static final int MAX_PAYLOAD_BYTES = 256 << 10;
 
   final int file;
   private final BufferPool pool;
+  private final int columnCount;
   private final List<NativeBuffer> payloads = new ArrayList<>();
-  private final MessageList sortedRows;
-  // Views of the payloads, or of sortedRows.
-  private final List<MessageRun> runs = new ArrayList<>();
+  // Each column with the ids, which replace the payloads if those overlap.
+  private final List<MessageList> sortedColumns = new ArrayList<>();
   private long missingRowCount;
 
-  OutputRows(int file, long rowCount, BufferPool pool) {
+  OutputRows(int file, long rowCount, int columnCount, BufferPool pool) {
     this.file = file;
     this.missingRowCount = rowCount;
+    this.columnCount = columnCount;
     this.pool = pool;
-    this.sortedRows = new MessageList(pool);
   }
 
-  static NativeBuffer createPayload(int file, List<MessageRun> rows, BufferPool pool) {
-    NativeBuffer payload = pool.acquireBuffer(Long.BYTES + MessageRun.sumCounts(rows) * ROW_BYTES);
+  static int getMaxPayloadRowCount(int columnCount) {
+    return (MAX_PAYLOAD_BYTES / Long.BYTES - 1) / (1 + columnCount);
+  }
+
+  /** {@code columns} has the same rows of each column. */
+  static NativeBuffer createPayload(int file, List<List<MessageRun>> columns, BufferPool pool) {
+    long rowCount = MessageRun.sumCounts(columns.getFirst());
+    NativeBuffer payload = pool.acquireBuffer((1 + rowCount * (1 + columns.size())) * Long.BYTES);
     NativeMemory.setLong(payload.getAddress(), 0, file);
-    MessageRun target = getRows(payload);
-    long offset = 0;
-    for (MessageRun run : rows) {
-      long columnBytes = (long) run.count() * Long.BYTES;
-      copyBytes(run.keys(), target.keys() + offset, columnBytes);
-      copyBytes(run.values(), target.values() + offset, columnBytes);
-      offset += columnBytes;
+    long target = copyRuns(columns.getFirst(), MessageRun::keys, payload.getAddress() + Long.BYTES);
+    for (List<MessageRun> column : columns) {
+      target = copyRuns(column, MessageRun::values, target);
     }
     return payload;
   }
@@ -61,8 +60,7 @@ final class OutputRows implements AutoCloseable {
   /** Takes {@code payload}. */
   void addPayload(NativeBuffer payload) {
     payloads.add(payload);
-    runs.add(getRows(payload));
-    missingRowCount -= runs.getLast().count();
+    missingRowCount -= getRows(payload, 0).count();
   }
 
   boolean isComplete() {
@@ -71,41 +69,83 @@ final class OutputRows implements AutoCloseable {
 
   /** Sorts the rows by id. In a graph in id order, that only orders the payloads. */
   void sortRows() {
-    runs.sort(Comparator.comparingLong(run -> getLong(run.keys(), 0)));
+    payloads.sort(Comparator.comparingLong(payload -> getLong(getRows(payload, 0).keys(), 0)));
     if (!areIdsAscending()) {
-      // Reserves the capacity.
-      sortedRows.setCount(MessageRun.sumCounts(runs));
-      sortedRows.setCount(0);
-      runs.forEach(sortedRows::addRun);
-      freePayloads();
-      new MessageSorter(pool).sortMessages(sortedRows, null);
-      sortedRows.addViewTo(runs);
+      if (!payloads.isEmpty()) {
+        replacePayloads();
+      }
+      sortedColumns.forEach(rows -> new MessageSorter(pool).sortMessages(rows, null));
     }
   }
 
-  List<MemorySegment> getSegments(ToLongFunction<MessageRun> column) {
-    return runs.stream()
-        .map(
-            run ->
-                NativeMemory.getSegment(column.applyAsLong(run), (long) run.count() * Long.BYTES))
-        .toList();
+  private void replacePayloads() {
+    freeSortedColumns();
+    for (int column = 0; column < columnCount; column++) {
+      List<MessageRun> runs = getRuns(column);
+      MessageList rows = new MessageList(pool);
+      sortedColumns.add(rows);
+      // Reserves the capacity.
+      rows.setCount(MessageRun.sumCounts(runs));
+      rows.setCount(0);
+      runs.forEach(rows::addRun);
+    }
+    freePayloads();
+  }
+
+  List<MemorySegment> getIds() {
+    return getSegments(0, MessageRun::keys);
+  }
+
+  List<MemorySegment> getValues(int column) {
+    return getSegments(column, MessageRun::values);
   }
 
   @Override
   public void close() {
     freePayloads();
-    sortedRows.clearMessages();
+    freeSortedColumns();
+  }
+
+  /** Returns the address after the copies. */
+  private static long copyRuns(
+      List<MessageRun> runs, ToLongFunction<MessageRun> array, long start) {
+    long target = start;
+    for (MessageRun run : runs) {
+      long byteCount = (long) run.count() * Long.BYTES;
+      copyBytes(array.applyAsLong(run), target, byteCount);
+      target += byteCount;
+    }
+    return target;
+  }
+
+  private List<MemorySegment> getSegments(int column, ToLongFunction<MessageRun> array) {
+    return getRuns(column).stream()
+        .map(
+            run -> NativeMemory.getSegment(array.applyAsLong(run), (long) run.count() * Long.BYTES))
+        .toList();
+  }
+
+  private List<MessageRun> getRuns(int column) {
+    if (payloads.isEmpty()) {
+      MessageList rows = sortedColumns.get(column);
+      return List.of(rows.getRun(0, rows.getCount()));
+    }
+    return payloads.stream().map(payload -> getRows(payload, column)).toList();
   }
 
   private void freePayloads() {
     payloads.forEach(NativeBuffer::close);
     payloads.clear();
-    runs.clear();
+  }
+
+  private void freeSortedColumns() {
+    sortedColumns.forEach(MessageList::clearMessages);
+    sortedColumns.clear();
   }
 
   private boolean areIdsAscending() {
     long previousId = Long.MIN_VALUE;
-    for (MessageRun run : runs) {
+    for (MessageRun run : getRuns(0)) {
       for (int row = 0; row < run.count(); row++) {
         long id = getLong(run.keys(), row);
         if (id < previousId) {
@@ -117,9 +157,9 @@ final class OutputRows implements AutoCloseable {
     return true;
   }
 
-  private static MessageRun getRows(NativeBuffer payload) {
-    int count = (int) (payload.getSize() / ROW_BYTES);
+  private MessageRun getRows(NativeBuffer payload, int column) {
+    int count = (int) (payload.getSize() / Long.BYTES - 1) / (1 + columnCount);
     long ids = payload.getAddress() + Long.BYTES;
-    return new MessageRun(ids, ids + (long) count * Long.BYTES, count);
+    return new MessageRun(ids, ids + (1L + column) * count * Long.BYTES, count);
   }
 }

@@ -4,15 +4,18 @@ import static org.lorvik.engine.memory.NativeMemory.findLowerBound;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.graph.OutputFiles;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.program.ProgramColumns;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
@@ -53,15 +56,26 @@ final class OutputShuffle {
           ShardAssignment writer =
               Objects.requireNonNull(shardsByFirstIndex.floorEntry(files.getFirstRank(file)))
                   .getValue();
-          for (List<MessageRun> rows :
-              MessageRun.groupRuns(
-                  selectRows(partitions, file), OutputRows.MAX_PAYLOAD_ROW_COUNT)) {
-            sink.accept(writer, OutputRows.createPayload(file, rows, context.pool));
-          }
+          createPayloads(partitions, file, payload -> sink.accept(writer, payload));
         });
   }
 
-  private List<MessageRun> selectRows(List<Partition> partitions, int file) {
+  private void createPayloads(List<Partition> partitions, int file, Consumer<NativeBuffer> sink) {
+    List<ProgramColumns.Column> columns = context.schema.getColumns().getOutputColumns();
+    int maxRowCount = OutputRows.getMaxPayloadRowCount(columns.size());
+    List<Iterator<List<MessageRun>>> groups =
+        columns.stream()
+            .map(column -> selectRows(partitions, file, column.property()))
+            .map(runs -> MessageRun.groupRuns(runs, maxRowCount).iterator())
+            .toList();
+    while (groups.getFirst().hasNext()) {
+      sink.accept(
+          OutputRows.createPayload(
+              file, groups.stream().map(Iterator::next).toList(), context.pool));
+    }
+  }
+
+  private List<MessageRun> selectRows(List<Partition> partitions, int file, int property) {
     List<MessageRun> runs = new ArrayList<>();
     for (Partition partition : partitions) {
       long ids = partition.getTopology().getVertices().getIdsAddress();
@@ -72,7 +86,8 @@ final class OutputShuffle {
               ? count
               : findLowerBound(ids, count, files.getFirstId(file + 1));
       if (start < end) {
-        runs.add(new MessageRun(ids, partition.getColumnAddress(0), count).getSlice(start, end));
+        runs.add(
+            new MessageRun(ids, partition.getColumnAddress(property), count).getSlice(start, end));
       }
     }
     return runs;

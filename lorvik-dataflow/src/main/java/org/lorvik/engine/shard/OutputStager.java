@@ -73,7 +73,12 @@ public final class OutputStager implements AutoCloseable {
     OutputRows rows =
         incompleteFiles.computeIfAbsent(
             OutputRows.getFile(payload),
-            file -> new OutputRows(file, files.getRowCount(file), context.pool));
+            file ->
+                new OutputRows(
+                    file,
+                    files.getRowCount(file),
+                    context.schema.getColumns().getOutputColumns().size(),
+                    context.pool));
     rows.addPayload(payload);
     if (rows.isComplete()) {
       incompleteFiles.remove(rows.file);

@@ -2,10 +2,11 @@ package org.lorvik.engine.shard;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.graph.StringDictionary;
+import org.lorvik.engine.program.ProgramColumns;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.StagedFile;
@@ -25,26 +26,30 @@ final class OutputWriter {
 
   private final JobContext context;
   private final OutputFormat format;
+  private final List<ProgramColumns.Column> columns;
   private final String directory;
   private final int digitCount;
 
   OutputWriter(JobContext context, String directory, int fileCount) {
     this.context = context;
     this.directory = directory;
+    columns = context.schema.getColumns().getOutputColumns();
     format = OutputFormat.parseName(context.run.getOutputFormat());
     digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(fileCount).length());
   }
 
   StagedFile writeFile(OutputRows rows) throws IOException {
     rows.sortRows();
+    List<String> names = new ArrayList<>(List.of("id"));
+    List<ResultColumn> results = new ArrayList<>(List.of(createIdColumn(rows.getIds())));
+    for (int column = 0; column < columns.size(); column++) {
+      names.add(columns.size() == 1 ? "value" : columns.get(column).name());
+      results.add(createValueColumn(column, rows.getValues(column)));
+    }
     String name = getFileName(rows.file);
     try (StorageOutput output =
         context.storage.createFile(directory + "/" + name, Durability.DURABLE)) {
-      ResultWriter.writeRows(
-          output,
-          createIdColumn(rows.getSegments(MessageRun::keys)),
-          createValueColumn(rows.getSegments(MessageRun::values)),
-          format);
+      ResultWriter.writeRows(output, names, results, format);
       output.commit();
     }
     return StagedFile.newBuilder()
@@ -69,7 +74,7 @@ final class OutputWriter {
       manifest.addTopValues(
           row.toBuilder()
               .setId(truncateText(createIdColumn(List.of()).formatValue(row.getVertexId())))
-              .setValue(truncateText(createValueColumn(List.of()).formatValue(bits))));
+              .setValue(truncateText(createValueColumn(0, List.of()).formatValue(bits))));
     }
     return manifest.build();
   }
@@ -89,13 +94,12 @@ final class OutputWriter {
         : new ResultColumn.Strings(ids, dictionary, dictionary.getMaxStringBytes());
   }
 
-  private ResultColumn createValueColumn(List<MemorySegment> values) {
-    if (context.schema.isOutputVertexId()) {
-      return createIdColumn(values);
-    }
-    return context.schema.isOutputDouble()
-        ? new ResultColumn.Doubles(values)
-        : new ResultColumn.Longs(values);
+  private ResultColumn createValueColumn(int column, List<MemorySegment> values) {
+    return switch (columns.get(column).type()) {
+      case VERTEX_ID -> createIdColumn(values);
+      case DOUBLE -> new ResultColumn.Doubles(values);
+      case LONG -> new ResultColumn.Longs(values);
+    };
   }
 
   private static String truncateText(String text) {

@@ -122,11 +122,22 @@ final class ShardPartitions implements AutoCloseable {
     try {
       if (reader != null) {
         reader.restorePartition(partition);
+      } else {
+        loadInputColumns(partition);
       }
       return partition;
     } catch (IOException | RuntimeException exception) {
       partition.close();
       throw exception;
+    }
+  }
+
+  private void loadInputColumns(Partition partition) throws IOException {
+    for (var table : context.schema.getColumns().listTableProperties().entrySet()) {
+      context.graph.loadTableColumns(
+          table.getKey(),
+          partition.getTopology().getPartition(),
+          table.getValue().stream().mapToLong(partition::getColumnAddress).toArray());
     }
   }
 

@@ -88,7 +88,9 @@ public final class StoredGraph {
           new SectionTable(
               storage, sections, reference.getDataDirectory(), manifest.getColumnsList()));
     }
-    return new StoredGraph(properties, tablesByName);
+    return new StoredGraph(
+        properties.toBuilder().putAllInputSummary(descriptor.getTableSummaryMap()).build(),
+        tablesByName);
   }
 
   public static GraphManifest readManifest(Storage storage, String location) throws IOException {

@@ -11,6 +11,7 @@ import org.lorvik.engine.job.TopValues;
 import org.lorvik.engine.proto.DeliveryTiming;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.RunSpec;
@@ -44,6 +45,7 @@ final class JobSpecParser {
 
   private static void normalizeRun(RunSpec.Builder run, String json) {
     normalizeInput(run.getInputBuilder());
+    normalizeTables(run.getProgramBuilder());
     checkCondition(!run.getProgram().getClassName().isEmpty(), "program.class_name is required");
     checkCondition(
         run.getRecoveryStrategy() != RecoveryStrategy.UNRECOGNIZED, "recovery_strategy is unknown");
@@ -71,6 +73,24 @@ final class JobSpecParser {
     checkCondition(
         run.getCheckpointInterval() != 0 || run.getPeerCheckpointInterval() == 0,
         "peer_checkpoint_interval needs the message log, which checkpoint_interval 0 turns off");
+  }
+
+  private static void normalizeTables(ProgramSpec.Builder program) {
+    if (program.hasSourceFile()) {
+      program
+          .getSourceFileBuilder()
+          .setLocation(
+              normalizeLocation("source_file.location", program.getSourceFile().getLocation()));
+    }
+    if (program.hasVertexValues()) {
+      program
+          .getVertexValuesBuilder()
+          .setLocation(
+              normalizeLocation("vertex_values.location", program.getVertexValues().getLocation()));
+    }
+    checkCondition(
+        program.hasSourceFile() || !program.getSkipMissingSources(),
+        "skip_missing_sources requires source_file");
   }
 
   private static boolean isAbsent(JsonObject fields, String... names) {

@@ -77,6 +77,29 @@ final class InputAndOutputTest {
   }
 
   @Test
+  void joinsSourceFileAndEarlierOutputByUrl() throws Exception {
+    String links = "a.org b.org\nb.org c.org\nc.org a.org\n";
+    Path first = Files.writeString(directory.resolve("first"), links + "old.org a.org\n");
+    Path second = Files.writeString(directory.resolve("second"), links + "new.org a.org\n");
+    Path seeds = Files.writeString(directory.resolve("seeds"), "url\nx.org\nb.org\n");
+    List<Object> arguments =
+        List.of("pagerank", "--tolerance", 1e-9, "--source-file", seeds, "--skip-missing-sources");
+    runJob(first, arguments, "--output-format", "parquet");
+
+    JobStatus status =
+        runJob(second, arguments, "--vertex-values", getOutput().directory(), "--top", 1);
+
+    assertThat(status.top().getFirst().id()).isEqualTo("b.org");
+    assertThat(status.summary())
+        .containsEntry("iterations", "1")
+        .containsEntry("source_count", "1")
+        .containsEntry("missing_source_examples", "'x.org'")
+        .containsEntry("vertices_with_values", "3")
+        .containsEntry("vertices_without_values", "1")
+        .containsEntry("unmatched_row_examples", "'old.org'");
+  }
+
+  @Test
   void keepsUncommittedFileOfAnotherWriter() throws Exception {
     Path input = Files.writeString(directory.resolve("edges.txt"), "1 2\n");
     Path file = Files.createFile(directory.resolve(TemporaryNames.createName()));

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,7 @@ import org.lorvik.api.LongProperty;
 import org.lorvik.api.Master;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
+import org.lorvik.api.SourceSet;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
 import org.lorvik.api.VertexSet;
@@ -253,6 +255,39 @@ final class NaiveModel implements Schema, Vertex, Master {
 
   @Override
   public void requireNonNegativeWeights() {}
+
+  @Override
+  public Optional<SourceSet> readSourceFile() {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean hasVertexValues() {
+    return false;
+  }
+
+  @Override
+  public void addInputColumn(DoubleProperty property, double defaultValue) {
+    throw new UnsupportedOperationException("the model has no tables, and one output column");
+  }
+
+  @Override
+  public void addInputColumn(LongProperty property, long defaultValue) {
+    throw new UnsupportedOperationException("the model has no tables, and one output column");
+  }
+
+  @Override
+  public void requireNonNegativeValues() {}
+
+  @Override
+  public void addOutputColumn(DoubleProperty property) {
+    throw new UnsupportedOperationException("the model has no tables, and one output column");
+  }
+
+  @Override
+  public void addOutputColumn(LongProperty property) {
+    throw new UnsupportedOperationException("the model has no tables, and one output column");
+  }
 
   @Override
   public int getSuperstep() {

@@ -1,0 +1,48 @@
+package org.lorvik.api;
+
+import java.util.Optional;
+
+/**
+ * The vertices of {@code --source} or {@code --source-file}. Valid after the program's constructor
+ * has returned.
+ */
+public interface SourceSet {
+  boolean containsVertex(Vertex vertex);
+
+  /** Returns the number of distinct vertices, which is at least 1. */
+  long getSize();
+
+  /**
+   * Returns the vertices of the parameter {@code source} or of the source file, if the job has one.
+   *
+   * @throws IllegalArgumentException if it has both
+   */
+  static Optional<SourceSet> findSources(Schema schema, Parameters parameters) {
+    Optional<SourceSet> fileSources = schema.readSourceFile();
+    if (!parameters.hasValue("source")) {
+      return fileSources;
+    }
+    if (fileSources.isPresent()) {
+      throw new IllegalArgumentException("give either parameter 'source' or a source file");
+    }
+    VertexSet vertices = schema.requireVertices(parameters.getList("source"), "source");
+    return Optional.of(
+        new SourceSet() {
+          @Override
+          public boolean containsVertex(Vertex vertex) {
+            return vertices.containsId(vertex.getId());
+          }
+
+          @Override
+          public long getSize() {
+            return vertices.getSize();
+          }
+        });
+  }
+
+  /** Like {@link #findSources}, but throws IllegalArgumentException if the job has no sources. */
+  static SourceSet requireSources(Schema schema, Parameters parameters) {
+    return findSources(schema, parameters)
+        .orElseThrow(() -> new IllegalArgumentException("parameter 'source' is required"));
+  }
+}

@@ -1,0 +1,175 @@
+package org.lorvik.engine.program;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.lorvik.api.LongProperty;
+import org.lorvik.api.SourceSet;
+import org.lorvik.api.Vertex;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.proto.InputColumn;
+import org.lorvik.engine.proto.ProgramSpec;
+
+/** A program's numeric properties, and which of them tables set and the output shows. */
+public final class ProgramColumns {
+  private static final int MAX_COLUMN_COUNT = 64;
+
+  /** How a property's values are read and written. */
+  public enum Type {
+    DOUBLE,
+    LONG,
+    VERTEX_ID
+  }
+
+  /** A numeric property. */
+  public record Column(int property, String name, Type type) {}
+
+  private final ProgramSpec spec;
+  private final List<Column> properties = new ArrayList<>();
+  private final List<Column> outputColumns = new ArrayList<>();
+  private final List<Column> inputColumns = new ArrayList<>();
+  private final FileSources fileSources = new FileSources();
+  private boolean readsSourceFile;
+
+  ProgramColumns(ProgramSpec spec) {
+    this.spec = spec;
+  }
+
+  /** Returns the output's columns after the id. The first property is the first of them. */
+  public List<Column> getOutputColumns() {
+    return outputColumns;
+  }
+
+  /** Returns the properties that each joined table sets, by the name of its manifest. */
+  public Map<String, List<Integer>> listTableProperties() {
+    Map<String, List<Integer>> tables = new TreeMap<>();
+    if (hasSourceFile()) {
+      tables.put(StoredGraph.SOURCES_NAME, List.of(fileSources.property.index()));
+    }
+    if (hasVertexValues()) {
+      tables.put(
+          StoredGraph.VERTEX_VALUES_NAME, inputColumns.stream().map(Column::property).toList());
+    }
+    return tables;
+  }
+
+  int addProperty(String name, Type type) {
+    Column column = new Column(properties.size(), name, type);
+    properties.add(column);
+    if (column.property == 0) {
+      outputColumns.add(column);
+    }
+    return column.property;
+  }
+
+  int getPropertyCount() {
+    return properties.size();
+  }
+
+  void addOutputColumn(int property) {
+    if (property == 0) {
+      return;
+    }
+    addColumn(outputColumns, properties.get(property), "output");
+    for (Column column : outputColumns) {
+      if (!column.name.matches("[A-Za-z_]\\w*") || column.name.equalsIgnoreCase("id")) {
+        throw new IllegalArgumentException(
+            "the name of output column '"
+                + column.name
+                + "' must be an ASCII identifier other than 'id'");
+      }
+    }
+  }
+
+  InputColumn addInputColumn(int property, long defaultBits) {
+    Column column = properties.get(property);
+    if (!hasVertexValues()) {
+      throw new IllegalArgumentException(
+          "the program requires --vertex-values with the column '" + column.name + "'");
+    }
+    if (column.type == Type.VERTEX_ID) {
+      throw new IllegalArgumentException(
+          "input column '" + column.name + "' must be a double or long property, not a vertex id");
+    }
+    addColumn(inputColumns, column, "input");
+    return InputColumn.newBuilder()
+        .setName(column.name)
+        .setIsDouble(column.type == Type.DOUBLE)
+        .setDefaultBits(defaultBits)
+        .build();
+  }
+
+  boolean hasVertexValues() {
+    return !spec.getVertexValues().getLocation().isEmpty();
+  }
+
+  Optional<SourceSet> readSourceFile() {
+    readsSourceFile = true;
+    return hasSourceFile() ? Optional.of(fileSources) : Optional.empty();
+  }
+
+  boolean needsSourceCount() {
+    return hasSourceFile() && fileSources.size == 0;
+  }
+
+  void setSourceCount(long sourceCount) {
+    fileSources.size = sourceCount;
+  }
+
+  /** Refuses a table that the program does not read, and adds the property of the source file. */
+  void sealDeclarations() {
+    if (hasSourceFile() && !readsSourceFile) {
+      throw new JobFailedException(
+          "program "
+              + spec.getClassName()
+              + " does not read a source file; see SourceSet.findSources");
+    }
+    if (hasVertexValues() && inputColumns.isEmpty()) {
+      throw new JobFailedException(
+          "program "
+              + spec.getClassName()
+              + " does not read vertex values; see Schema.addInputColumn");
+    }
+    if (hasSourceFile()) {
+      fileSources.property = new LongProperty(addProperty("is_source", Type.LONG));
+    }
+  }
+
+  private boolean hasSourceFile() {
+    return !spec.getSourceFile().getLocation().isEmpty();
+  }
+
+  private static void addColumn(List<Column> columns, Column column, String role) {
+    if (columns.stream().anyMatch(other -> other.name.equalsIgnoreCase(column.name))) {
+      throw new IllegalArgumentException(
+          "several %s columns are named '%s'".formatted(role, column.name));
+    }
+    if (columns.size() == MAX_COLUMN_COUNT) {
+      throw new IllegalArgumentException(
+          "'%s' exceeds the limit of %d %s columns".formatted(column.name, MAX_COLUMN_COUNT, role));
+    }
+    columns.add(column);
+  }
+
+  /** Reads a property that is 1 for a source, so no process holds the whole set. */
+  private static final class FileSources implements SourceSet {
+    private LongProperty property = new LongProperty(-1);
+    private long size;
+
+    @Override
+    public boolean containsVertex(Vertex vertex) {
+      return vertex.getValue(property) != 0;
+    }
+
+    @Override
+    public long getSize() {
+      if (size == 0) {
+        throw new IllegalStateException("a SourceSet cannot be read in the program's constructor");
+      }
+      return size;
+    }
+  }
+}
