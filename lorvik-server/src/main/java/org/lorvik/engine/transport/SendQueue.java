@@ -39,6 +39,8 @@ final class SendQueue {
   private final Deque<SharedFrame> retainedFrames = new ArrayDeque<>();
   private long retainedBytes;
   private long sentOffset;
+  // Exceeds sentOffset while frames of an earlier connection wait for their retransmission.
+  private long maxSentOffset;
   private long acknowledgedOffset;
   private long grantedOffset;
   private long requestedOffset;
@@ -70,6 +72,7 @@ final class SendQueue {
     }
     long byteCount = getEncodedBytes(unsentFrames.remove().frame);
     sentOffset += byteCount;
+    maxSentOffset = Math.max(maxSentOffset, sentOffset);
     if (retransmits) {
       next.retain();
       retainedFrames.add(next);
@@ -138,9 +141,14 @@ final class SendQueue {
     requestedOffset = 0;
   }
 
-  /** Drops the unsent frames before {@code minEpoch}. */
+  /**
+   * Drops the leading frames before {@code minEpoch} that no connection has sent. A sent frame
+   * keeps its offsets, because the receiver would drop another frame with them as a duplicate.
+   */
   void discardFramesBefore(long minEpoch) {
-    while (!unsentFrames.isEmpty() && unsentFrames.element().frame.epoch() < minEpoch) {
+    while (sentOffset >= maxSentOffset
+        && !unsentFrames.isEmpty()
+        && unsentFrames.element().frame.epoch() < minEpoch) {
       unsentFrames.remove().release();
       isRequestStale = requestedOffset > sentOffset;
     }

@@ -8,6 +8,7 @@ import static org.lorvik.engine.process.RuntimeFixtures.takeNext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,40 @@ class LinkFaultTest {
       assertThat(sender.unreachableIncarnations).isEmpty();
     }
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  @Test
+  void deliversNewEpochAfterResetWithUnacknowledgedStaleFrame() throws Exception {
+    var secret = new ClusterSecret(SECRET, false);
+    var hasFirstFrame = new AtomicBoolean();
+    LinkProxy.Filter resetFilter =
+        (index, _) -> {
+          if (index == 0 && hasFirstFrame.get()) {
+            throw new IOException("injected reset");
+          }
+          return true;
+        };
+    try (var sender = new TestWorker(secret);
+        var receiver = new TestWorker(secret);
+        var proxy =
+            new LinkProxy(
+                OTHER_HOST,
+                receiver,
+                resetFilter,
+                (index, _) -> index > 0 || !hasFirstFrame.get())) {
+      Frame staleFrame = sender.createFrame(2000);
+      Frame newFrame = sender.createFrame(1000);
+      assertThat(staleFrame.epoch()).isLessThan(newFrame.epoch());
+      sender.endpoint.sendFrame(proxy.info, staleFrame);
+      assertThat(takeNext(receiver.receivedFrameSizes)).isEqualTo(2000);
+      hasFirstFrame.set(true);
+
+      sender.endpoint.discardFramesBefore(newFrame.epoch());
+      sender.endpoint.sendFrame(proxy.info, newFrame);
+
+      assertThat(takeNext(receiver.receivedFrameSizes)).isEqualTo(1000);
+      assertThat(proxy.connectionCount).hasValue(2);
+    }
   }
 
   /** The links share one test so that their timeouts of 10 s overlap. */
