@@ -3,8 +3,10 @@ package org.lorvik.testing.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.client.JobEvent;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
@@ -22,6 +24,19 @@ final class FencingTest extends FaultTestBase {
       case "sssp" -> request.setField("run.delivery", "DELIVERY_LATE");
       default -> request;
     };
+  }
+
+  /**
+   * Each eviction doubles a process's heartbeat timeout. Beyond the link timeout, a later test's
+   * stale worker would get a new epoch before its eviction, and so send nothing.
+   */
+  @AfterEach
+  void killEvictedWorkers() throws Exception {
+    for (JobEvent event : getEvents("worker_lost")) {
+      if (event.getString("cause").startsWith("no heartbeat")) {
+        cluster.sendSignal(job, event.getString("worker"), Signal.KILL);
+      }
+    }
   }
 
   @ParameterizedTest
