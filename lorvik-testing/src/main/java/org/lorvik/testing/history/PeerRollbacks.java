@@ -1,6 +1,7 @@
 package org.lorvik.testing.history;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.lorvik.client.JobEvent;
 
@@ -37,8 +38,10 @@ final class PeerRollbacks {
         isPeerCheckpointLast = true;
       }
       case "worker_lost" -> {
-        lostPartitions.addAll(event.getPartitions("partitions"));
-        lossCount++;
+        List<Integer> partitions = event.getPartitions("partitions");
+        lostPartitions.addAll(partitions);
+        // A worker without partitions holds no blocks.
+        lossCount += partitions.isEmpty() ? 0 : 1;
       }
       case "partitions_moved" -> {
         if (isPeerCheckpointLast) {

@@ -118,7 +118,7 @@ final class Cluster {
         .noneMatch(
             worker ->
                 worker.process.isAlive()
-                    && !worker.isLeaving
+                    && !(worker.isLeaving && cause.equals("the worker was stopped"))
                     && worker.incarnation == removal.getIncarnation())) {
       return;
     }

@@ -26,6 +26,8 @@ final class PeerCheckpointHistory {
   private int superstep = -1;
   private int storageSuperstep = -1;
   private long epoch;
+  // Whether the last move took all partitions from a holder, as a drain does.
+  private boolean hasMoveRemovedHolder;
 
   PeerCheckpointHistory(Cluster cluster) {
     this.cluster = cluster;
@@ -67,6 +69,7 @@ final class PeerCheckpointHistory {
         restoredShards.addAll(newShards);
       } else if (!newShards.isEmpty()) {
         receivers.addAll(collectOwners(newShards));
+        hasMoveRemovedHolder = !collectOwners(start.getShardsList()).containsAll(holders);
         if (superstep > storageSuperstep) {
           cluster.countEvent("move from peers");
           // A rollback of the new shards repeats the calls of the shards that they replace.
@@ -92,7 +95,7 @@ final class PeerCheckpointHistory {
                 .distinct()
                 .filter(worker -> !owners.contains(worker))
                 .count()
-            + (isMoving ? 1 : 0)
+            + (isMoving && !hasMoveRemovedHolder ? 1 : 0)
             + cluster.getEventCount(Fault.DAMAGE_COPIES.name());
     checkThat(
         lossCount > Math.min(TOLERATED_LOSS_COUNT, holders.size() - 1)

@@ -132,9 +132,19 @@ final class PromiseCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, false, 1, true", "2, false, 1, false", "3, true, 1, false", "3, false, 0, false"})
+  @CsvSource({
+    "3, 0, false, 1, true",
+    "2, 0, false, 1, false",
+    "2, 1, false, 1, false",
+    "3, 0, true, 1, false",
+    "3, 0, false, 0, false"
+  })
   void acceptsRollbackOnlyOfPartitionFromPeersAfterLossesBeyondParity(
-      int laterLossCount, boolean hasStorageCheckpoint, int partition, boolean isAccepted)
+      int laterLossCount,
+      int idleLossCount,
+      boolean hasStorageCheckpoint,
+      int partition,
+      boolean isAccepted)
       throws IOException {
     String events =
         """
@@ -144,8 +154,10 @@ final class PromiseCheckerTest {
         "assignments":{"w0":[1]}}
         """
             + (hasStorageCheckpoint ? "{\"type\":\"checkpoint_committed\",\"superstep\":0}\n" : "")
-            + "{\"type\":\"worker_lost\",\"worker\":\"w1\",\"partitions\":[]}\n"
+            + "{\"type\":\"worker_lost\",\"worker\":\"w1\",\"partitions\":[2,3]}\n"
                 .repeat(laterLossCount)
+            + "{\"type\":\"worker_lost\",\"worker\":\"w1\",\"partitions\":[]}\n"
+                .repeat(idleLossCount)
             + """
             {"type":"recovery_started","checkpoint_superstep":0,"assignments":{"w0":[%d]}}
             """

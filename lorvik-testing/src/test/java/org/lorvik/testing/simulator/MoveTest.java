@@ -59,6 +59,23 @@ class MoveTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  void twoLossesDuringDrainRollNothingBack(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          WorkerNode worker = cluster.workers.getFirst();
+          worker.leaveCluster(
+              () -> {
+                worker.killProcess();
+                killWorkers(cluster, 2);
+              });
+        };
+    assertThat(runJob(seed, WORKER_COUNT, faults))
+        .containsKeys(MOVE_FROM_PEERS, "recovery")
+        .doesNotContainKey(FALLBACK);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
   void moveWithoutSpareParityUsesStorage(long seed) {
     assertThat(runJob(seed, 3, cluster -> interruptDrain(cluster, 1)))
         .containsKey(MOVE)
