@@ -3,6 +3,8 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.lorvik.engine.program.JobMaster;
+import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
 
@@ -15,4 +17,7 @@ public interface CoordinatorService {
   <T> CompletableFuture<T> callLeader(Function<ClientRequests, CompletableFuture<T>> request);
 
   List<MemberStatus> listMembers();
+
+  /** Creates a master that belongs to no job. The caller closes it. */
+  JobMaster createMaster(ProgramSpec program);
 }

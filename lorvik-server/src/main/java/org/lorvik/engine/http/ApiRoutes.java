@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLDecoder;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -49,16 +51,45 @@ final class ApiRoutes {
   /** Events and the signal of their successor, read in one step so that no wake-up is missed. */
   private record EventPoll(EventRange events, boolean ended, CompletableFuture<Void> nextEvent) {}
 
+  /** Returns the response's document. {@code id} is the path's variable, or empty. */
+  private interface Handler {
+    Object handleRequest(HttpExchange exchange, String id) throws IOException, InterruptedException;
+  }
+
   private final CoordinatorService service;
   private final Storage storage;
   private final JarStore jarStore;
   private final ClusterFile cluster;
+  private final ProgramAdmission programAdmission;
+  private final Map<String, Handler> handlersByRoute = new HashMap<>();
 
   ApiRoutes(CoordinatorService service, Storage storage, ClusterFile cluster) {
     this.storage = storage;
     this.cluster = cluster;
     this.service = service;
     this.jarStore = new JarStore(storage, cluster);
+    this.programAdmission = new ProgramAdmission(service::createMaster, ProgramAdmission.TIMEOUT);
+    // Each route is also described in docs/openapi.yaml.
+    addRoute("GET leader", (_, _) -> confirmLeader());
+    addRoute("GET coordinators", (_, _) -> listCoordinators());
+    addRoute("GET cluster", (_, _) -> getClusterStatus());
+    addRoute("POST workers/{id}/drain", (_, id) -> drainWorker(id));
+    addRoute("GET jobs", (_, _) -> listJobs());
+    addRoute("POST jobs", (exchange, _) -> submitJob(exchange));
+    addRoute("GET jobs/{id}", this::getJob);
+    addRoute("GET jobs/{id}/partition_ranges", (_, id) -> listPartitionRanges(id));
+    addRoute("GET jobs/{id}/events", this::pollEvents);
+    addRoute("POST jobs/{id}/cancel", (_, id) -> cancelJob(id));
+    addRoute("PUT jars/{id}", this::storeJar);
+  }
+
+  Set<String> listRoutes() {
+    return Set.copyOf(handlersByRoute.keySet());
+  }
+
+  /** Returns whether this member leads or reaches the leader. Does not block. */
+  boolean isReady() {
+    return service.listMembers().stream().anyMatch(member -> member.isAlive() && member.isLeader());
   }
 
   /** Returns the response's document. */
@@ -75,36 +106,12 @@ final class ApiRoutes {
         route += "/{id}" + Objects.requireNonNullElse(path.group(3), "");
       }
     }
-    return switch (route) {
-      case "GET leader" -> confirmLeader();
-      case "GET coordinators" ->
-          cluster.coordinators().stream()
-              .map(member -> Map.of("id", member.id(), "url", cluster.getUrl(member)))
-              .toList();
-      case "GET cluster" ->
-          StatusDocuments.convertCluster(
-              readLeader(ClientRequests::listWorkers), service.listMembers());
-      case "POST workers/{id}/drain" -> drainWorker(id);
-      case "GET jobs" ->
-          readLeader(ClientRequests::listJobs).stream().map(StatusDocuments::convertJob).toList();
-      case "POST jobs" -> submitJob(exchange);
-      case "GET jobs/{id}" ->
-          StatusDocuments.convertJob(
-              getJobStatus(id, !getQueryValue(uri, "partitions", "true").equals("false")));
-      case "GET jobs/{id}/partition_ranges" ->
-          StatusDocuments.convertRanges(getJobStatus(id, true).getPartitionsList());
-      case "GET jobs/{id}/events" ->
-          pollEvents(id, getQueryInteger(uri, "from"), getQueryInteger(uri, "wait_ms"));
-      case "POST jobs/{id}/cancel" -> cancelJob(id);
-      case "PUT jars/{id}" -> {
-        byte[] content = readBody(exchange, (int) LorvikClient.MAX_JAR_BYTES);
-        long term = readLeader(ClientRequests::getTerm);
-        yield Map.of("location", jarStore.storeJar(id, content, term, listUsedJars()));
-      }
-      default ->
-          throw new HttpStatusException(
-              HTTP_NOT_FOUND, "no route for " + method + " " + uri.getRawPath());
-    };
+    Handler handler = handlersByRoute.get(route);
+    if (handler == null) {
+      throw new HttpStatusException(
+          HTTP_NOT_FOUND, "no route for " + method + " " + uri.getRawPath());
+    }
+    return handler.handleRequest(exchange, id);
   }
 
   String formatMetrics() throws InterruptedException {
@@ -124,6 +131,41 @@ final class ApiRoutes {
     }
   }
 
+  private void addRoute(String route, Handler handler) {
+    handlersByRoute.put(route, handler);
+  }
+
+  private Object listCoordinators() {
+    return cluster.coordinators().stream()
+        .map(member -> Map.of("id", member.id(), "url", cluster.getUrl(member)))
+        .toList();
+  }
+
+  private Object getClusterStatus() throws InterruptedException {
+    return StatusDocuments.convertCluster(
+        readLeader(ClientRequests::listWorkers), service.listMembers());
+  }
+
+  private Object listJobs() throws InterruptedException {
+    return readLeader(ClientRequests::listJobs).stream().map(StatusDocuments::convertJob).toList();
+  }
+
+  private Object getJob(HttpExchange exchange, String jobId) throws InterruptedException {
+    String partitions = getQueryValue(exchange.getRequestURI(), "partitions", "true");
+    return StatusDocuments.convertJob(getJobStatus(jobId, !partitions.equals("false")));
+  }
+
+  private Object listPartitionRanges(String jobId) throws InterruptedException {
+    return StatusDocuments.convertRanges(getJobStatus(jobId, true).getPartitionsList());
+  }
+
+  private Object storeJar(HttpExchange exchange, String hash)
+      throws IOException, InterruptedException {
+    byte[] content = readBody(exchange, (int) LorvikClient.MAX_JAR_BYTES);
+    long term = readLeader(ClientRequests::getTerm);
+    return Map.of("location", jarStore.storeJar(hash, content, term, listUsedJars()));
+  }
+
   private List<String> listUsedJars() throws InterruptedException {
     return readLeader(ClientRequests::listJobs).stream()
         .map(job -> job.getSpec().getRun().getProgram().getJarLocation())
@@ -138,10 +180,17 @@ final class ApiRoutes {
     JobSpec spec = JobSpecParser.parseSpec(new String(readBody(exchange, MAX_SPEC_BYTES), UTF_8));
     Optional<String> conflict = JobAdmission.findOutputConflict(storage, spec.getOutputLocation());
     // A repeated submission finds its own job's files, so the jobs are read after the output.
-    if (conflict.isPresent()
-        && readLeader(ClientRequests::listJobs).stream()
-            .noneMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()))) {
-      throw new HttpStatusException(HTTP_CONFLICT, conflict.get());
+    if (readLeader(ClientRequests::listJobs).stream()
+        .noneMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()))) {
+      if (conflict.isPresent()) {
+        throw new HttpStatusException(HTTP_CONFLICT, conflict.get());
+      }
+      if (spec.hasRun()) {
+        Optional<String> error = programAdmission.checkProgram(spec.getRun().getProgram()).join();
+        if (error.isPresent()) {
+          throw new IllegalArgumentException(error.get());
+        }
+      }
     }
     try {
       return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
@@ -178,8 +227,9 @@ final class ApiRoutes {
     return Map.of();
   }
 
-  private EventPage pollEvents(String jobId, int firstIndex, int waitMillis)
-      throws InterruptedException {
+  private EventPage pollEvents(HttpExchange exchange, String jobId) throws InterruptedException {
+    int firstIndex = getQueryInteger(exchange.getRequestURI(), "from");
+    int waitMillis = getQueryInteger(exchange.getRequestURI(), "wait_ms");
     long deadlineNanos =
         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(waitMillis, MAX_WAIT_MILLIS));
     while (true) {

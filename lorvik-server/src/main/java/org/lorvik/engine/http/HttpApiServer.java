@@ -19,6 +19,7 @@ import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -29,7 +30,10 @@ import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts HTTP requests, authenticates all but the dashboard's files, and encodes errors. */
+/**
+ * Accepts HTTP requests, authenticates all but probes and the dashboard's files, and encodes
+ * errors.
+ */
 public final class HttpApiServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpApiServer.class);
 
@@ -79,6 +83,11 @@ public final class HttpApiServer implements AutoCloseable {
     server.start();
     api.executor.execute(api::deleteUnusedJars);
     return api;
+  }
+
+  /** Returns the routes under /api/v1/, such as {@code GET jobs/{id}}. */
+  Set<String> listRoutes() {
+    return routes.listRoutes();
   }
 
   @Override
@@ -138,6 +147,12 @@ public final class HttpApiServer implements AutoCloseable {
     Optional<HttpResponse> file = isRead ? DashboardFiles.findFile(path) : Optional.empty();
     if (file.isPresent()) {
       return file.get();
+    }
+    if (isRead && (path.equals("/healthz") || path.equals("/readyz"))) {
+      if (path.equals("/readyz") && !routes.isReady()) {
+        throw new HttpStatusException(HTTP_UNAVAILABLE, "this coordinator reaches no leader");
+      }
+      return HttpResponse.createJson(HTTP_OK, Map.of());
     }
     checkAuthorization(exchange, isRead);
     return isRead && path.equals("/metrics")

@@ -25,6 +25,7 @@ import org.lorvik.engine.master.InProcessMaster;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.MemberStatus;
@@ -102,7 +103,10 @@ public final class CoordinatorProcess implements AutoCloseable {
             }
           });
       FullCollectionTrigger.monitorHeap(eventThread);
-      return new CoordinatorProcess(resources, storage, new Service(log, stateMachine));
+      return new CoordinatorProcess(
+          resources,
+          storage,
+          new Service(log, stateMachine, createMasterFactory(options), storage));
     } catch (IOException | RuntimeException exception) {
       resources.close();
       throw exception;
@@ -190,7 +194,14 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
   }
 
-  private record Service(ReplicatedLog log, ClientRequests requests) implements CoordinatorService {
+  private record Service(
+      ReplicatedLog log, ClientRequests requests, JobMaster.Factory masterFactory, Storage storage)
+      implements CoordinatorService {
+    @Override
+    public JobMaster createMaster(ProgramSpec program) {
+      return masterFactory.createMaster(program, storage);
+    }
+
     @Override
     public <T> CompletableFuture<T> callLeader(
         Function<ClientRequests, CompletableFuture<T>> request) {

@@ -13,17 +13,21 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import org.lorvik.algorithms.ConnectedComponents;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.coordinator.ClientRequests;
 import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.coordinator.EventRange;
 import org.lorvik.engine.coordinator.SubmissionConflictException;
+import org.lorvik.engine.master.InProcessMaster;
 import org.lorvik.engine.process.RuntimeFixtures;
+import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.WorkerStatus;
 import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
@@ -72,10 +76,18 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
       }
     }
 
+    /** Substitutes a valid program for every class name. */
+    @Override
+    public JobMaster createMaster(ProgramSpec program) {
+      return new InProcessMaster(
+          ProgramSpec.newBuilder().setClassName(ConnectedComponents.class.getName()).build(),
+          storage);
+    }
+
     @Override
     public List<MemberStatus> listMembers() {
       return List.of(
-          new MemberStatus("c0", 101, true, true, "1.2.3"),
+          new MemberStatus("c0", 101, leaderIndex >= 0, true, "1.2.3"),
           new MemberStatus("c1", 0, false, false, ""));
     }
   }

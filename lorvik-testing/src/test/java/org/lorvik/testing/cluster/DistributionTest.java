@@ -32,6 +32,7 @@ final class DistributionTest {
             home.resolve("systemd/lorvik-worker.service"),
             home.resolve("etc/worker.properties"),
             home.resolve("docs/install.md"),
+            home.resolve("docs/openapi.yaml"),
             home.resolve("lib/plugins"));
 
     Path link = Files.createSymbolicLink(directory.resolve("lorvik"), home.resolve("bin/lorvik"));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lorvik.algorithms.ConnectedComponents;
 import org.lorvik.cli.cluster.ClusterFiles;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterStatus;
@@ -139,7 +140,10 @@ final class OperationsTest {
             TestGraphs.getEndlessArguments());
     List<String> ids = new ArrayList<>();
     for (int index = 0; index < 201; index++) {
-      ids.add(client.submitJob(JobRequest.createRun("P", "/input", directory + "/b")));
+      ids.add(
+          client.submitJob(
+              JobRequest.createRun(
+                  ConnectedComponents.class.getName(), "/input", directory + "/b")));
       client.cancelJob(ids.getLast());
     }
     ids.set(0, runningId);

@@ -54,6 +54,18 @@ final class UserJarTest {
               directory.resolve("cancelled"),
               List.of("--jar", jar, "--class", "example.Scale", "--param", "factor=0"));
       cluster.awaitStatus(loopingJobId, status -> status.superstep() == 0);
+      CommandResult refusal =
+          cluster.runOnCluster(
+              "run",
+              List.of("--jar", jar, "--class", "example.Scale", "--detach"),
+              List.of("--param", "factor=1", "--param", "factr=2"),
+              "--input",
+              TestGraphs.writeTriangle(directory),
+              "--output",
+              directory.resolve("refused"));
+      assertThat(refusal.exitCode()).isEqualTo(1);
+      assertThat(refusal.stderr()).contains("does not use the parameters [factr]");
+      assertThat(cluster.createClient().listJobs()).hasSize(1);
       cluster.createClient().cancelJob(loopingJobId);
 
       JobOutput output =

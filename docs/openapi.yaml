@@ -1,0 +1,421 @@
+# OpenApiTest checks this file against the server's routes, its responses and job.proto.
+openapi: 3.1.0
+info:
+  title: Lorvik HTTP API
+  version: "1"
+  description: >-
+    Only the leader answers most requests. Every request is idempotent, so after a 503, a timeout or a closed
+    connection, send it to the next coordinator. Later versions may add fields and event types. See http-api.md.
+security:
+  - token: []
+
+paths:
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Succeeds while the process serves HTTP
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Succeeds while this coordinator leads or reaches the leader
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      responses:
+        "200":
+          description: Metrics in the Prometheus text format
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/leader:
+    get:
+      operationId: confirmLeader
+      summary: Succeeds only on the leader
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/coordinators:
+    get:
+      operationId: listCoordinators
+      responses:
+        "200":
+          description: The coordinators' addresses; a follower answers too
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/CoordinatorAddress"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster:
+    get:
+      operationId: getClusterStatus
+      responses:
+        "200":
+          description: The coordinators and workers
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/workers/{id}/drain:
+    post:
+      operationId: drainWorker
+      summary: Moves a worker's partitions to other workers
+      parameters: [$ref: "#/components/parameters/Id"]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs:
+    get:
+      operationId: listJobs
+      responses:
+        "200":
+          description: The jobs in submission order, with empty partitions
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/JobStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: submitJob
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/JobSpec"}
+            example:
+              submission_key: ranks-1
+              output_location: file:/data/ranks
+              run:
+                input: {location: "file:/data/edges.txt"}
+                program: {class_name: org.lorvik.algorithms.PageRank, parameters: {iterations: "20"}}
+      responses:
+        "200":
+          description: The new job, or the earlier one with this submission_key
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}:
+    get:
+      operationId: getJobStatus
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - {name: partitions, in: query, description: Whether to list the partitions, schema: {type: boolean, default: true}}
+      responses:
+        "200":
+          description: The job's status
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/partition_ranges:
+    get:
+      operationId: listPartitionRanges
+      parameters: [$ref: "#/components/parameters/Id"]
+      responses:
+        "200":
+          description: Ranges of consecutive partitions with the same worker and progress
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PartitionRange"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/events:
+    get:
+      operationId: pollEvents
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - {name: from, in: query, description: The index of the first event, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: wait_ms, in: query, description: How long to wait for that event; capped at 30000, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200":
+          description: At most 10,000 events; continue from next_index until ended is true
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/cancel:
+    post:
+      operationId: cancelJob
+      summary: Cancels a job, unless it has ended or is publishing its output
+      parameters: [$ref: "#/components/parameters/Id"]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jars/{id}:
+    put:
+      operationId: uploadJar
+      parameters:
+        - {name: id, in: path, required: true, description: The jar's SHA-256 in lowercase hexadecimal, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The jar_location for a job that is submitted within an hour
+          content: {application/json: {schema: {type: object, required: [location], properties: {location: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The hexadecimal SHA-256 of "lorvik-http:" followed by the cluster's secret, or the read-only token for GET
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+  responses:
+    Empty:
+      description: Success
+      content: {application/json: {schema: {type: object, properties: {}}}}
+    Error:
+      description: >-
+        400 invalid request, 401 missing or wrong token, 403 read-only token, 404 unknown id, 409 conflict,
+        413 body too large, 500 other failure, 503 not the leader
+      content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+  schemas:
+    StringMap: {type: object, additionalProperties: {type: string}}
+    IntegerMap: {type: object, additionalProperties: {type: integer, format: int64}}
+    PartitionIds: {type: array, items: {type: integer}}
+    Assignments:
+      description: Partition ids by worker id
+      type: object
+      additionalProperties: {$ref: "#/components/schemas/PartitionIds"}
+    JobState: {type: string, enum: [QUEUED, LOADING, RUNNING, RECOVERING, PAUSED, WRITING_OUTPUT, COMPLETED, FAILED, CANCELLED]}
+
+    # Requests. Each schema has the name and the fields of a message in job.proto.
+    JobSpec:
+      description: Has exactly one of generate, import_graph and run. Locations are absolute paths or URIs.
+      type: object
+      required: [submission_key, output_location]
+      properties:
+        submission_key: {type: string, description: "Chosen by the client; makes a retry idempotent"}
+        output_location: {type: string, description: "A new or empty directory"}
+        generate: {$ref: "#/components/schemas/GenerateSpec"}
+        import_graph: {$ref: "#/components/schemas/InputSpec"}
+        run: {$ref: "#/components/schemas/RunSpec"}
+    GenerateSpec:
+      type: object
+      required: [model, vertex_count]
+      properties:
+        model: {type: string, description: "web, rmat, hub, grid, crawl or road"}
+        vertex_count: {type: integer, format: int64}
+        edge_count: {type: integer, format: int64}
+        seed: {type: integer, format: int64}
+        weighted: {type: boolean}
+        shuffled_ids: {type: boolean}
+        stored_graph: {type: boolean, description: "Write a stored graph instead of text"}
+        partition_count: {type: integer}
+        ids: {type: string, description: "dense (default), prefixed, hashed or url"}
+        compressed: {type: boolean}
+        file_count: {type: integer}
+    InputSpec:
+      type: object
+      required: [location]
+      properties:
+        location: {type: string}
+        vertex_file_location: {type: string}
+        undirected: {type: boolean}
+        partition_count: {type: integer, description: "0 selects a default for the size of the graph"}
+        options: {$ref: "#/components/schemas/StringMap", description: "Options of the input format"}
+        vertex_order: {type: string, enum: [VERTEX_ORDER_AUTO, VERTEX_ORDER_ID, VERTEX_ORDER_CLUSTERED]}
+        min_clustered_edge_count: {type: integer, format: int64, description: "For tests"}
+    ProgramSpec:
+      type: object
+      required: [class_name]
+      properties:
+        class_name: {type: string}
+        jar_location: {type: string, description: "From uploadJar; omitted for a built-in algorithm"}
+        parameters: {$ref: "#/components/schemas/StringMap"}
+        seed: {type: integer, format: int64}
+        source_file: {$ref: "#/components/schemas/TableSpec"}
+        skip_missing_sources: {type: boolean}
+        vertex_values: {$ref: "#/components/schemas/TableSpec"}
+    TableSpec:
+      type: object
+      required: [location]
+      properties:
+        location: {type: string}
+        options: {$ref: "#/components/schemas/StringMap"}
+    RunSpec:
+      type: object
+      required: [input, program]
+      properties:
+        input: {$ref: "#/components/schemas/InputSpec"}
+        program: {$ref: "#/components/schemas/ProgramSpec"}
+        checkpoint_interval: {type: integer, description: "Automatic if omitted; 0 turns checkpoints and the message log off"}
+        peer_checkpoint_interval: {type: integer, description: "If omitted: automatic, or 0 if checkpoint_interval is given"}
+        min_workers: {type: integer}
+        min_superstep_ms: {type: integer}
+        superstep_limit: {type: integer, description: "The job fails unless it halts by this superstep; 0 means no limit"}
+        recovery_strategy: {type: string, enum: [PLANNED, EVEN_SCATTER, ONE_REPLACEMENT, GLOBAL_ROLLBACK, STANDBY]}
+        routing: {type: string, enum: [AUTO, DIRECT, GRID]}
+        delivery: {type: string, enum: [DELIVERY_AUTO, DELIVERY_EARLY, DELIVERY_LATE]}
+        output_format: {type: string, description: "tsv (default), csv or parquet"}
+        top_count: {type: integer}
+
+    # Responses. Times of day are Unix times in milliseconds.
+    JobStatus:
+      type: object
+      required: [id, state, superstep, action, output, submit_time_ms]
+      properties:
+        id: {type: string}
+        state: {$ref: "#/components/schemas/JobState"}
+        reason: {type: [string, "null"]}
+        lacks_memory: {type: boolean}
+        superstep: {type: integer, description: "The last completed superstep, or -1"}
+        checkpoint_superstep: {type: [integer, "null"]}
+        action: {type: string, enum: [run, import, generate]}
+        program: {type: [string, "null"]}
+        parameters: {$ref: "#/components/schemas/StringMap"}
+        input: {type: [string, "null"]}
+        output: {type: string}
+        submit_time_ms: {type: integer, format: int64}
+        start_time_ms: {type: [integer, "null"], format: int64}
+        end_time_ms: {type: [integer, "null"], format: int64}
+        options: {$ref: "#/components/schemas/StringMap"}
+        time_breakdown_ms: {$ref: "#/components/schemas/IntegerMap"}
+        vertex_count: {type: integer, format: int64}
+        edge_count: {type: integer, format: int64}
+        summary: {$ref: "#/components/schemas/StringMap"}
+        top: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        stage: {anyOf: [$ref: "#/components/schemas/Stage", type: "null"]}
+    Stage:
+      type: object
+      required: [name, task_count, completed_task_count]
+      properties:
+        name: {type: string}
+        task_count: {type: integer}
+        completed_task_count: {type: integer}
+    Row:
+      type: object
+      required: [id, value]
+      properties:
+        id: {type: string}
+        value: {type: string}
+    Partition:
+      type: object
+      required: [id, worker, completed_superstep, compute_count]
+      properties:
+        id: {type: integer}
+        worker: {type: [string, "null"]}
+        completed_superstep: {type: integer}
+        compute_count: {type: integer, format: int64}
+    PartitionRange:
+      type: object
+      required: [first, count, worker, completed_superstep]
+      properties:
+        first: {type: integer}
+        count: {type: integer}
+        worker: {type: string}
+        completed_superstep: {type: integer}
+    CoordinatorAddress:
+      type: object
+      required: [id, url]
+      properties:
+        id: {type: string}
+        url: {type: string}
+    ClusterStatus:
+      type: object
+      required: [time_ms, coordinators, workers]
+      properties:
+        time_ms: {type: integer, format: int64}
+        coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+    Coordinator:
+      type: object
+      required: [id, pid, role, alive, version]
+      properties:
+        id: {type: string}
+        pid: {type: [integer, "null"], format: int64}
+        role: {type: string, enum: [leader, follower]}
+        alive: {type: boolean}
+        version: {type: [string, "null"]}
+    Worker:
+      type: object
+      required: [id, pid, alive, draining, host, port, data_directory, thread_count, memory_bytes, metrics, partitions, version, refusal]
+      properties:
+        id: {type: string}
+        pid: {type: integer, format: int64}
+        alive: {type: boolean}
+        draining: {type: boolean}
+        host: {type: string}
+        port: {type: integer}
+        data_directory: {type: string}
+        thread_count: {type: integer}
+        memory_bytes: {type: integer, format: int64}
+        metrics: {$ref: "#/components/schemas/IntegerMap"}
+        partitions: {$ref: "#/components/schemas/PartitionIds"}
+        version: {type: string}
+        refusal: {type: [string, "null"]}
+    EventPage:
+      type: object
+      required: [events, next_index, ended, has_more]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next_index: {type: integer}
+        ended: {type: boolean}
+        has_more: {type: boolean}
+    Event:
+      oneOf:
+        - $ref: "#/components/schemas/StateChanged"
+        - $ref: "#/components/schemas/SuperstepCompleted"
+        - $ref: "#/components/schemas/CheckpointCommitted"
+        - $ref: "#/components/schemas/WorkerLost"
+        - $ref: "#/components/schemas/RecoveryStarted"
+        - $ref: "#/components/schemas/RecoveryCompleted"
+        - $ref: "#/components/schemas/PartitionsMoved"
+    StateChanged:
+      type: object
+      required: [type, time_ms, state, reason]
+      properties:
+        type: {type: string, enum: [state_changed]}
+        time_ms: {type: integer, format: int64}
+        state: {$ref: "#/components/schemas/JobState"}
+        reason: {type: [string, "null"]}
+    SuperstepCompleted:
+      type: object
+      required: [type, time_ms, superstep, duration_ms, active_vertex_count, network_bytes, log_bytes]
+      properties:
+        type: {type: string, enum: [superstep_completed]}
+        time_ms: {type: integer, format: int64}
+        superstep: {type: integer}
+        duration_ms: {type: number}
+        active_vertex_count: {type: integer, format: int64}
+        network_bytes: {type: integer, format: int64}
+        log_bytes: {type: integer, format: int64}
+    CheckpointCommitted:
+      type: object
+      required: [type, time_ms, superstep, bytes]
+      properties:
+        type: {type: string, enum: [checkpoint_committed, peer_checkpoint_committed]}
+        time_ms: {type: integer, format: int64}
+        superstep: {type: integer}
+        bytes: {type: integer, format: int64}
+    WorkerLost:
+      type: object
+      required: [type, time_ms, worker, partitions, cause]
+      properties:
+        type: {type: string, enum: [worker_lost]}
+        time_ms: {type: integer, format: int64}
+        worker: {type: string}
+        partitions: {$ref: "#/components/schemas/PartitionIds"}
+        cause: {type: string}
+    RecoveryStarted:
+      type: object
+      required: [type, time_ms, epoch, checkpoint_superstep, peer_checkpoint_superstep, target_superstep, assignments, predicted_ms]
+      properties:
+        type: {type: string, enum: [recovery_started]}
+        time_ms: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        checkpoint_superstep: {type: [integer, "null"]}
+        peer_checkpoint_superstep: {type: [integer, "null"]}
+        target_superstep: {type: integer}
+        assignments: {$ref: "#/components/schemas/Assignments"}
+        predicted_ms: {type: number}
+    RecoveryCompleted:
+      type: object
+      required: [type, time_ms, epoch, recomputed_partitions, reload_ms, redo_ms]
+      properties:
+        type: {type: string, enum: [recovery_completed]}
+        time_ms: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        recomputed_partitions: {$ref: "#/components/schemas/PartitionIds"}
+        reload_ms: {type: number}
+        redo_ms: {type: number}
+    PartitionsMoved:
+      type: object
+      required: [type, time_ms, assignments]
+      properties:
+        type: {type: string, enum: [partitions_moved]}
+        time_ms: {type: integer, format: int64}
+        assignments: {$ref: "#/components/schemas/Assignments"}
