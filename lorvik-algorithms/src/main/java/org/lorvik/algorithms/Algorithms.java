@@ -3,6 +3,7 @@ package org.lorvik.algorithms;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.lorvik.algorithms.louvain.Louvain;
 import org.lorvik.api.VertexProgram;
 
 /** Finds the built-in programs by name. */
@@ -12,6 +13,7 @@ public final class Algorithms {
           "pagerank", PageRank.class,
           "sssp", ShortestPaths.class,
           "cdlp", LabelPropagation.class,
+          "louvain", Louvain.class,
           "wcc", ConnectedComponents.class,
           "bfs", BreadthFirstSearch.class);
 

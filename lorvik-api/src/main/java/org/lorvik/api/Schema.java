@@ -59,6 +59,26 @@ public interface Schema {
   /** Adds a variable-length value per vertex, initially empty. It cannot be the first property. */
   BytesProperty addBytesProperty(String name);
 
+  /**
+   * Adds an array per partition, initially empty. Checkpoints include it.
+   *
+   * @param type IntArray, LongArray or DoubleArray
+   */
+  <T extends NumberArray> PartitionArray<T> addPartitionArray(String name, Class<T> type);
+
+  /** Adds a channel for {@link GraphPartition#sendToPartition}. */
+  PartitionChannel addPartitionChannel(String name);
+
+  /**
+   * Adds to the estimated size of the partition arrays, by which partitions are placed on workers.
+   *
+   * @param bytesPerEdge for each edge in each direction that the program loads
+   */
+  void reserveArrayMemory(int bytesPerVertex, int bytesPerEdge);
+
+  /** Prepares the edges that {@link GraphPartition#getEdges} may return, with their weights. */
+  void requireEdges(Direction direction);
+
   /** Adds a reduction over one superstep, which the master and the next superstep can read. */
   DoubleAggregator addDoubleAggregator(String name, Combiner combiner);
 

@@ -19,6 +19,11 @@ public interface Vertex extends SuperstepContext {
     return false;
   }
 
+  GraphPartition getPartition();
+
+  /** Returns the position in {@link #getPartition}, from 0. */
+  int getPosition();
+
   int getOutDegree();
 
   /** Returns the weight of out-edge {@code edgeIndex}, which is 1 on an unweighted graph. */

@@ -15,6 +15,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
+import org.lorvik.algorithms.louvain.Louvain;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikException;
 import picocli.CommandLine.Mixin;
@@ -28,6 +29,7 @@ final class ProgramOptions {
       Map.of(
           "pagerank", Set.of("iterations", "tolerance", "damping", "source", "weighted"),
           "cdlp", Set.of("iterations"),
+          "louvain", Set.of("resolution"),
           "sssp", Set.of("source"),
           "bfs", Set.of("source"),
           "wcc", Set.of());
@@ -44,7 +46,7 @@ final class ProgramOptions {
       arity = "0..1",
       paramLabel = "ALGORITHM",
       completionCandidates = AlgorithmNames.class,
-      description = "pagerank, sssp, cdlp (label propagation), wcc or bfs.")
+      description = "pagerank, sssp, cdlp (label propagation), louvain, wcc or bfs.")
   private @Nullable String algorithm;
 
   @Option(
@@ -67,6 +69,12 @@ final class ProgramOptions {
       paramLabel = "D",
       description = "pagerank: the damping factor. Default: 0.85.")
   private @Nullable Double damping;
+
+  @Option(
+      names = "--resolution",
+      paramLabel = "R",
+      description = "louvain: a larger value gives smaller communities. Default: 1.")
+  private @Nullable Double resolution;
 
   @Option(
       names = "--source",
@@ -140,6 +148,12 @@ final class ProgramOptions {
           damping >= 0 && damping < 1,
           "--damping must be at least 0 and below 1, but is " + damping);
       parameters.put("damping", damping.toString());
+    }
+    if (resolution != null) {
+      checkUsage(
+          resolution >= 0 && resolution <= Louvain.MAX_RESOLUTION,
+          "--resolution must be between 0 and 1e12, but is " + resolution);
+      parameters.put("resolution", resolution.toString());
     }
     if (!sourceLists.isEmpty()) {
       parameters.put("source", String.join(",", sourceLists));

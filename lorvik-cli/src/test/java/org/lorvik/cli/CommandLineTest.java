@@ -34,7 +34,7 @@ final class CommandLineTest {
           job status --cluster c                         | JOB
           run pagerank --input i                         | --output
           run IO                                         | give an ALGORITHM
-          run louvain IO                                 | unknown algorithm
+          run unknown IO                                 | unknown algorithm
           run sssp IO                                    | requires --source
           run wcc IO --source 1                          | --source does not apply to wcc
           run cdlp IO --tolerance 1e-3                   | --tolerance does not apply to cdlp

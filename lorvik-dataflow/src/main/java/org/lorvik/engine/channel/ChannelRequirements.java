@@ -27,6 +27,8 @@ public final class ChannelRequirements {
   /** Starts with what {@code schema} needs without its channels. */
   public ChannelRequirements(ProgramSchema schema) {
     declared = schema.getDeclaredRequirements();
+    bytesPerVertex = declared.getStateBytesPerVertex();
+    edgeLists.addAll(declared.getEdgeListsList());
     addColumns(schema.getColumnCount());
     if (declared.getNonNegativeWeights()) {
       addEdgeList(OUT_EDGES.toBuilder().setWeighted(true).build());
@@ -73,6 +75,7 @@ public final class ChannelRequirements {
         .addAllLayouts(layouts)
         .setHasOnlyLabelModes(!countedLayoutsNeedEdgeLists)
         .addAllLayoutMemory(layoutMemory)
+        .clearEdgeLists()
         .addAllEdgeLists(edgeLists)
         .setStateBytesPerVertex(bytesPerVertex)
         .build();

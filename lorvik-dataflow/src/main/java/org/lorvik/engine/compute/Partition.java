@@ -21,6 +21,7 @@ public final class Partition implements AutoCloseable {
   private final ChangedBlocks changedBlocks;
   private final BufferPool pool;
   private final Outbox[] outboxes;
+  private final List<NativeArray> arrays;
   private final List<BytesColumn> bytesColumns = new ArrayList<>();
   private PartitionResult result = new PartitionResult(new long[0], 0, 0);
   private int activeVertexCount;
@@ -48,6 +49,7 @@ public final class Partition implements AutoCloseable {
                 * Long.BYTES);
     this.activeBits = getColumnAddress(columnCount) + outboxLongCount * Long.BYTES;
     this.pool = pool;
+    this.arrays = schema.getArrayTypes().stream().map(NativeArray::createArray).toList();
     this.outboxes = new Outbox[channels.size()];
     for (int property = 0; property < propertyCount; property++) {
       NativeMemory.fillLongs(getColumnAddress(property), vertexCount, 0);
@@ -131,6 +133,7 @@ public final class Partition implements AutoCloseable {
       outbox.freeMemory();
     }
     bytesColumns.forEach(BytesColumn::close);
+    arrays.forEach(NativeArray::close);
     if (incrementalCodec != null) {
       incrementalCodec.freeHistory();
     }
@@ -149,6 +152,10 @@ public final class Partition implements AutoCloseable {
 
   List<Outbox> getOutboxes() {
     return List.of(outboxes);
+  }
+
+  List<NativeArray> getArrays() {
+    return arrays;
   }
 
   List<BytesColumn> getBytesColumns() {

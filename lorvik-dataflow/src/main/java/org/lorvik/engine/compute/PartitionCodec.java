@@ -11,7 +11,7 @@ import org.lorvik.engine.memory.PropertyCodec;
 
 /**
  * Packs one partition's state for a checkpoint: the numeric properties, the active bits, each bytes
- * property and each outbox. See journal/differential-checkpoints.md.
+ * property, each partition array and each outbox. See journal/differential-checkpoints.md.
  *
  * <p>The first int64 is 0 in a <i>whole</i> state. In a <i>differential</i> state it is 1, and a
  * bitmap of {@link ChangedBlocks} follows. The numeric properties then have only those blocks.
@@ -87,6 +87,9 @@ public final class PartitionCodec {
     for (BytesColumn column : partition.getBytesColumns()) {
       source += column.decodeValues(source);
     }
+    for (NativeArray array : partition.getArrays()) {
+      source += array.decodeValues(source);
+    }
     for (Outbox outbox : partition.getOutboxes()) {
       source += outbox.decodeState(source, valuesCodec);
     }
@@ -132,6 +135,9 @@ public final class PartitionCodec {
     for (BytesColumn column : partition.getBytesColumns()) {
       target += column.encodeValues(target);
     }
+    for (NativeArray array : partition.getArrays()) {
+      target += array.encodeValues(target);
+    }
 
     for (Outbox outbox : partition.getOutboxes()) {
       target += outbox.encodeState(target, valuesCodec);
@@ -144,6 +150,7 @@ public final class PartitionCodec {
         + ColumnCodec.getMaxEncodedSize(blockWordCount)
         + partition.getPropertyAddresses().length * PropertyCodec.getMaxEncodedSize(valueCount)
         + ColumnCodec.getMaxEncodedSize(partition.getWordCount())
+        + partition.getArrays().stream().mapToLong(NativeArray::getEncodedSize).sum()
         + partition.getBytesColumns().stream().mapToLong(BytesColumn::getMaxEncodedSize).sum()
         + partition.getOutboxes().stream().mapToLong(Outbox::getMaxEncodedSize).sum();
   }

@@ -2,6 +2,7 @@ package org.lorvik.engine.compute;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
@@ -73,7 +74,7 @@ public final class PartitionRunner implements AutoCloseable {
         .getChangedBlocks()
         .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);
     if (computedVertexCount > 0) {
-      computeVertices(partition, cursor);
+      computePartition(partition, cursor);
     }
     for (ChannelReader reader : readers) {
       if (hasWork) {
@@ -99,22 +100,30 @@ public final class PartitionRunner implements AutoCloseable {
     }
   }
 
-  private void computeVertices(Partition partition, VertexCursor cursor) {
-    Throwable throwable =
-        latch.runProgram(
-            () ->
-                CompilationBarrier.runSeparately(
-                    loop.createLoop(instance.program(), cursor, partition)));
+  private void computePartition(Partition partition, VertexCursor cursor) {
+    try (PartitionView view = cursor.getPartition()) {
+      runProgram(
+          () -> instance.program().computePartition(view),
+          () -> "computePartition for partition " + view.getNumber(),
+          cursor.getSuperstep());
+      runProgram(
+          () ->
+              CompilationBarrier.runSeparately(
+                  loop.createLoop(instance.program(), cursor, partition)),
+          () -> "computeVertex for vertex " + partition.getTopology().formatId(cursor.getId()),
+          cursor.getSuperstep());
+    }
+    partition.getArrays().forEach(NativeArray::trimCapacity);
+  }
+
+  private void runProgram(Runnable code, Supplier<String> callDescription, int superstep) {
+    Throwable throwable = latch.runProgram(code);
     if (throwable instanceof JobFailedException
         || throwable instanceof PartitionTopology.EdgeLoadException) {
       throw (RuntimeException) throwable;
     } else if (throwable != null) {
       throw ProgramClass.describeFailure(
-          "computeVertex for vertex "
-              + partition.getTopology().formatId(cursor.getId())
-              + " in superstep "
-              + cursor.getSuperstep(),
-          throwable);
+          callDescription.get() + " in superstep " + superstep, throwable);
     }
   }
 }

@@ -53,6 +53,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   private final Reducer[] reducers;
   private final long[] contributions;
   private final Partition partition;
+  private final PartitionView partitionView;
   private final BytesAccess bytesAccess;
   private final FailureLatch latch;
   private final long jobSeed;
@@ -98,6 +99,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     this.bytesAccess = bytesAccess;
     this.latch = latch;
     this.jobSeed = jobSeed;
+    this.partitionView = new PartitionView(this, graph, schema, partition, readers, writers);
   }
 
   void moveToVertex(int newVertex) {
@@ -138,6 +140,16 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   @Override
   public boolean hasUnsignedIds() {
     return hasUnsignedIds;
+  }
+
+  @Override
+  public PartitionView getPartition() {
+    return partitionView;
+  }
+
+  @Override
+  public int getPosition() {
+    return vertex;
   }
 
   @Override
@@ -380,7 +392,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   }
 
   /** Clearing the active bits ends the vertex loop, which therefore needs no check of its own. */
-  private void recordFailure(Throwable failure) {
+  void recordFailure(Throwable failure) {
     latch.recordFailure(failure);
     NativeMemory.fillLongs(activeBits, partition.getWordCount(), 0);
   }

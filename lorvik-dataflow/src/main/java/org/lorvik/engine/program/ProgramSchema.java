@@ -3,9 +3,11 @@ package org.lorvik.engine.program;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
@@ -19,11 +21,16 @@ import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.NumberArray;
+import org.lorvik.api.PartitionArray;
+import org.lorvik.api.PartitionChannel;
 import org.lorvik.api.Schema;
 import org.lorvik.api.SourceSet;
 import org.lorvik.api.VertexSet;
+import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ProgramSpec;
 
 /** The declarations of one program instance. */
@@ -33,6 +40,8 @@ public final class ProgramSchema implements Schema {
 
   private final List<ChannelSpec> channels = new ArrayList<>();
   private final List<String> bytesPropertyNames = new ArrayList<>();
+  private final List<Class<? extends NumberArray>> arrayTypes = new ArrayList<>();
+  private final Set<Direction> requiredEdges = EnumSet.noneOf(Direction.class);
   private final List<Reducer> aggregators = new ArrayList<>();
   private final GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
   private final List<RequiredVertices> unresolvedSets = new ArrayList<>();
@@ -115,6 +124,49 @@ public final class ProgramSchema implements Schema {
     }
     bytesPropertyNames.add(name);
     return new BytesProperty(bytesPropertyNames.size() - 1);
+  }
+
+  @Override
+  public <T extends NumberArray> PartitionArray<T> addPartitionArray(String name, Class<T> type) {
+    checkOpen(name);
+    arrayTypes.add(type);
+    return new PartitionArray<>(arrayTypes.size() - 1, type);
+  }
+
+  @Override
+  public PartitionChannel addPartitionChannel(String name) {
+    return new PartitionChannel(addLongChannel(name, ChannelOptions.toVertices()).index());
+  }
+
+  @Override
+  public void reserveArrayMemory(int bytesPerVertex, int bytesPerEdge) {
+    checkOpen("reserveArrayMemory");
+    if (bytesPerVertex < 0 || bytesPerEdge < 0) {
+      throw new IllegalArgumentException(
+          "bytesPerVertex and bytesPerEdge must not be negative, but are %d and %d"
+              .formatted(bytesPerVertex, bytesPerEdge));
+    }
+    requirements.setStateBytesPerVertex(requirements.getStateBytesPerVertex() + bytesPerVertex);
+    requirements.setStateBytesPerEdge(requirements.getStateBytesPerEdge() + bytesPerEdge);
+  }
+
+  @Override
+  public void requireEdges(Direction direction) {
+    checkOpen("requireEdges");
+    requiredEdges.add(direction);
+    requirements.addEdgeLists(
+        LayoutKey.newBuilder()
+            .setDirection(EdgeDirection.valueOf(direction.name()))
+            .setWeighted(true));
+  }
+
+  /** Returns whether {@link #requireEdges} has declared the OUT or IN edges. */
+  public boolean requiresEdges(Direction direction) {
+    return requiredEdges.contains(direction) || requiredEdges.contains(Direction.BOTH);
+  }
+
+  public List<Class<? extends NumberArray>> getArrayTypes() {
+    return arrayTypes;
   }
 
   @Override

@@ -35,6 +35,15 @@ public abstract class SuperstepValues implements SuperstepContext {
     }
   }
 
+  /** Shares the values of {@code other}. */
+  protected SuperstepValues(SuperstepValues other) {
+    this.aggregates = other.aggregates;
+    this.globals = other.globals;
+    this.vertexCount = other.vertexCount;
+    this.edgeCount = other.edgeCount;
+    this.superstep = other.superstep;
+  }
+
   @Override
   public final int getSuperstep() {
     return superstep;

@@ -54,7 +54,13 @@ final class PreparedGraphs {
       result
           .addPartitionCosts(estimateSuperstepCost(graph, layoutKeys, partition))
           .addPartitionMemoryBytes(
-              estimateMemoryBytes(graph, layoutKeys, edgeLists, bytesPerVertex, partition)
+              estimateMemoryBytes(
+                      graph,
+                      layoutKeys,
+                      edgeLists,
+                      bytesPerVertex,
+                      requirements.getStateBytesPerEdge(),
+                      partition)
                   + estimateChannelBytes(graph, requirements, partition));
     }
     return result.build();
@@ -107,6 +113,7 @@ final class PreparedGraphs {
       List<LayoutKey> layoutKeys,
       List<LayoutKey> edgeLists,
       long bytesPerVertex,
+      long bytesPerEdge,
       int partition) {
     SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
     long bytes =
@@ -117,6 +124,7 @@ final class PreparedGraphs {
       bytes +=
           table.getSectionBytes(SectionKind.DEGREES, partition)
               + table.getSectionBytes(SectionKind.TARGETS, partition)
+              + bytesPerEdge * table.getElementCount(SectionKind.TARGETS, partition)
               + (key.getWeighted() ? table.getSectionBytes(SectionKind.WEIGHTS, partition) : 0);
     }
     for (LayoutKey key : layoutKeys) {

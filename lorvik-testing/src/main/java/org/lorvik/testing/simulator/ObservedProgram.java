@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import org.lorvik.api.Combiner;
+import org.lorvik.api.GraphPartition;
 import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Master;
@@ -41,6 +42,11 @@ public final class ObservedProgram implements VertexProgram {
         noise,
         history.recordCall(
             vertex.getId(), vertex.getSuperstep(), runIndex, vertex.getValue(OUTPUT)));
+  }
+
+  @Override
+  public void computePartition(GraphPartition partition) {
+    program.computePartition(partition);
   }
 
   @Override

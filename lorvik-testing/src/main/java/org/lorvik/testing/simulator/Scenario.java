@@ -186,7 +186,12 @@ record Scenario(
   }
 
   private static Workload drawWorkload(EventQueue queue) {
-    Workload.Program program = queue.drawElement(List.of(Workload.Program.values()));
+    // Louvain has so many supersteps that these fault rates would reach only its first phases.
+    Workload.Program program =
+        queue.drawElement(
+            Stream.of(Workload.Program.values())
+                .filter(each -> each != Workload.Program.LOUVAIN)
+                .toList());
     boolean isClustered = queue.random.nextBoolean();
     // ApiProgram would take seconds on the large graph.
     if (program.compareTo(Workload.Program.API) < 0 && queue.drawBoolean(0.005)) {

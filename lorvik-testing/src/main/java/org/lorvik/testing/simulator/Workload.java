@@ -13,6 +13,7 @@ import org.lorvik.algorithms.ConnectedComponents;
 import org.lorvik.algorithms.LabelPropagation;
 import org.lorvik.algorithms.PageRank;
 import org.lorvik.algorithms.ShortestPaths;
+import org.lorvik.algorithms.louvain.Louvain;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.VertexProgram;
@@ -48,7 +49,8 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
     EAGER,
     EARLY_DELIVERY,
     API,
-    ORDERED_API
+    ORDERED_API,
+    LOUVAIN
   }
 
   /** One line of the input. */
@@ -112,6 +114,7 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
       case BFS -> new BreadthFirstSearch(schema, parameters);
       case WCC -> new ConnectedComponents(schema, parameters);
       case CDLP -> new LabelPropagation(schema, parameters);
+      case LOUVAIN -> new Louvain(schema, parameters);
       case EAGER -> new EagerProgram(schema);
       case EARLY_DELIVERY -> new EarlyDeliveryProgram(schema);
       case MODE -> new ModeProgram(schema);

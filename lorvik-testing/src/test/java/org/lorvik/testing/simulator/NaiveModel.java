@@ -26,13 +26,17 @@ import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleGlobal;
 import org.lorvik.api.DoubleMessages;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.GraphPartition;
 import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.Master;
+import org.lorvik.api.NumberArray;
 import org.lorvik.api.Parameters;
+import org.lorvik.api.PartitionArray;
+import org.lorvik.api.PartitionChannel;
 import org.lorvik.api.Schema;
 import org.lorvik.api.SourceSet;
 import org.lorvik.api.Vertex;
@@ -288,6 +292,32 @@ final class NaiveModel implements Schema, Vertex, Master {
   public void addOutputColumn(LongProperty property) {
     throw new UnsupportedOperationException("the model has no tables, and one output column");
   }
+
+  @Override
+  public <T extends NumberArray> PartitionArray<T> addPartitionArray(String name, Class<T> type) {
+    throw new UnsupportedOperationException("the model has no partitions");
+  }
+
+  @Override
+  public PartitionChannel addPartitionChannel(String name) {
+    throw new UnsupportedOperationException("the model has no partitions");
+  }
+
+  @Override
+  public GraphPartition getPartition() {
+    throw new UnsupportedOperationException("the model has no partitions");
+  }
+
+  @Override
+  public int getPosition() {
+    throw new UnsupportedOperationException("the model has no partitions");
+  }
+
+  @Override
+  public void reserveArrayMemory(int bytesPerVertex, int bytesPerEdge) {}
+
+  @Override
+  public void requireEdges(Direction direction) {}
 
   @Override
   public int getSuperstep() {

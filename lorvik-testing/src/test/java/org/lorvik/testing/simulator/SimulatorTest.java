@@ -73,7 +73,9 @@ class SimulatorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "ORDERED_API", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      names = {"ORDERED_API", "LOUVAIN"},
+      mode = EnumSource.Mode.EXCLUDE)
   void referenceRunMatchesTheNaiveModel(Workload.Program program) {
     for (int index = 0; index < 2 * (Workload.MEDIUM_GRAPH + 1); index++) {
       Workload workload = new Workload(program, index / 2, /* isClustered= */ index % 2 == 1);

@@ -1,0 +1,44 @@
+package org.lorvik.algorithms.louvain;
+
+import org.lorvik.api.DoubleArray;
+import org.lorvik.api.GraphPartition;
+import org.lorvik.api.IntArray;
+
+/** A sparse accumulator: sums of positive weights by slot, listed in the order of first use. */
+final class WeightSums {
+  private final DoubleArray sums;
+  private final IntArray slots;
+  private int count;
+
+  WeightSums(GraphPartition partition, int slotCount) {
+    sums = partition.createScratchArray(DoubleArray.class, slotCount);
+    slots = partition.createScratchArray(IntArray.class, slotCount + 1);
+  }
+
+  void addWeight(int slot, double weight) {
+    double sum = sums.getDouble(slot);
+    // An unconditional store avoids an unpredictable branch.
+    slots.setInt(count, slot);
+    count += (int) ((Double.doubleToRawLongBits(sum) - 1) >>> (Long.SIZE - 1));
+    sums.setDouble(slot, sum + weight);
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  int getSlot(int index) {
+    return slots.getInt(index);
+  }
+
+  double getSum(int slot) {
+    return sums.getDouble(slot);
+  }
+
+  void clearSums() {
+    for (int index = 0; index < count; index++) {
+      sums.setDouble(slots.getInt(index), 0);
+    }
+    count = 0;
+  }
+}

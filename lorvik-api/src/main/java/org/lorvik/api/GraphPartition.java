@@ -1,0 +1,53 @@
+package org.lorvik.api;
+
+/**
+ * The view of {@link VertexProgram#computePartition}. It and every object that it returns are valid
+ * only during one call of the program.
+ *
+ * <p>A vertex has a <i>position</i> in its partition, from 0. Its <i>index</i> in the graph is that
+ * position plus the partition's first vertex index.
+ */
+public interface GraphPartition extends SuperstepContext {
+  /** Returns this partition's number, from 0. */
+  int getNumber();
+
+  int getPartitionCount();
+
+  /** Returns the number of vertices in this partition, which is at least 1. */
+  int getVertexCount();
+
+  long getFirstVertexIndex(int partition);
+
+  /** Returns the number of the partition that has the vertex. */
+  int findPartition(long vertexIndex);
+
+  /** Returns {@link Vertex#getId} of a vertex of this partition. */
+  long getVertexId(int position);
+
+  /** Returns whether the graph stores each edge as an out-edge of both of its ends. */
+  boolean isUndirected();
+
+  /** Returns whether some edge of the graph has a weight other than 1. */
+  boolean isWeighted();
+
+  /** Returns the OUT or IN edges, which {@link Schema#requireEdges} must have declared. */
+  PartitionEdges getEdges(Direction direction);
+
+  <T extends NumberArray> T getArray(PartitionArray<T> array);
+
+  /** Returns zeros that are freed after this superstep of the partition. */
+  <T extends NumberArray> T createScratchArray(Class<T> type, int length);
+
+  /** Sends a value to a partition that has vertices, and activates the first of them. */
+  void sendToPartition(PartitionChannel channel, int partition, long value);
+
+  /**
+   * Returns the values that the previous superstep sent to this partition, in a fixed order. The
+   * values of one sender are consecutive, and in the order in which it sent them.
+   */
+  LongMessages getMessages(PartitionChannel channel);
+
+  void addToAggregate(DoubleAggregator aggregator, double value);
+
+  void addToAggregate(LongAggregator aggregator, long value);
+}

@@ -1,0 +1,202 @@
+package org.lorvik.engine.compute;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.lorvik.api.DoubleArray;
+import org.lorvik.api.IntArray;
+import org.lorvik.api.LongArray;
+import org.lorvik.api.NumberArray;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+/** A partition array or a scratch array of a program. */
+abstract sealed class NativeArray implements NumberArray, AutoCloseable {
+  private static final class Ints extends NativeArray implements IntArray {
+    Ints() {
+      super(Integer.BYTES);
+    }
+
+    @Override
+    public int getInt(int index) {
+      return NativeMemory.getInt(address, checkIndex(index));
+    }
+
+    @Override
+    public void setInt(int index, int value) {
+      NativeMemory.setInt(address, checkIndex(index), value);
+    }
+
+    @Override
+    public void addInt(int value) {
+      setInt(addElement(), value);
+    }
+  }
+
+  private static final class Longs extends NativeArray implements LongArray {
+    Longs() {
+      super(Long.BYTES);
+    }
+
+    @Override
+    public long getLong(int index) {
+      return NativeMemory.getLong(address, checkIndex(index));
+    }
+
+    @Override
+    public void setLong(int index, long value) {
+      NativeMemory.setLong(address, checkIndex(index), value);
+    }
+
+    @Override
+    public void addLong(long value) {
+      setLong(addElement(), value);
+    }
+  }
+
+  private static final class Doubles extends NativeArray implements DoubleArray {
+    Doubles() {
+      super(Double.BYTES);
+    }
+
+    @Override
+    public double getDouble(int index) {
+      return NativeMemory.getDouble(address, checkIndex(index));
+    }
+
+    @Override
+    public void setDouble(int index, double value) {
+      NativeMemory.setDouble(address, checkIndex(index), value);
+    }
+
+    @Override
+    public void addDouble(double value) {
+      setDouble(addElement(), value);
+    }
+  }
+
+  long address;
+  private final long elementBytes;
+  private NativeBuffer buffer = NativeBuffer.createEmpty();
+  private Consumer<Throwable> failureHandler = _ -> {};
+  private int length;
+  private int capacity;
+  private boolean isClosed;
+
+  private NativeArray(int elementBytes) {
+    this.elementBytes = elementBytes;
+    this.address = buffer.getAddress();
+  }
+
+  /** Returns an empty array that implements {@code type}. */
+  static NativeArray createArray(Class<?> type) {
+    if (type == IntArray.class) {
+      return new Ints();
+    } else if (type == LongArray.class) {
+      return new Longs();
+    } else if (type == DoubleArray.class) {
+      return new Doubles();
+    }
+    throw new IllegalArgumentException(
+        "an array's type must be IntArray, LongArray or DoubleArray, but is " + type.getName());
+  }
+
+  /** Sets the receiver of a failed allocation, which the program could otherwise hide. */
+  final void setFailureHandler(Consumer<Throwable> handler) {
+    failureHandler = handler;
+  }
+
+  @Override
+  public final int getLength() {
+    return length;
+  }
+
+  @Override
+  public final void setLength(int newLength) {
+    if (newLength < 0) {
+      throw new IllegalArgumentException("length must not be negative, but is " + newLength);
+    } else if (newLength > capacity) {
+      growCapacity(newLength);
+    }
+    if (newLength > length) {
+      NativeMemory.getSegment(address + length * elementBytes, (newLength - length) * elementBytes)
+          .fill((byte) 0);
+    }
+    length = newLength;
+    if (length == 0) {
+      trimCapacity();
+    }
+  }
+
+  /** Frees unused capacity above a quarter of the length. An eighth stays, to amortize growth. */
+  final void trimCapacity() {
+    if (capacity - length > length / 4) {
+      replaceBuffer((long) length + length / 8);
+    }
+  }
+
+  final long getEncodedSize() {
+    return Long.BYTES + length * elementBytes;
+  }
+
+  /** Writes the length (int64) and the elements, and returns the number of bytes. */
+  final long encodeValues(long target) {
+    NativeMemory.setLong(target, 0, length);
+    NativeMemory.copyBytes(address, target + Long.BYTES, length * elementBytes);
+    return getEncodedSize();
+  }
+
+  /** Reverses {@link #encodeValues}, and returns the number of bytes. */
+  final long decodeValues(long source) {
+    setLength((int) NativeMemory.getLong(source, 0));
+    NativeMemory.copyBytes(source + Long.BYTES, address, length * elementBytes);
+    return getEncodedSize();
+  }
+
+  /** A program that keeps the array then gets exceptions, and never reads freed memory. */
+  @Override
+  public final void close() {
+    isClosed = true;
+    length = 0;
+    capacity = 0;
+    buffer.close();
+  }
+
+  final int checkIndex(int index) {
+    return Objects.checkIndex(index, length);
+  }
+
+  /** Appends an undefined element, and returns its index. */
+  final int addElement() {
+    if (length == capacity) {
+      growCapacity(length + 1L);
+    }
+    return length++;
+  }
+
+  private void growCapacity(long minCapacity) {
+    replaceBuffer(Math.max(minCapacity, Math.min(capacity * 3L / 2 + 16, Integer.MAX_VALUE)));
+  }
+
+  private void replaceBuffer(long newCapacity) {
+    if (isClosed) {
+      throw new IllegalStateException("the array was kept beyond the call that returned it");
+    }
+    try {
+      if (newCapacity > Integer.MAX_VALUE) {
+        throw new IllegalStateException("an array exceeds 2^31 - 1 elements; use more partitions");
+      }
+      NativeBuffer newBuffer =
+          newCapacity == 0
+              ? NativeBuffer.createEmpty()
+              : NativeBuffer.allocate(newCapacity * elementBytes);
+      NativeMemory.copyBytes(address, newBuffer.getAddress(), length * elementBytes);
+      buffer.close();
+      buffer = newBuffer;
+      address = newBuffer.getAddress();
+      capacity = (int) newCapacity;
+    } catch (Throwable failure) {
+      failureHandler.accept(failure);
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package org.lorvik.engine.compute;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.lorvik.api.Direction;
+import org.lorvik.api.DoubleAggregator;
+import org.lorvik.api.GraphPartition;
+import org.lorvik.api.LongAggregator;
+import org.lorvik.api.LongMessages;
+import org.lorvik.api.NumberArray;
+import org.lorvik.api.PartitionArray;
+import org.lorvik.api.PartitionChannel;
+import org.lorvik.api.PartitionEdges;
+import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.program.SuperstepValues;
+import org.lorvik.engine.proto.EdgeDirection;
+
+/**
+ * The partition that a program sees: one object per partition and superstep. A partition channel is
+ * an uncombined channel whose messages go to each partition's first vertex.
+ */
+final class PartitionView extends SuperstepValues implements GraphPartition, AutoCloseable {
+  private final class Edges implements PartitionEdges {
+    private final Adjacency adjacency;
+    private final int edgeCount;
+
+    Edges(Adjacency adjacency) {
+      this.adjacency = adjacency;
+      this.edgeCount = adjacency.getFirstEdge(getVertexCount());
+    }
+
+    @Override
+    public int getFirstEdge(int position) {
+      return adjacency.getFirstEdge(checkIndex(position, getVertexCount() + 1));
+    }
+
+    @Override
+    public long getNeighborIndex(int edge) {
+      return adjacency.getTarget(checkIndex(edge, edgeCount));
+    }
+
+    @Override
+    public double getWeight(int edge) {
+      return adjacency.getWeight(checkIndex(edge, edgeCount));
+    }
+  }
+
+  private final class Messages implements LongMessages {
+    private final long values;
+    private final int count;
+
+    Messages(UncombinedReader reader) {
+      boolean hasMessage = reader.hasPointToPointMessage(0);
+      values = hasMessage ? reader.getSortedAddress(0) : 0;
+      count = hasMessage ? (int) ((reader.getSortedAddress(1) - values) / Long.BYTES) : 0;
+    }
+
+    @Override
+    public int getCount() {
+      return count;
+    }
+
+    @Override
+    public long getLong(int index) {
+      return NativeMemory.getLong(values, checkIndex(index, count));
+    }
+  }
+
+  private final VertexCursor cursor;
+  private final StoredGraph graph;
+  private final ProgramSchema schema;
+  private final Partition partition;
+  private final ChannelReader[] readers;
+  private final ChannelWriter[] writers;
+  private final long[] firstVertexIndexes;
+  private final List<NativeArray> scratchArrays = new ArrayList<>();
+  private boolean isClosed;
+
+  PartitionView(
+      VertexCursor cursor,
+      StoredGraph graph,
+      ProgramSchema schema,
+      Partition partition,
+      ChannelReader[] readers,
+      ChannelWriter[] writers) {
+    super(cursor);
+    this.cursor = cursor;
+    this.graph = graph;
+    this.schema = schema;
+    this.partition = partition;
+    this.readers = readers;
+    this.writers = writers;
+    this.firstVertexIndexes = graph.getFirstVertexIndexes();
+  }
+
+  @Override
+  public int getNumber() {
+    return partition.getTopology().getPartition();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return firstVertexIndexes.length - 1;
+  }
+
+  @Override
+  public int getVertexCount() {
+    return partition.getTopology().getVertexCount();
+  }
+
+  @Override
+  public long getFirstVertexIndex(int number) {
+    return firstVertexIndexes[number];
+  }
+
+  @Override
+  public int findPartition(long vertexIndex) {
+    Objects.checkIndex(vertexIndex, getGraphVertexCount());
+    int number = 0;
+    for (int length = getPartitionCount(); length > 1; length -= length / 2) {
+      number += firstVertexIndexes[number + length / 2] <= vertexIndex ? length / 2 : 0;
+    }
+    return number;
+  }
+
+  @Override
+  public long getVertexId(int position) {
+    return NativeMemory.getLong(
+        partition.getTopology().getVertices().getIdsAddress(),
+        checkIndex(position, getVertexCount()));
+  }
+
+  @Override
+  public boolean isUndirected() {
+    return graph.isUndirected();
+  }
+
+  @Override
+  public boolean isWeighted() {
+    return graph.isWeighted();
+  }
+
+  @Override
+  public PartitionEdges getEdges(Direction direction) {
+    checkOpen();
+    try {
+      if (direction == Direction.BOTH || !schema.requiresEdges(direction)) {
+        throw new IllegalArgumentException(
+            "direction must be OUT or IN, and declared with requireEdges, but is " + direction);
+      }
+      boolean isOut = direction == Direction.OUT || isUndirected();
+      return new Edges(
+          partition.getTopology().getEdges(isOut ? EdgeDirection.OUT : EdgeDirection.IN, true));
+    } catch (Throwable failure) {
+      cursor.recordFailure(failure);
+      throw failure;
+    }
+  }
+
+  @Override
+  public <T extends NumberArray> T getArray(PartitionArray<T> handle) {
+    checkOpen();
+    NativeArray array = partition.getArrays().get(handle.index());
+    array.setFailureHandler(cursor::recordFailure);
+    return handle.type().cast(array);
+  }
+
+  @Override
+  public <T extends NumberArray> T createScratchArray(Class<T> type, int length) {
+    checkOpen();
+    NativeArray array = NativeArray.createArray(type);
+    scratchArrays.add(array);
+    array.setFailureHandler(cursor::recordFailure);
+    array.setLength(length);
+    return type.cast(array);
+  }
+
+  @Override
+  public void sendToPartition(PartitionChannel channel, int number, long value) {
+    checkOpen();
+    try {
+      long vertexIndex = firstVertexIndexes[Objects.checkIndex(number, getPartitionCount())];
+      if (vertexIndex == firstVertexIndexes[number + 1]) {
+        throw new IllegalArgumentException(
+            "a message was sent to partition " + number + ", which has no vertices");
+      }
+      writers[channel.index()].sendMessage(KeySpace.INDEX, vertexIndex, value);
+    } catch (Throwable failure) {
+      cursor.recordFailure(failure);
+      throw failure;
+    }
+  }
+
+  @Override
+  public LongMessages getMessages(PartitionChannel channel) {
+    checkOpen();
+    return new Messages((UncombinedReader) readers[channel.index()]);
+  }
+
+  @Override
+  public void addToAggregate(DoubleAggregator aggregator, double value) {
+    cursor.addToAggregate(aggregator, value);
+  }
+
+  @Override
+  public void addToAggregate(LongAggregator aggregator, long value) {
+    cursor.addToAggregate(aggregator, value);
+  }
+
+  /** Frees the scratch arrays. */
+  @Override
+  public void close() {
+    isClosed = true;
+    scratchArrays.forEach(NativeArray::close);
+  }
+
+  private int checkIndex(int index, int length) {
+    checkOpen();
+    return Objects.checkIndex(index, length);
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the partition was kept beyond the call that received it");
+    }
+  }
+}
