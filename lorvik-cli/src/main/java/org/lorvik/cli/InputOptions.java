@@ -1,5 +1,6 @@
 package org.lorvik.cli;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -56,6 +57,29 @@ final class InputOptions {
   private @Nullable String format;
 
   @Option(
+      names = "--filter",
+      paramLabel = "CONDITION",
+      description =
+          "Read only the rows that satisfy a condition, such as 'nofollow!=true'. Repeatable.")
+  private List<String> filters = new ArrayList<>();
+
+  @Option(
+      names = "--drop-duplicate-edges",
+      description =
+          "Keep one edge per source and target, with the smallest weight unless the input option"
+              + " duplicate_weight is max or sum.")
+  private boolean dropsDuplicateEdges;
+
+  @Option(names = "--drop-self-loops", description = "Drop the edges from a vertex to itself.")
+  private boolean dropsSelfLoops;
+
+  @Option(
+      names = "--max-bad-rows",
+      paramLabel = "N",
+      description = "Skip up to N malformed rows, such as those with a null id. Default: 0.")
+  private long maxBadRowCount;
+
+  @Option(
       names = "--input-option",
       paramLabel = "KEY=VALUE",
       description = "An option of the input's format. Repeatable.")
@@ -66,9 +90,21 @@ final class InputOptions {
     UsageException.checkChoice("--vertex-order", vertexOrder, VERTEX_ORDERS);
     Map<String, String> options = new LinkedHashMap<>(formatOptions);
     if (format != null) {
-      UsageException.checkUsage(
-          options.put("format", format) == null,
-          "--format and --input-option format=... exclude each other");
+      addOption(options, "format", format);
+    }
+    if (!filters.isEmpty()) {
+      addOption(options, "filter", String.join(" and ", filters));
+    }
+    if (dropsDuplicateEdges) {
+      addOption(options, "drop_duplicate_edges", "true");
+    }
+    if (dropsSelfLoops) {
+      addOption(options, "drop_self_loops", "true");
+    }
+    UsageException.checkUsage(
+        maxBadRowCount >= 0, "--max-bad-rows must not be negative, but is " + maxBadRowCount);
+    if (maxBadRowCount > 0) {
+      addOption(options, "max_bad_rows", Long.toString(maxBadRowCount));
     }
     request
         .setField(path + ".vertex_file_location", vertexFileLocation)
@@ -78,5 +114,12 @@ final class InputOptions {
     if (!options.isEmpty()) {
       request.setField(path + ".options", options);
     }
+  }
+
+  private static void addOption(Map<String, String> options, String name, String value) {
+    UsageException.checkUsage(
+        options.put(name, value) == null,
+        "--%s and --input-option %s=... exclude each other"
+            .formatted(name.replace('_', '-'), name));
   }
 }

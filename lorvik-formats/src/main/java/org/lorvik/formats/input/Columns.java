@@ -178,7 +178,10 @@ record Columns(int source, int target, int weight, String weightProblem) {
       weight = NONE;
     }
     for (int index = 0; weight == NONE && index < names.size(); index++) {
-      if (index != source && index != target && isNumeric.test(index)) {
+      if (index != source
+          && index != target
+          && isNumeric.test(index)
+          && !RowCondition.isFilterColumn(names.get(index), file.options)) {
         String problem =
             "%s: column '%s' may hold the weights; set the option weight_column to a column or to none"
                 .formatted(file.location, names.get(index));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.formats.EdgeSink;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
@@ -128,7 +129,7 @@ public final class GraphInput {
       throw new InvalidInputException(
           split.location() + ": the ids are strings, but this job needs signed 64-bit integer ids");
     }
-    return readToOutput(storage, split, new SplitOutput(sink, null));
+    return readToOutput(storage, split, sink, null);
   }
 
   /** Passes the edges and vertices of a split with string ids to {@code sink}, in file order. */
@@ -138,15 +139,20 @@ public final class GraphInput {
       throw new IllegalArgumentException(
           "split " + split + " has integer ids and needs an EdgeSink");
     }
-    return readToOutput(storage, split, new SplitOutput(null, sink));
+    return readToOutput(storage, split, null, sink);
   }
 
-  private static SplitSummary readToOutput(Storage storage, InputSplit split, SplitOutput output)
+  private static SplitSummary readToOutput(
+      Storage storage,
+      InputSplit split,
+      @Nullable EdgeSink sink,
+      @Nullable StringEdgeSink stringSink)
       throws IOException {
     InputFile file =
         new InputFile(storage, split.location(), InputOptions.decodeText(split.format()));
     long endOffset =
         file.options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
+    SplitOutput output = new SplitOutput(sink, stringSink, file.options);
     if (file.isParquet()) {
       file.checkOptions("parquet");
       try (ParquetReader reader = new ParquetReader(file)) {
@@ -165,7 +171,8 @@ public final class GraphInput {
         output.invalidWeightMessage,
         output.declaredEdgeCount,
         output.edgeLineCount,
-        output.reading);
+        output.reading,
+        output.droppedRows);
   }
 
   /** Refuses the options of a vertex file if the input has none. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.FileStatus;
 
 /** Finds the columns that a partitioned table stores in directory names, as {@code key=value}. */
@@ -45,7 +46,9 @@ final class HivePartitions {
     keys.removeIf(
         key ->
             !Columns.isSelectedName(key, options)
-                && (!varyingKeys.contains(key) || BATCH_KEY.matcher(key).matches()));
+                && (!varyingKeys.contains(key)
+                    || BATCH_KEY.matcher(key).matches()
+                    || RowCondition.isFilterColumn(key, options)));
     return keys.isEmpty() ? options : options.withValue(KEYS_OPTION, String.join("/", keys));
   }
 
@@ -70,6 +73,11 @@ final class HivePartitions {
     return values;
   }
 
+  /** Returns the value of {@code key} in the file's partition directories, or null. */
+  static @Nullable String findValue(InputFile file, String key) {
+    return parseLocation(file.location, false).get(key);
+  }
+
   /** Refuses a text file whose directory may hold one of its id or weight columns. */
   static void checkTextFile(InputFile file, List<String> header) {
     checkDirectionKey(file, header);
@@ -91,6 +99,7 @@ final class HivePartitions {
     keys.addAll(parseLocation(file.location, true).keySet());
     return parseLocation(file.location, false).keySet().stream()
         .filter(key -> keys.contains(key) && columnNames.stream().noneMatch(key::equalsIgnoreCase))
+        .filter(key -> !RowCondition.isFilterColumn(key, file.options))
         .toList();
   }
 

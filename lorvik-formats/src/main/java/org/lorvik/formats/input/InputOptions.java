@@ -38,6 +38,11 @@ record InputOptions(Map<String, String> values) {
           Map.entry("trim", BOOLEAN),
           Map.entry("multiline", BOOLEAN),
           Map.entry("bipartite", "negate|merge"),
+          Map.entry("filter", "(?s).+"),
+          Map.entry("max_bad_rows", "[0-9]{1,18}"),
+          Map.entry("drop_self_loops", BOOLEAN),
+          Map.entry("drop_duplicate_edges", BOOLEAN),
+          Map.entry("duplicate_weight", "min|max|sum"),
           Map.entry("undirected", BOOLEAN));
 
   /** Maps each option that applies to a vertex file to the name under which readers find it. */
@@ -57,6 +62,8 @@ record InputOptions(Map<String, String> values) {
           ID_TYPE_DETECTED,
           "multiline",
           "multiline",
+          "max_bad_rows",
+          "max_bad_rows",
           "vertex_column",
           "source_column",
           "vertex_header",
@@ -81,6 +88,11 @@ record InputOptions(Map<String, String> values) {
             values.put(readerName, value);
           }
         });
+    if (values.containsKey("duplicate_weight")
+        && !"true".equals(values.get("drop_duplicate_edges"))) {
+      throw new InvalidInputException(
+          "the option duplicate_weight does not apply without drop_duplicate_edges=true");
+    }
     values.put("is_vertex_file", Boolean.toString(isVertexFile));
     return new InputOptions(values);
   }
@@ -182,11 +194,31 @@ record InputOptions(Map<String, String> values) {
               "bipartite",
               "source_column",
               "target_column",
-              "weight_column");
-      case "adjacency" -> List.of("source_column", "target_column", "weight_column", "bipartite");
-      case "mtx", "konect" -> List.of("source_column", "target_column", "header", "delimiter");
+              "weight_column",
+              "filter",
+              "max_bad_rows");
+      case "adjacency" ->
+          List.of(
+              "source_column",
+              "target_column",
+              "weight_column",
+              "bipartite",
+              "filter",
+              "max_bad_rows");
+      case "networkx" -> List.of("filter");
+      case "mtx" ->
+          List.of(
+              "source_column", "target_column", "header", "delimiter", "filter", "max_bad_rows");
+      case "konect" -> List.of("source_column", "target_column", "header", "delimiter");
       case "dimacs" ->
-          List.of("source_column", "target_column", "header", "delimiter", "bipartite");
+          List.of(
+              "source_column",
+              "target_column",
+              "header",
+              "delimiter",
+              "bipartite",
+              "filter",
+              "max_bad_rows");
       default -> List.of();
     };
   }

@@ -81,7 +81,7 @@ public record InputReading(String location, Selection selection, Map<String, Str
         : position;
   }
 
-  private static String truncateValue(String value) {
+  static String truncateValue(String value) {
     String text = value.replaceAll("\\p{Cc}", "?");
     return text.codePointCount(0, text.length()) <= MAX_VALUE_LENGTH
         ? text

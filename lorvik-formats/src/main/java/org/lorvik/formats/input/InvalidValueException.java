@@ -12,7 +12,8 @@ final class InvalidValueException extends RuntimeException {
   }
 
   InvalidValueException(String message, boolean isUnsignedId) {
-    super(message);
+    // A stack trace would be most of the cost of a skipped row.
+    super(message, null, false, false);
     this.isUnsignedId = isUnsignedId;
   }
 

@@ -19,12 +19,16 @@ final class LineBuffer implements Closeable {
   private static final int MAX_LINE_BYTES = 1 << 20;
   private static final int MAX_ADJACENCY_LINE_BYTES = 64 << 20;
   private static final int PADDING = 32;
+  private static final int MAX_NUMBERED_BAD_ROW_OFFSET = 16 << 20;
   private static final byte[] UTF8_BOM = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   byte[] bytes = new byte[BLOCK_BYTES + 1024];
 
   /** The index of the next byte to parse. */
   int position;
+
+  /** Whether the reader catches the {@link InvalidValueException} of {@link #createRowError}. */
+  boolean skipsBadRows;
 
   private final InputFile file;
   private final InputStream input;
@@ -173,6 +177,22 @@ final class LineBuffer implements Closeable {
     return new InvalidInputException(describeLine() + ": " + cause);
   }
 
+  /** Returns an error that concerns only the current row, which max_bad_rows can skip. */
+  RuntimeException createRowError(String cause) throws IOException {
+    return skipsBadRows ? new InvalidValueException(cause) : createError(cause);
+  }
+
+  /** Describes the line in bounded time, and in the same way for every division into splits. */
+  String describeBadRow() throws IOException {
+    return bufferOffset + lineStart <= MAX_NUMBERED_BAD_ROW_OFFSET
+        ? describeLine()
+        : describeOffset();
+  }
+
+  private String describeOffset() {
+    return file.location + ", line at byte offset " + (bufferOffset + lineStart);
+  }
+
   /** Returns the file and the current line's number. Reads the file again up to that line. */
   private String describeLine() throws IOException {
     long lineNumber = 1;
@@ -197,9 +217,7 @@ final class LineBuffer implements Closeable {
    * offset, since counting lines for each split would take quadratic time.
    */
   String describeLineOrOffset() throws IOException {
-    return startOffset <= 256 << 20
-        ? describeLine()
-        : file.location + ", line at byte offset " + (bufferOffset + lineStart);
+    return startOffset <= 256 << 20 ? describeLine() : describeOffset();
   }
 
   @Override

@@ -146,7 +146,7 @@ final class NumberParser {
       // Every split of an input with unsigned ids reports one.
       throw exception.isUnsignedId
           ? exception.addPosition(lines.describeLineOrOffset())
-          : lines.createError(String.valueOf(exception.getMessage()));
+          : lines.createRowError(String.valueOf(exception.getMessage()));
     }
   }
 
@@ -224,7 +224,7 @@ final class NumberParser {
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default ->
-          throw lines.createError(
+          throw lines.createRowError(
               "weight '%s' is not a number; %s"
                   .formatted(
                       text,

@@ -12,6 +12,7 @@ import dev.hardwood.schema.ColumnSchema;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.UUID;
@@ -69,6 +70,15 @@ final class ParquetColumn implements ColumnValues {
         || column.logicalType() instanceof LogicalType.StringType
         || column.logicalType() instanceof LogicalType.EnumType
         || column.logicalType() instanceof LogicalType.UuidType;
+  }
+
+  /** Returns whether {@link #getText} supports a column. */
+  static boolean hasText(ColumnSchema column) {
+    return isId(column)
+        || isNumber(column)
+        || column.type() == PhysicalType.BOOLEAN
+        || column.logicalType() instanceof LogicalType.DateType
+        || column.logicalType() instanceof LogicalType.NullType;
   }
 
   static boolean isNumber(ColumnSchema column) {
@@ -218,6 +228,25 @@ final class ParquetColumn implements ColumnValues {
     return binaries != null
         && direction.isUndirected(
             binaries.buffer(index), binaries.start(index), binaries.end(index));
+  }
+
+  /** Returns a value as a text file would hold it. A null is empty. */
+  String getText(int index) {
+    if (isNull(index)) {
+      return "";
+    }
+    if (schema.logicalType() instanceof LogicalType.DecimalType decimal) {
+      return getDecimal(index, decimal).toPlainString();
+    }
+    if (schema.logicalType() instanceof LogicalType.DateType) {
+      return LocalDate.ofEpochDay(ints[index]).toString();
+    }
+    return switch (type) {
+      case BOOLEAN -> Boolean.toString(booleans[index]);
+      case FLOAT -> Float.toString(floats[index]);
+      case DOUBLE -> Double.toString(doubles[index]);
+      default -> isText ? new String(copyBytes(index), UTF_8) : formatId(index);
+    };
   }
 
   private void checkNotNull(int index) {

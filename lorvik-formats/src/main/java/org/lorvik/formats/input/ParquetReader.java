@@ -81,16 +81,34 @@ final class ParquetReader implements Closeable {
     output.reading =
         InputReading.describeTable(
             file, "parquet", table.names, table.columns, table.direction.describeDirection());
+    long previousRowCount = countRowsBefore(startOffset);
+    if (table.filter.rejectsFile()) {
+      output.droppedRows.addFilteredRows(countRowsBefore(endOffset) - previousRowCount);
+      return;
+    }
     readBatches(
         table.getProjection(),
         RowGroupPredicate.byteRange(startOffset, endOffset),
         batches -> {
-          ParquetRows rows = new ParquetRows(file, startOffset, table, batches, output);
+          ParquetRows rows = new ParquetRows(file, previousRowCount + 1, table, batches, output);
           while (callLibrary(batches::nextBatch)) {
             rows.readBatch(batches.getRecordCount());
           }
           return rows;
         });
+  }
+
+  /** Counts the row groups by their midpoints, as {@link RowGroupPredicate#byteRange} does. */
+  private long countRowsBefore(long offset) {
+    long rowCount = 0;
+    for (RowGroup group : reader.getFileMetaData().rowGroups()) {
+      long bytes =
+          group.columns().stream().mapToLong(chunk -> chunk.metaData().totalCompressedSize()).sum();
+      if (group.columns().getFirst().chunkStartOffset() + bytes / 2 < offset) {
+        rowCount += group.numRows();
+      }
+    }
+    return rowCount;
   }
 
   <T> T readBatches(

@@ -1,30 +1,40 @@
 package org.lorvik.formats.input;
 
 import dev.hardwood.reader.ColumnReaders;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the rows of consecutive Parquet batches to a sink, as edges or vertices. */
 final class ParquetRows {
+  private record FilterColumn(ParquetColumn values, RowCondition condition) {}
+
   private final ColumnValues[] columns;
   private final ColumnValues sources;
   private final ColumnValues targets;
   private final @Nullable ColumnValues weights;
   private final @Nullable ColumnValues directions;
   private final DirectionColumn directionColumn;
+  private final List<FilterColumn> rowFilters = new ArrayList<>();
+
+  /** The filter's lists, which have one value per link of a row. */
+  private final List<FilterColumn> linkFilters = new ArrayList<>();
+
   private final SplitOutput output;
   private final String location;
-  private final long startOffset;
+
   private final boolean hasStringIds;
-  private long firstRowNumber = 1;
+  private long firstRowNumber;
 
   ParquetRows(
       InputFile file,
-      long startOffset,
+      long firstRowNumber,
       ParquetTable table,
       ColumnReaders readers,
       SplitOutput output) {
     this.output = output;
-    this.startOffset = startOffset;
+    this.firstRowNumber = firstRowNumber;
     columns = table.openColumns(readers);
     directionColumn = table.direction;
     directions =
@@ -36,9 +46,13 @@ final class ParquetRows {
     weights = columns.length == 3 ? columns[2] : null;
     location = file.location;
     hasStringIds = file.options.hasStringIds();
+    for (RowFilter.Term term : table.filter.terms()) {
+      ParquetColumn values = (ParquetColumn) table.openColumn(readers, term.index());
+      (values.isList() ? linkFilters : rowFilters).add(new FilterColumn(values, term.condition()));
+    }
   }
 
-  void readBatch(int rowCount) {
+  void readBatch(int rowCount) throws IOException {
     for (ColumnValues column : columns) {
       column.loadBatch();
     }
@@ -46,24 +60,53 @@ final class ParquetRows {
       directions.loadBatch();
     }
     boolean hasList = sources.isList() || targets.isList();
-    int row = 0;
-    try {
-      for (; row < rowCount; row++) {
-        if (columns.length == 1) {
+    rowFilters.forEach(filter -> filter.values.loadBatch());
+    linkFilters.forEach(filter -> filter.values.loadBatch());
+    boolean hasRowFilters = !rowFilters.isEmpty();
+    for (int row = 0; row < rowCount; row++) {
+      try {
+        if (hasRowFilters && !acceptsValues(rowFilters, row, 0)) {
+          output.droppedRows.addFilteredRows(1);
+        } else if (columns.length == 1) {
           addVertex(sources, row);
         } else if (hasList) {
           addAdjacencyList(row);
         } else {
-          addEdge(row, row, readWeight(row, row), isUndirected(row));
+          double weight = readWeight(row);
+          addEdge(row, row, weight, isUndirected(row));
+          recordWeight(weight, row);
         }
+      } catch (InvalidValueException exception) {
+        addBadRow(exception, row);
       }
-    } catch (InvalidValueException exception) {
-      throw exception.addPosition(describeRow(row));
     }
     firstRowNumber += rowCount;
   }
 
-  private void addAdjacencyList(int row) {
+  private static boolean acceptsValues(List<FilterColumn> filters, int row, int link) {
+    for (int index = 0; index < filters.size(); index++) {
+      FilterColumn filter = filters.get(index);
+      if (!filter.condition.acceptsValue(
+          filter.values.getText(filter.values.getFirstIndex(row) + link))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void addBadRow(InvalidValueException cause, int row) throws IOException {
+    output.droppedRows.addBadRow(cause, () -> describeRow(row));
+  }
+
+  private static void checkListLength(ColumnValues list, int row, int idCount, String content) {
+    int length = list.getFirstIndex(row + 1) - list.getFirstIndex(row);
+    if (length != idCount) {
+      throw new InvalidValueException(
+          "the row lists %d ids, but %d %s".formatted(idCount, length, content));
+    }
+  }
+
+  private void addAdjacencyList(int row) throws IOException {
     boolean isReversed = sources.isList();
     ColumnValues neighbors = isReversed ? sources : targets;
     int firstIndex = neighbors.getFirstIndex(row);
@@ -73,20 +116,30 @@ final class ParquetRows {
     if (weights != null && weights.isList()) {
       firstWeightIndex = weights.getFirstIndex(row);
       weightStride = 1;
-      int weightCount = weights.getFirstIndex(row + 1) - firstWeightIndex;
-      if (weightCount != edgeCount) {
-        throw new InvalidValueException(
-            "the row lists %d ids, but %d weights".formatted(edgeCount, weightCount));
-      }
+      checkListLength(weights, row, edgeCount, "weights");
     }
-    if (edgeCount == 0) {
-      addVertex(isReversed ? targets : sources, row);
+    for (FilterColumn filter : linkFilters) {
+      checkListLength(filter.values, row, edgeCount, "values of the filter's column");
+    }
+    ColumnValues pages = isReversed ? targets : sources;
+    // A page stays a vertex if its links are dropped, and an invalid page is one bad row.
+    if (edgeCount == 0 || !linkFilters.isEmpty() || output.droppedRows.skipsBadRows()) {
+      addVertex(pages, row);
     }
     boolean isUndirected = isUndirected(row);
     for (int edge = 0; edge < edgeCount; edge++) {
-      int index = firstIndex + edge;
-      double weight = readWeight(firstWeightIndex + edge * weightStride, row);
-      addEdge(isReversed ? index : row, isReversed ? row : index, weight, isUndirected);
+      try {
+        if (acceptsValues(linkFilters, row, edge)) {
+          int index = firstIndex + edge;
+          double weight = readWeight(firstWeightIndex + edge * weightStride);
+          addEdge(isReversed ? index : row, isReversed ? row : index, weight, isUndirected);
+          recordWeight(weight, row);
+        } else {
+          output.droppedRows.addFilteredRows(1);
+        }
+      } catch (InvalidValueException exception) {
+        addBadRow(exception, row);
+      }
     }
   }
 
@@ -136,19 +189,17 @@ final class ParquetRows {
     return undirectedCount > 0;
   }
 
-  private double readWeight(int index, int row) {
-    if (weights == null || weights.isNull(index)) {
-      return 1;
-    }
-    double weight = weights.getWeight(index);
+  private double readWeight(int index) {
+    return weights == null || weights.isNull(index) ? 1 : weights.getWeight(index);
+  }
+
+  private void recordWeight(double weight, int row) {
     if (output.isFirstInvalidWeight(weight)) {
       output.invalidWeightMessage = describeRow(row) + ": the weight is " + weight;
     }
-    return weight;
   }
 
   private String describeRow(int row) {
-    String position = location + ", row " + (firstRowNumber + row);
-    return startOffset == 0 ? position : position + " of the split at byte offset " + startOffset;
+    return location + ", row " + (firstRowNumber + row);
   }
 }

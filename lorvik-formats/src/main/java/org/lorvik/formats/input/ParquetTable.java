@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Selects the id and weight columns among a Parquet file's own and its partition columns. */
 final class ParquetTable {
@@ -28,6 +29,7 @@ final class ParquetTable {
 
   final Columns columns;
   final DirectionColumn direction;
+  final RowFilter filter;
 
   /** The indexes of the source, target and weight columns that exist, in that order. */
   private final int[] selectedIndexes;
@@ -39,6 +41,7 @@ final class ParquetTable {
       String path = column.fieldPath().toString();
       names.add(column.maxRepetitionLevel() == 0 ? path : LIST_LEVELS.matcher(path).replaceAll(""));
     }
+    filter = RowFilter.resolveColumns(file, names);
     addPartitionColumns();
     if (names.size() < 2 && !file.options.isVertexFile()) {
       throw file.createError("expected at least 2 columns, but found " + names.size());
@@ -54,6 +57,18 @@ final class ParquetTable {
       if (isStored(selectedIndexes[position])) {
         checkType(selectedIndexes[position], position < 2);
       }
+    }
+    filter.terms().forEach(term -> checkFilterType(term.index()));
+  }
+
+  private void checkFilterType(int index) {
+    ColumnSchema column = storedColumns.get(index);
+    boolean allowsList = isList(columns.source()) || isList(columns.target());
+    if (!ParquetColumn.hasText(column) || column.maxRepetitionLevel() > (allowsList ? 1 : 0)) {
+      throw file.createError(
+          "the filter's column '%s' must hold one boolean, number, date or string per edge, but is %s%s"
+              .formatted(
+                  names.get(index), "a list of ".repeat(column.maxRepetitionLevel()), column));
     }
   }
 
@@ -146,7 +161,11 @@ final class ParquetTable {
   /** Returns the stored columns to read, of which one is always needed to count the rows. */
   List<ColumnSchema> getProjection() {
     List<ColumnSchema> projection =
-        IntStream.concat(IntStream.of(selectedIndexes), IntStream.of(direction.index()))
+        Stream.of(
+                IntStream.of(selectedIndexes),
+                IntStream.of(direction.index()),
+                filter.terms().stream().mapToInt(RowFilter.Term::index))
+            .flatMapToInt(indexes -> indexes)
             .filter(this::isStored)
             .distinct()
             .mapToObj(storedColumns::get)

@@ -22,8 +22,12 @@ final class PartitionColumn implements ColumnValues {
     this.name = name;
     this.text = text;
     this.integerIds = integerIds;
+    isNull = isNullText(text);
+  }
+
+  static boolean isNullText(String text) {
     // DuckDB writes the second form.
-    isNull = text.equals("__HIVE_DEFAULT_PARTITION__") || text.equals("NULL");
+    return text.equals("__HIVE_DEFAULT_PARTITION__") || text.equals("NULL");
   }
 
   boolean isNumber() {
@@ -47,12 +51,13 @@ final class PartitionColumn implements ColumnValues {
   public StringId getStringId(int index) {
     if (stringId == null) {
       byte[] bytes = text.getBytes(UTF_8);
-      stringId = new StringId();
+      StringId parsedId = new StringId();
       String defect =
-          isNull ? "column '" + name + "' is null" : stringId.setRange(bytes, 0, bytes.length);
+          isNull ? "column '" + name + "' is null" : parsedId.setRange(bytes, 0, bytes.length);
       if (!defect.isEmpty()) {
         throw new InvalidValueException(defect);
       }
+      stringId = parsedId;
     }
     return stringId;
   }

@@ -8,12 +8,14 @@ import org.lorvik.formats.EdgeSink;
 final class SplitOutput {
   private final @Nullable EdgeSink sink;
   private final @Nullable StringEdgeSink stringSink;
+  final DroppedRows droppedRows;
   String invalidWeightMessage = "";
   long declaredEdgeCount = -1;
   long edgeLineCount;
   @Nullable InputReading reading;
 
-  SplitOutput(@Nullable EdgeSink sink, @Nullable StringEdgeSink stringSink) {
+  SplitOutput(@Nullable EdgeSink sink, @Nullable StringEdgeSink stringSink, InputOptions options) {
+    this.droppedRows = new DroppedRows(options.values());
     this.sink = sink;
     this.stringSink = stringSink;
   }

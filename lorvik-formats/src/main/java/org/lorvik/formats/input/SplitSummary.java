@@ -14,7 +14,8 @@ public record SplitSummary(
     String invalidWeightMessage,
     long declaredEdgeCount,
     long edgeLineCount,
-    @Nullable InputReading reading) {
+    @Nullable InputReading reading,
+    DroppedRows droppedRows) {
   /** Throws unless the sum over a file's splits, {@code actualCount}, is as declared. */
   public static void checkEdgeCount(String location, long declaredCount, long actualCount) {
     if (actualCount != declaredCount) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lorvik.formats.input.TextSample.Line;
 
@@ -145,7 +146,12 @@ final class TableDetector {
 
   /** Records how the first rows write ids and weights, with which every later row must agree. */
   private void detectSpellings() {
-    layout.fieldStyles = sample.fieldStyles.getFirst();
+    layout.fieldStyles =
+        sample.fieldStyles.get(
+            IntStream.range(0, rows.size())
+                .filter(row -> !options.hasValue("max_bad_rows") || hasIds(row))
+                .findFirst()
+                .orElse(0));
     int firstDelimiter = sample.lines.getFirst().text().indexOf(layout.delimiter);
     // Values of different lengths end at one position only if a writer has padded them.
     layout.isAligned =
@@ -168,6 +174,18 @@ final class TableDetector {
         }
       }
     }
+  }
+
+  /** Returns whether no id of a sampled row is empty or may be a null. */
+  private boolean hasIds(int row) {
+    List<String> fields = rows.get(row);
+    return IntStream.of(layout.columns.source(), layout.columns.target())
+        .filter(column -> column != Columns.NONE)
+        .allMatch(
+            column ->
+                column < fields.size()
+                    && !fields.get(column).isEmpty()
+                    && !TextIds.isNullMarker(fields.get(column)));
   }
 
   private void setFieldCounts() {

@@ -105,7 +105,7 @@ final class TextIds {
   private void setRange(StringId id, int start, int end) throws IOException {
     String defect = id.setRange(lines.bytes, start, end);
     if (!defect.isEmpty()) {
-      throw lines.createError(defect);
+      throw lines.createRowError(defect);
     }
   }
 
@@ -117,7 +117,7 @@ final class TextIds {
     // A writer that quotes every string leaves only nulls unquoted.
     if (id.hasText(DATABASE_NULL)
         || (expectedStyle == QUOTED && end - start <= 4 && isNullMarker(id.toString()))) {
-      throw lines.createError(describeNull(id.toString()) + ", or quote it if it is an id");
+      throw lines.createRowError(describeNull(id.toString()) + ", or quote it if it is an id");
     }
     if (checksSpaces && style != expectedStyle && expectedStyle != QUOTED) {
       throw lines.createError(

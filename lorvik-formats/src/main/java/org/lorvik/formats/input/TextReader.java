@@ -2,6 +2,7 @@ package org.lorvik.formats.input;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the lines of one split of any text format, as its {@link TextLayout} describes them. */
 final class TextReader {
@@ -16,6 +17,7 @@ final class TextReader {
   private final TextIds targetIds;
   private final AttributeDictionary attributes;
   private final DirectionColumn direction;
+  private final @Nullable TextRowFilter filter;
   private final boolean hasStringIds;
   private final StringId sourceId = new StringId();
   private final StringId targetId = new StringId();
@@ -41,6 +43,12 @@ final class TextReader {
     this.targetIds = new TextIds(options, layout, lines, numbers, layout.columns.target());
     this.attributes = new AttributeDictionary(lines, options);
     this.direction = DirectionColumn.findColumn(layout.header, layout.columns, options);
+    RowFilter rowFilter =
+        layout.sampledIdType.isPresent()
+            ? RowFilter.resolveColumns(file, layout.header)
+            : RowFilter.NONE;
+    this.filter = rowFilter.isEnabled() ? new TextRowFilter(rowFilter) : null;
+    lines.skipsBadRows = output.droppedRows.skipsBadRows();
   }
 
   /** {@code endOffset} is {@link Long#MAX_VALUE} if the split is the whole file. */
@@ -103,6 +111,7 @@ final class TextReader {
     boolean mayHavePlainLines =
         !hasStringIds
             && !isAdjacency
+            && filter == null
             && layout.paddedIdLength == 0
             && columns.source() == firstColumn
             && columns.target() == firstColumn + 1
@@ -110,6 +119,7 @@ final class TextReader {
     boolean mayHavePlainStringLines =
         hasStringIds
             && !layout.hasAttributeDictionary
+            && filter == null
             && firstColumn == 0
             && columns.source() == 0
             && columns.target() == 1
@@ -117,16 +127,20 @@ final class TextReader {
             && layout.minFieldCount <= 2
             && layout.tabSeparatedFieldCount <= 2;
     while (lines.startLine()) {
-      if (isAdjacency) {
-        readAdjacencyList();
-      } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
-        continue;
-      } else if (mayHavePlainStringLines && readPlainStringLine()) {
-        continue;
-      } else if (layout.hasAttributeDictionary) {
-        readAttributeRow();
-      } else {
-        readRow();
+      try {
+        if (isAdjacency) {
+          readAdjacencyList();
+        } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
+          continue;
+        } else if (mayHavePlainStringLines && readPlainStringLine()) {
+          continue;
+        } else if (layout.hasAttributeDictionary) {
+          readAttributeRow();
+        } else {
+          readRow();
+        }
+      } catch (InvalidValueException exception) {
+        output.droppedRows.addBadRow(exception, lines::describeBadRow);
       }
       lines.skipLine();
     }
@@ -164,7 +178,7 @@ final class TextReader {
           || layout.maxFieldCount < firstColumn + 3) {
         return false;
       }
-      weight = readWeight(weightStart, end);
+      weight = edges.recordWeight(readWeight(weightStart, end));
     } else if (!LineBuffer.isTerminator(bytes[end]) || layout.minFieldCount > firstColumn + 2) {
       return false;
     }
@@ -247,15 +261,23 @@ final class TextReader {
         weightStart = fields.start;
         weightEnd = fields.end;
       }
+      if (filter != null) {
+        filter.addField(column, fields);
+      }
       fieldCount = fields.start < fields.end ? column + 1 : fieldCount;
     }
     if (fieldCount == 0) {
       return;
     }
+    // With too many fields, the filter could test another column's value.
+    if (filter != null && fieldCount <= layout.maxFieldCount && !filter.acceptsRow(fieldCount)) {
+      output.droppedRows.addFilteredRows(1);
+      return;
+    }
     checkFieldCount(fieldCount);
     if (sourceStart == sourceEnd
         || (columns.target() != Columns.NONE && targetStart == targetEnd)) {
-      throw lines.createError("an id is empty");
+      throw lines.createRowError("an id is empty");
     }
     if (columns.target() == Columns.NONE) {
       addVertex(sourceStart, sourceEnd);
@@ -278,7 +300,7 @@ final class TextReader {
     int sourceStart = fields.start;
     int sourceEnd = fields.end;
     if (sourceStart == sourceEnd || !fields.findField(false) || fields.start == fields.end) {
-      throw lines.createError("an id is empty");
+      throw lines.createRowError("an id is empty");
     }
     attributes.findWeight();
     addEdge(
@@ -313,6 +335,7 @@ final class TextReader {
         edges.addReverseEdge(source, target, weight);
       }
     }
+    edges.recordWeight(weight);
   }
 
   /** Returns false for a DIMACS comment. */
@@ -326,12 +349,12 @@ final class TextReader {
 
   private void checkFieldCount(int fieldCount) throws IOException {
     if (fieldCount < layout.minFieldCount || fieldCount > layout.maxFieldCount) {
-      throw lines.createError(layout.describeFieldCountError(fieldCount, file.options));
+      throw lines.createRowError(layout.describeFieldCountError(fieldCount, file.options));
     }
     if (fieldCount < layout.tabSeparatedFieldCount) {
       String line = lines.getLineText(lines.position).stripTrailing();
       if (line.startsWith("\t") || line.contains("\t\t")) {
-        throw lines.createError(
+        throw lines.createRowError(
             "the tabs may enclose an empty id; if they are padding, set the option"
                 + " delimiter=whitespace");
       }
@@ -372,6 +395,6 @@ final class TextReader {
   }
 
   private double readWeight(int start, int end) throws IOException {
-    return start == end ? 1 : edges.recordWeight(numbers.parseWeight(start, end));
+    return start == end ? 1 : numbers.parseWeight(start, end);
   }
 }

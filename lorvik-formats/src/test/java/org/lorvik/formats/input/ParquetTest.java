@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.formats.output.ResultColumn;
 import org.lorvik.formats.output.ResultWriter;
+import org.lorvik.storage.InMemoryStorage;
 
 class ParquetTest {
   @TempDir Path directory;
@@ -72,6 +73,28 @@ class ParquetTest {
     }
     assertThat(RecordedGraph.readBytes(content, "source_column=url", 1000).edges)
         .startsWith("a>0", "é>-1:0.5");
+  }
+
+  @Test
+  void dropsTheSameRowsForAnySplits() throws IOException {
+    InMemoryStorage storage = new InMemoryStorage();
+    storage.writeFile("file:/day=1/part", writeEdges());
+    for (long splitBytes : new long[] {97, 1 << 30}) {
+      RecordedGraph graph =
+          RecordedGraph.readInput(
+              storage,
+              "file:/day=1",
+              "source_column=sparse filter=dst>=17 max_bad_rows=3",
+              splitBytes);
+      assertThat(graph.filteredCount).isEqualTo(37);
+      assertThat(graph.badRows)
+          .hasSize(3)
+          .endsWith("file:/day=1/part, row 39: column 'sparse' is null");
+      assertThat(
+              RecordedGraph.readInput(storage, "file:/day=1", "filter=day=2", splitBytes)
+                  .filteredCount)
+          .isEqualTo(40);
+    }
   }
 
   @Test

@@ -18,7 +18,10 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
   public final List<String> edges = new ArrayList<>();
   final Set<String> ids = new HashSet<>();
   final InputReadings readings = new InputReadings();
+  final List<String> badRows = new ArrayList<>();
   String invalidWeightMessage = "";
+  long filteredCount;
+  long badCount;
 
   public static RecordedGraph readBytes(byte[] content, String options, long splitBytes)
       throws IOException {
@@ -48,6 +51,9 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
           GraphInput.getIdType(split) == IdType.STRING
               ? GraphInput.readSplit(storage, split, (StringEdgeSink) graph)
               : GraphInput.readSplit(storage, split, (EdgeSink) graph);
+      graph.filteredCount += summary.droppedRows().getFilteredCount();
+      graph.badCount += summary.droppedRows().getBadCount();
+      graph.badRows.addAll(summary.droppedRows().getBadExamples());
       if (summary.reading() != null) {
         graph.readings.addReading(summary.reading());
       }

@@ -10,9 +10,15 @@ final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
   private final long[] firstIndexes;
   private final RecordSorter edges;
   private final AdjacencyWriter adjacency;
+  private final EdgeFilter filter;
 
   AdjacencySorter(
-      PreparationTask task, long[] firstIndexes, SectionWriter writer, boolean weighted) {
+      PreparationTask task,
+      long[] firstIndexes,
+      SectionWriter writer,
+      boolean weighted,
+      EdgeFilter filter) {
+    this.filter = filter;
     this.firstIndexes = firstIndexes;
     edges = new RecordSorter(task, 10);
     adjacency =
@@ -30,7 +36,8 @@ final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
     SectionWriter.checkElementCount(edges.getRecordCount());
     long firstIndex = firstIndexes[partition];
     adjacency.startPartition((int) (firstIndexes[partition + 1] - firstIndex));
-    edges.scanBatches(
+    filter.scanEdges(
+        edges,
         batch -> adjacency.addEdges(batch, 0, batch.count, index -> (int) (index - firstIndex)));
     edges.clearRecords();
     adjacency.finishPartition(partition);

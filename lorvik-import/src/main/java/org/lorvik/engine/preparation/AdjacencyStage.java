@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.util.Map;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationResult;
@@ -20,8 +21,12 @@ final class AdjacencyStage implements PreparationStage {
             ? task.openGraph().isWeighted()
             : state.getManifest().getProperties().getWeighted();
     long[] firstIndexes = task.getFirstVertexIndexes();
+    // The in-edges are those of a graph that is already filtered.
+    EdgeFilter filter =
+        new EdgeFilter(state.hasGraph() ? Map.of() : InputStage.getOptions(task.getContext()));
     try (SectionWriter writer = new SectionWriter(task, "edges");
-        AdjacencySorter sorter = new AdjacencySorter(task, firstIndexes, writer, weighted)) {
+        AdjacencySorter sorter =
+            new AdjacencySorter(task, firstIndexes, writer, weighted, filter)) {
       if (task.getStringIdCount() > 0) {
         GeneratedAdjacencyStage.writeIds(
             task, task.getFirstDenseIds(task.getStringIdCount()), writer);
@@ -31,14 +36,21 @@ final class AdjacencyStage implements PreparationStage {
       } else {
         readRuns(task, firstIndexes, sorter);
       }
-      return writer.commitFile().build();
+      return DropSummary.addCounts(writer.commitFile(), filter.getCounts()).build();
     }
   }
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
-    return Manifests.publishManifest(planner, results.getColumnsList());
+    PreparationState.Builder state = planner.getState().toBuilder();
+    if (!state.hasGraph()) {
+      DropSummary.summarizeEdges(
+          planner.getContext(), results, state.getManifestBuilder().getPropertiesBuilder());
+    }
+    return Manifests.publishManifest(
+        new PreparationTask(planner.getContext(), state.build(), PreparationTask.PLANNING_INDEX),
+        results.getColumnsList());
   }
 
   /** Reads the chunks that the {@link ChunkStage} task with the same partitions wrote. */

@@ -9,12 +9,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.DeclaredSplit;
+import org.lorvik.engine.proto.DroppedInput;
 import org.lorvik.engine.proto.FileReading;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.formats.input.DroppedRows;
 import org.lorvik.formats.input.GraphInput;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.InputReading;
@@ -108,6 +110,7 @@ final class InputSplits {
       PreparationTask task, SplitReader<SplitSummary> reader, PreparationResult.Builder result)
       throws IOException {
     InputReadings readings = new InputReadings();
+    DroppedRows dropped = new DroppedRows(InputStage.getOptions(task.getContext()));
     for (PreparationSplit planned :
         joinAdjacentSplits(
             task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem()))) {
@@ -126,7 +129,16 @@ final class InputSplits {
       if (summary.reading() != null) {
         readings.addReading(summary.reading());
       }
+      DroppedRows rows = summary.droppedRows();
+      dropped.addCounts(rows.getFilteredCount(), rows.getBadCount(), rows.getBadExamples());
     }
+    DropSummary.addCounts(
+        result,
+        DroppedInput.newBuilder()
+            .setFilteredRowCount(dropped.getFilteredCount())
+            .setBadRowCount(dropped.getBadCount())
+            .addAllBadRowExamples(dropped.getBadExamples())
+            .build());
     for (InputReading reading : readings.getReadings()) {
       result
           .addFileReadingsBuilder()

@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.util.Map;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.GraphProperties;
@@ -30,6 +31,10 @@ final class InputStage implements PreparationStage {
           .build();
     }
     return spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
+  }
+
+  static Map<String, String> getOptions(TaskContext context) {
+    return getInput(context.spec()).getOptionsMap();
   }
 
   @Override
@@ -106,13 +111,14 @@ final class InputStage implements PreparationStage {
       throws IOException {
     TaskContext context = planner.getContext();
     InputSpec input = getInput(context.spec());
-    checkNotEmpty(context, results.getVertexSampleRunsCount());
+    checkNotEmpty(context, results, results.getVertexSampleRunsCount());
     long edgeCount = results.getEdgeCountsList().stream().mapToLong(Long::longValue).sum();
     GraphProperties.Builder properties =
         collectProperties(planner, results)
             .setUndirected(input.getUndirected())
             .setWeighted(
                 results.getWeighted()
+                    || new EdgeFilter(input.getOptionsMap()).sumsWeights
                     || results.getEdgeRunsList().stream().anyMatch(SortedRun::getWeighted));
     try (PartitionSampler sampler = new PartitionSampler(planner, input.getPartitionCount())) {
       properties.addAllFirstVertexIds(sampler.chooseBounds(results, edgeCount));
@@ -124,10 +130,14 @@ final class InputStage implements PreparationStage {
     return TaskBounds.assignTasks(context, state, properties.getFirstVertexIdsCount(), _ -> 1);
   }
 
-  static void checkNotEmpty(TaskContext context, int runCount) {
+  static void checkNotEmpty(TaskContext context, PreparationResult results, int runCount) {
     if (runCount == 0) {
+      Map<String, String> dropped = DropSummary.summarizeRows(context, results);
       throw new JobFailedException(
-          "input " + getInput(context.spec()).getLocation() + " has no edges or vertices");
+          "input "
+              + getInput(context.spec()).getLocation()
+              + " has no edges or vertices"
+              + (dropped.isEmpty() ? "" : " besides the dropped rows: " + dropped));
     }
   }
 
@@ -137,6 +147,9 @@ final class InputStage implements PreparationStage {
     GraphProperties.Builder properties =
         planner.getState().getManifest().getProperties().toBuilder();
     properties.putAllInputSummary(InputSplits.summarizeReadings(results));
+    if (planner.getState().getSplitsCount() > 0) {
+      properties.putAllInputSummary(DropSummary.summarizeRows(planner.getContext(), results));
+    }
     results.getInvalidWeightMessagesList().stream()
         .findFirst()
         .ifPresent(properties::setInvalidWeightMessage);

@@ -1,0 +1,200 @@
+package org.lorvik.formats.input;
+
+import static dev.hardwood.metadata.PhysicalType.BOOLEAN;
+import static dev.hardwood.metadata.PhysicalType.INT64;
+import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
+import static dev.hardwood.metadata.RepetitionType.REQUIRED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hardwood.schema.FileSchema;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+
+/** The options filter and max_bad_rows. */
+class DroppedRowsTest {
+  private static List<RowCondition> parseFilter(String filter) {
+    return RowCondition.parseFilter(new InputOptions(Map.of("filter", filter)));
+  }
+
+  private static RecordedGraph readText(String text, String options, long splitBytes)
+      throws IOException {
+    return RecordedGraph.readBytes(text.getBytes(UTF_8), options, splitBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          c=true           | YES               | true
+          c=true           | 0                 | false
+          c=false          | ""                | false
+          c!=true          | NULL              | true
+          c=null           | ""                | true
+          c!=null          | \\N               | false
+          c=NA             | NA                | true
+          c=200, 301       | 301.0             | true
+          c!=200,301       | 301               | false
+          c=007            | 7                 | false
+          c=9007199254740993 | 9007199254740992 | false
+          c>=200 AND c<300 | 200               | true
+          c>=200 and c<300 | 1000              | false
+          c<=1             | -Infinity         | true
+          c<5              | NaN               | false
+          c<2026-02-01     | 2026-01-31        | true
+          c<2026-02-01     | ""                | false
+          c!~nofollow,ugc  | noopener nofollow | false
+          c!~nofollow      | ""                | true
+          c='true'         | TRUE              | false
+          """)
+  void evaluatesConditions(String filter, String value, boolean expected) {
+    assertThat(parseFilter(filter).stream().allMatch(condition -> condition.acceptsValue(value)))
+        .isEqualTo(expected);
+  }
+
+  @Property(tries = 200, seed = "1")
+  void quotedTextStaysText(@ForAll @Chars({'\'', ',', ' ', '=', 'a', '\n', 'é', '%'}) String text) {
+    String quoted = "'" + text.replace("'", "''") + "'";
+    RowCondition condition = parseFilter(quoted + "=" + quoted).getFirst();
+    assertThat(condition.columnName).isEqualTo(text);
+    assertThat(condition.acceptsValue(text)).isTrue();
+    assertThat(condition.acceptsValue(text + "a")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        " ",
+        "c",
+        "c==1",
+        "c<>1",
+        "c=",
+        "c=1 or c=2",
+        "c=1|2",
+        "c=1 and ",
+        "c='a",
+        "c<true"
+      })
+  void rejectsInvalidFilters(String filter) {
+    assertThatThrownBy(() -> parseFilter(filter)).isInstanceOf(InvalidInputException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3, 17, 1000})
+  void dropsTheSameTextRowsForAnySplits(long splitBytes) throws IOException {
+    RecordedGraph graph =
+        readText(
+            """
+            source,target,weight,nofollow
+            1,2,5,0
+            1,3,1,1
+            ,4,1,true
+            ,4,1,false
+            NULL,4,-1,0
+            2,3,x,0
+            2,3,1,maybe
+            2,3,1,1,0
+            7
+            3,1
+            """,
+            "filter=nofollow!=true max_bad_rows=6",
+            splitBytes);
+    assertThat(graph.edges).containsExactly("1>2:5.0", "3>1");
+    assertThat(graph.filteredCount).isEqualTo(2);
+    assertThat(graph.badCount).isEqualTo(6);
+    assertThat(graph.badRows).startsWith(RecordedGraph.LOCATION + ", line 5: an id is empty");
+    assertThat(graph.invalidWeightMessage).isEmpty();
+  }
+
+  @Test
+  void skipsNullInTheFirstRowOfQuotedStrings() throws IOException {
+    RecordedGraph graph =
+        readText("source,target\nNULL,\"a\"\n\"a\",\"b\"\n\"b\",\\N\n", "max_bad_rows=2", 1000);
+    assertThat(graph.edges).containsExactly("a>b");
+  }
+
+  @Test
+  void numericFilterColumnIsNoCandidateForWeights() throws IOException {
+    RecordedGraph graph =
+        readText("source,target,STATUS\n1,2,200\n1,3,404", "filter=status=200", 99);
+    assertThat(graph.edges).containsExactly("1>2");
+    assertThat(graph.invalidWeightMessage).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 2/3/4/5 6               | max_bad_rows=1       | more bad rows than max_bad_rows=1
+          source,target/a,b/#c,d    | max_bad_rows=9       | set the option comments
+          source,target/a,b/c,"d    | max_bad_rows=9       | no closing quote
+          source,target/1,2         | filter=rel=a         | there is no column 'rel'
+          source,target,c/1,2,x     | filter=c=1           | line 2: the filter requires a number
+          1 2 3                     | format=adjacency filter=1=1 | does not apply to the format
+          1 2                       | duplicate_weight=sum | without drop_duplicate_edges
+          """)
+  void rejectsInput(String lines, String options, String expectedMessage) {
+    assertThatThrownBy(() -> readText(lines.replace('/', '\n'), options, 1000))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filtersByPartitionDirectory(boolean isParquet) throws IOException {
+    Storage storage = new InMemoryStorage();
+    List<String> values = List.of("false", "true", "__HIVE_DEFAULT_PARTITION__");
+    for (int index = 0; index < values.size(); index++) {
+      storage.writeFile(
+          "file:/t/nofollow=" + values.get(index) + "/part",
+          isParquet
+              ? ParquetFiles.writeRow("page,link", index, 9)
+              : (index + " 9").getBytes(UTF_8));
+    }
+    RecordedGraph graph = RecordedGraph.readInput(storage, "file:/t", "filter=nofollow!=true", 50);
+    assertThat(graph.edges).containsExactlyInAnyOrder("0>9", "2>9");
+    assertThat(graph.filteredCount).isEqualTo(1);
+    assertThat(graph.readings.createSummary()).doesNotContainKey("input_ignored_keys");
+  }
+
+  @Test
+  void dropsSingleLinksOfLists() throws IOException {
+    int[] offsets = {0, 3, 4, 6};
+    byte[] content =
+        ParquetFiles.writeBatch(
+            FileSchema.builder("pages")
+                .primitive("page", INT64, OPTIONAL)
+                .list("links", OPTIONAL, element -> element.primitive(INT64, OPTIONAL))
+                .list("nofollow", OPTIONAL, element -> element.primitive(BOOLEAN, REQUIRED)),
+            batch ->
+                batch
+                    .longs(0, new long[] {1, 4, 0}, new boolean[] {false, false, true})
+                    .list("links", offsets)
+                    .longs(
+                        1,
+                        new long[] {0, 3, 2, 5, 6, 7},
+                        new boolean[] {true, false, false, false, false, false})
+                    .list("nofollow", offsets)
+                    .booleans(2, new boolean[] {false, true, false, true, false, false}));
+    RecordedGraph graph =
+        RecordedGraph.readBytes(content, "filter=nofollow=false max_bad_rows=2", 1 << 20);
+    assertThat(graph.edges).containsExactly("1>2");
+    assertThat(graph.ids).containsExactlyInAnyOrder("1", "2", "4");
+    assertThat(graph.filteredCount).isEqualTo(2);
+    assertThat(graph.badCount).isEqualTo(2);
+  }
+}

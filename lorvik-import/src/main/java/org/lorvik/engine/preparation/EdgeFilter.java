@@ -1,0 +1,81 @@
+package org.lorvik.engine.preparation;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.DoubleBinaryOperator;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSource;
+import org.lorvik.engine.proto.DroppedInput;
+
+/** Drops the self-loops and merges the duplicates among sorted edges, as the input options say. */
+final class EdgeFilter {
+  final boolean dropsSelfLoops;
+  final boolean dropsDuplicates;
+
+  /** Whether an input without weights gets weights other than 1. */
+  final boolean sumsWeights;
+
+  private final DoubleBinaryOperator weightMerger;
+  private final RecordBatch kept = new RecordBatch();
+  private long selfLoopCount;
+  private long duplicateCount;
+  private boolean hasInfiniteSum;
+
+  EdgeFilter(Map<String, String> options) {
+    dropsSelfLoops = Boolean.parseBoolean(options.get("drop_self_loops"));
+    dropsDuplicates = Boolean.parseBoolean(options.get("drop_duplicate_edges"));
+    String rule = options.getOrDefault("duplicate_weight", "min");
+    sumsWeights = rule.equals("sum");
+    weightMerger = sumsWeights ? Double::sum : rule.equals("max") ? Math::max : Math::min;
+  }
+
+  /**
+   * Passes the remaining edges to {@code sink}. {@code edges} are sorted by source, target and
+   * weight, so the rounding of a sum does not depend on the input's order.
+   */
+  void scanEdges(RecordSource edges, BatchSink sink) throws IOException {
+    if (dropsSelfLoops || dropsDuplicates) {
+      edges.scanBatches(batch -> filterBatch(batch, sink));
+      kept.flushRecords(sink);
+    } else {
+      edges.scanBatches(sink);
+    }
+  }
+
+  DroppedInput getCounts() {
+    return DroppedInput.newBuilder()
+        .setSelfLoopCount(selfLoopCount)
+        .setDuplicateEdgeCount(duplicateCount)
+        .setHasInfiniteSum(hasInfiniteSum)
+        .build();
+  }
+
+  private void filterBatch(RecordBatch batch, BatchSink sink) throws IOException {
+    for (int index = 0; index < batch.count; index++) {
+      long source = batch.keys[index];
+      long target = batch.values[index];
+      int last = kept.count - 1;
+      if (dropsSelfLoops && source == target) {
+        selfLoopCount++;
+      } else if (dropsDuplicates
+          && last >= 0
+          && kept.keys[last] == source
+          && kept.values[last] == target) {
+        duplicateCount++;
+        double weight =
+            weightMerger.applyAsDouble(
+                Double.longBitsToDouble(kept.weights[last]),
+                Double.longBitsToDouble(batch.weights[index]));
+        hasInfiniteSum |= sumsWeights && Double.isInfinite(weight);
+        kept.weights[last] = Double.doubleToLongBits(weight);
+      } else {
+        // A full batch is kept until here, because its last edge may have further duplicates.
+        if (kept.count == RecordBatch.CAPACITY) {
+          kept.flushRecords(sink);
+        }
+        kept.setRecord(kept.count++, source, target, batch.weights[index]);
+      }
+    }
+  }
+}
