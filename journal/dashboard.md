@@ -40,6 +40,8 @@ The page showed `reload_ms` and `redo_ms`. For a crash that paused a job for 17 
 | A cost per crash in the replicated state | Rejected: the events already determine it, also for jobs of 0.1.0 |
 | **The gap between the supersteps around the crash, less a normal superstep** | Chosen. It is the rule of `time_breakdown_ms`, except that the normal superstep is the mean of the rate's window |
 
+Wrong guess: that `recovery_completed` precedes the interrupted superstep's event. On a real cluster it follows, so the first version drew the redo as a superstep.
+
 ## The token in a second tab
 
 Session storage is per tab, so a job's link had no token in a new tab. The token in every job link would leak it with each copied link. It is now in local storage,

@@ -22,6 +22,7 @@ import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WindowType;
+import org.openqa.selenium.interactions.Actions;
 
 /** Runs the dashboard in Chromium against fake coordinators. Screenshots go to target. */
 final class DashboardTest {
@@ -305,13 +306,14 @@ final class DashboardTest {
         "recovery_started { epoch: 2 assignments [{ worker_id: 'w1' partition_count: 2 }, {"
             + " worker_id: 'w2' first_partition: 2 partition_count: 1 }] }");
     appendEvent(
-        21_700,
-        "recovery_completed { reload_ms: 200 redo_ms: 3000 recomputed { partition_count: 3 } }");
-    appendEvent(21_700, "state_changed { state: RUNNING }");
-    appendEvent(
         21_800,
         "superstep_completed { superstep: 10 duration_ms: 20800 time_ms: %d }"
             .formatted(START_MILLIS + 21_800));
+    appendEvent(
+        21_800,
+        "recovery_completed { reload_ms: 200 redo_ms: 3000 recomputed { partition_count: 3 } }");
+    appendEvent(21_800, "state_changed { state: RUNNING }");
+
     appendEvent(21_800, "partitions_moved { assignments { worker_id: 'w3' partition_count: 1 } }");
     for (int superstep = 0; superstep <= 300; superstep++) {
       appendEvent(21_800, "checkpoint_committed { superstep: %d }".formatted(superstep));
@@ -326,6 +328,19 @@ final class DashboardTest {
     assertThat(browser.getText("map")).contains("2 recovered, 1 moved");
     assertThat(browser.getText("timeline")).isEqualTo("11 supersteps, 1 pause");
     browser.waitForText("figures", progress);
+
+    appendEvent(21_800, "state_changed { state: COMPLETED }");
+    browser.waitForText("events", "COMPLETED");
+    browser.waitForText("title", "COMPLETED");
+    assertThat(getTimelineTooltip(0.5)).startsWith("Paused for 17.0 s");
+    assertThat(getTimelineTooltip(0.92)).contains("recomputing 3 partitions");
+  }
+
+  private static String getTimelineTooltip(double widthFraction) {
+    var timeline = browser.driver.findElement(By.id("timeline"));
+    int offset = (int) ((widthFraction - 0.5) * timeline.getSize().getWidth());
+    new Actions(browser.driver).moveToElement(timeline, offset, 0).perform();
+    return browser.getText("tooltip");
   }
 
   @Test

@@ -62,10 +62,14 @@ export class JobHistory {
       this.#openFault(event).recoveries.push(event);
       this.#setStates(Object.values(event.assignments).flat(), "recomputing");
     } else if (event.type === "recovery_completed") {
+      const isSuperstepComplete = this.#superstepStartMs > this.openRecovery?.time_ms;
       this.openRecovery = null;
       this.#resumeMs = event.time_ms;
       this.faults.at(-1)?.completions.push(event);
       this.#setStates(event.recomputed_partitions, "recovered");
+      if (isSuperstepComplete) {
+        this.#endFault(event.time_ms);
+      }
     } else if (event.type === "partitions_moved") {
       const partitions = Object.values(event.assignments).flat();
       this.#setStates(
@@ -76,10 +80,9 @@ export class JobHistory {
   }
 
   #addSuperstep(event) {
-    const startMs = Math.max(
-      event.time_ms - event.duration_ms,
-      Math.min(this.#resumeMs, event.time_ms),
-    );
+    // The interrupted superstep can complete before its recovery does.
+    const durationMs = this.openRecovery ? this.getMeanSuperstepMs() : event.duration_ms;
+    const startMs = Math.max(event.time_ms - durationMs, Math.min(this.#resumeMs, event.time_ms));
     const fault = findOpenInterval(this.faults);
     if (fault) {
       fault.usefulMs += this.getMeanSuperstepMs();

@@ -65,7 +65,10 @@ function describeCost(fault, pauses, nowMs) {
     redo: sumValues(fault.completions.map((event) => event.redo_ms)),
   };
   if (fault.completions.length) {
-    parts["detection and other"] = costMs - sumValues(Object.values(parts));
+    const remainderMs = costMs - sumValues(Object.values(parts));
+    // The redo can include the interrupted superstep, which is not part of the cost.
+    parts.redo += Math.min(0, remainderMs);
+    parts["detection and other"] = remainderMs;
   }
   const partsText = Object.entries(parts)
     .filter(([, durationMs]) => durationMs > 0)
