@@ -35,6 +35,9 @@
         <include>LICENSE</include>
         <include>bin/*.options</include>
         <include>docs/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/src/lorvik/*.py</include>
+        <include>python/src/lorvik/py.typed</include>
         <include>config/hdfs-site.xml</include>
       </includes>
     </fileSet>

@@ -1,0 +1,129 @@
+"""Builds and submits job specifications."""
+
+import hashlib
+import json
+import os
+import re
+import uuid
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, Literal, Self, TypeAlias
+
+from lorvik._cluster_file import read_cluster_file
+from lorvik._connection import LeaderConnection
+from lorvik._documents import JobStatus
+from lorvik._job import Job
+
+Location: TypeAlias = str | os.PathLike[str]
+
+_MAX_JAR_BYTES = 256 << 20
+_ALGORITHM_CLASSES = {
+    "bfs": "org.lorvik.algorithms.BreadthFirstSearch",
+    "cdlp": "org.lorvik.algorithms.LabelPropagation",
+    "louvain": "org.lorvik.algorithms.louvain.Louvain",
+    "pagerank": "org.lorvik.algorithms.PageRank",
+    "sssp": "org.lorvik.algorithms.ShortestPaths",
+    "wcc": "org.lorvik.algorithms.ConnectedComponents",
+}
+
+
+class Client:
+    """A connection to the cluster whose directory or cluster file is `cluster`.
+
+    A request is retried on every coordinator until `failover_timeout` seconds have passed.
+    """
+
+    def __init__(self, cluster: Location, *, failover_timeout: float = 60) -> None:
+        self._connection = LeaderConnection(read_cluster_file(Path(cluster)), failover_timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections. Jobs continue."""
+        self._connection.close()
+
+    def submit_run(
+        self,
+        program: str,
+        *,
+        input: Location,
+        output: Location,
+        parameters: Mapping[str, str | int | float | bool] | None = None,
+        jar: Location | None = None,
+        undirected: bool = False,
+        output_format: Literal["tsv", "csv", "parquet"] = "tsv",
+        fields: Mapping[str, object] | None = None,
+        submission_key: str | None = None,
+    ) -> Job:
+        """Runs `program`, which is a built-in algorithm's name or a class in the local `jar`.
+
+        `fields` sets other fields of the API's RunSpec by dotted path, such as `top_count` or
+        `input.partition_count`. See `submit_job` for `submission_key`.
+        """
+        if jar is None and "." not in program:
+            if program not in _ALGORITHM_CLASSES:
+                raise ValueError(
+                    f"unknown algorithm {program!r}; choose one of {', '.join(_ALGORITHM_CLASSES)}"
+                )
+            program = _ALGORITHM_CLASSES[program]
+        run: dict[str, Any] = {
+            "input": {"location": _resolve_location(input), "undirected": undirected},
+            "program": {
+                "class_name": program,
+                "jar_location": "" if jar is None else self.upload_jar(jar),
+                "parameters": {
+                    name: str(value).lower() if isinstance(value, bool) else str(value)
+                    for name, value in (parameters or {}).items()
+                },
+            },
+            "output_format": output_format,
+        }
+        for path, value in (fields or {}).items():
+            _set_field(run, path, value)
+        spec = {"output_location": _resolve_location(output), "run": run}
+        return self.submit_job(spec, submission_key=submission_key)
+
+    def submit_job(self, spec: Mapping[str, object], *, submission_key: str | None = None) -> Job:
+        """Submits any JobSpec of the HTTP API, such as an import.
+
+        A second submission with the same `submission_key` and `spec` returns the first job.
+        """
+        body = json.dumps({"submission_key": submission_key or str(uuid.uuid4()), **spec})
+        return self.get_job(self._connection.send_request("POST", "jobs", body.encode())["id"])
+
+    def upload_jar(self, jar: Location) -> str:
+        """Stores a local jar in the cluster, and returns its `jar_location`."""
+        path = Path(jar)
+        if path.stat().st_size > _MAX_JAR_BYTES:
+            raise ValueError(f"jar {path} exceeds the limit of {_MAX_JAR_BYTES} bytes")
+        content = path.read_bytes()
+        digest = hashlib.sha256(content).hexdigest()
+        return str(self._connection.send_request("PUT", f"jars/{digest}", content)["location"])
+
+    def get_job(self, job_id: str) -> Job:
+        """Returns a handle without checking that the job exists."""
+        return Job(self._connection, job_id)
+
+    def list_jobs(self) -> list[JobStatus]:
+        """Returns the retained jobs in submission order."""
+        documents = self._connection.send_request("GET", "jobs")
+        return [JobStatus.model_validate(document) for document in documents]
+
+
+def _resolve_location(location: Location) -> str:
+    """Makes a local path absolute. A location is literal text, so nothing is percent-encoded."""
+    text = os.fspath(location)
+    if not text:
+        raise ValueError("the location is empty")
+    return text if re.match(r"[a-zA-Z][a-zA-Z0-9+.-]*:/", text) else str(Path(text).absolute())
+
+
+def _set_field(document: dict[str, Any], path: str, value: object) -> None:
+    *parent_names, name = path.split(".")
+    for parent_name in parent_names:
+        document = document.setdefault(parent_name, {})
+    document[name] = _resolve_location(value) if isinstance(value, os.PathLike) else value

@@ -1,0 +1,100 @@
+"""Runs the client against real processes with TLS."""
+
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import lorvik
+
+LAUNCHER = Path(__file__).parents[2] / "bin" / "lorvik"
+
+
+def run_command(*arguments: str | Path) -> str:
+    return subprocess.check_output([LAUNCHER, *arguments], text=True, timeout=900)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("cluster")
+    options = ["--workers=1", "--threads=1", "--coordinators=3", "--tls"]
+    run_command("cluster", "start", "--directory", directory, *options)
+    yield directory
+    run_command("cluster", "stop", "--cluster", directory)
+
+
+@pytest.fixture
+def client(cluster: Path) -> Iterator[lorvik.Client]:
+    with lorvik.Client(cluster) as client:
+        yield client
+
+
+@pytest.fixture
+def edges(tmp_path: Path) -> Path:
+    path = tmp_path / "edges %20.txt"
+    path.write_text("1 2\n2 1\n")
+    return path
+
+
+def test_refuses_misspelled_parameter(client: lorvik.Client, edges: Path, tmp_path: Path) -> None:
+    job_count = len(client.list_jobs())
+    with pytest.raises(lorvik.RequestError, match="sorce"):
+        client.submit_run("wcc", input=edges, output=tmp_path / "out", parameters={"sorce": 1})
+    assert len(client.list_jobs()) == job_count
+
+
+def test_refuses_certificate_of_another_secret(cluster: Path, tmp_path: Path) -> None:
+    document = json.loads((cluster / "cluster.json").read_text())
+    (tmp_path / "cluster.json").write_text(json.dumps(document | {"secret": "other"}))
+    with (
+        lorvik.Client(tmp_path) as client,
+        pytest.raises(lorvik.AuthenticationError, match="certificate does not match"),
+    ):
+        client.list_jobs()
+
+
+def test_cancels_job_after_timeout(client: lorvik.Client, edges: Path, tmp_path: Path) -> None:
+    job = client.submit_run("wcc", input=edges, output=tmp_path / "out", fields={"min_workers": 2})
+    with pytest.raises(TimeoutError):
+        job.wait_for_completion(timeout=0)
+    job.cancel()
+    with pytest.raises(lorvik.JobFailedError, match="CANCELLED"):
+        job.wait_for_completion(timeout=120)
+
+
+def test_follows_job_through_failover(
+    cluster: Path,
+    client: lorvik.Client,
+    edges: Path,
+    tmp_path: Path,
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    output = tmp_path / "ranks"
+    # The job cannot end before the second worker joins, which follows the leader's crash.
+    job = client.submit_run(
+        "pagerank",
+        input=edges,
+        output=output,
+        parameters={"iterations": 5},
+        fields={"min_workers": 2, "input.partition_count": 2},
+    )
+    stream = job.follow_events()
+    events = [next(stream)]
+    cluster_status = json.loads(run_command("cluster", "status", "--cluster", cluster, "--json"))
+    leader = next(member for member in cluster_status["coordinators"] if member["role"] == "leader")
+    os.kill(leader["pid"], signal.SIGKILL)
+    assert not job.get_status().state.is_terminal
+    run_command("cluster", "add-workers", "--cluster", cluster, "--count=1")
+
+    status = job.wait_for_completion(progress=True, timeout=120)
+    events += stream
+
+    assert "5/5" in capsys.readouterr().err
+    assert status.output == f"file:{output}"
+    assert "".join(path.read_text() for path in sorted(output.glob("part-*"))) == "1\t0.5\n2\t0.5\n"
+    assert events == list(job.follow_events())
+    assert [event.type for event in events].count("superstep_completed") == 6

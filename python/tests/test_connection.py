@@ -1,0 +1,112 @@
+"""Checks retries and errors against scripted HTTP servers on loopback."""
+
+import json
+import pickle
+import threading
+import traceback
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+import lorvik
+
+SECRET = "test-secret"
+DISCONNECT = 0
+NO_RESPONSE = -1
+
+
+class ScriptedServer(ThreadingHTTPServer):
+    """Answers with each of `statuses` in turn, and repeats the last."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), ScriptedHandler)
+        self.statuses = [503]
+        self.bodies: list[bytes] = []
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    server: ScriptedServer
+
+    def do_POST(self) -> None:
+        self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+        statuses = self.server.statuses
+        status = statuses.pop(0) if len(statuses) > 1 else statuses[0]
+        if status == NO_RESPONSE:
+            self.rfile.read()  # Returns when the client disconnects.
+        elif status != DISCONNECT:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(b'{"id": "j"}' if status == 200 else b'{"error": "scripted"}')
+
+
+@pytest.fixture
+def servers(tmp_path: Path) -> Iterator[list[ScriptedServer]]:
+    """Starts two servers, and writes their cluster file to `tmp_path`."""
+    servers = [ScriptedServer(), ScriptedServer()]
+    coordinators = [
+        {"id": f"c{index}", "host": "127.0.0.1", "http_port": server.server_port}
+        for index, server in enumerate(servers)
+    ]
+    cluster = {"format_version": 1, "secret": SECRET, "coordinators": coordinators}
+    (tmp_path / "cluster.json").write_text(json.dumps(cluster))
+    for server in servers:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+    yield servers
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+def submit_job(cluster: Path, failover_timeout: float = 60) -> str:
+    with lorvik.Client(cluster, failover_timeout=failover_timeout) as client:
+        return client.submit_run(
+            "pagerank", input="a %20b", output="s3://b/o", parameters={"weighted": True}
+        ).id
+
+
+@pytest.mark.parametrize("failure", [DISCONNECT, NO_RESPONSE, 503, 401])
+def test_repeats_same_submission_on_next_leader(
+    servers: list[ScriptedServer], tmp_path: Path, failure: int
+) -> None:
+    servers[0].statuses = [failure, DISCONNECT]
+    servers[1].statuses = [503, 200]
+    assert submit_job(tmp_path) == "j"
+    assert set(servers[1].bodies) == {servers[0].bodies[0]}
+
+
+def test_encodes_locations_and_parameters(servers: list[ScriptedServer], tmp_path: Path) -> None:
+    servers[0].statuses = [200]
+    submit_job(tmp_path)
+    spec = json.loads(servers[0].bodies[0])
+    assert spec["output_location"] == "s3://b/o"
+    assert spec["run"]["input"]["location"] == f"{Path.cwd()}/a %20b"
+    assert spec["run"]["program"]["parameters"] == {"weighted": "true"}
+
+
+def test_does_not_retry_refused_request(servers: list[ScriptedServer], tmp_path: Path) -> None:
+    servers[0].statuses = [409, 200]
+    with pytest.raises(lorvik.RequestError, match=r"^scripted$") as error:
+        submit_job(tmp_path)
+    assert pickle.loads(pickle.dumps(error.value)).status_code == 409
+
+
+def test_reports_wrong_secret(servers: list[ScriptedServer], tmp_path: Path) -> None:
+    servers[0].statuses = [DISCONNECT]
+    servers[1].statuses = [401]
+    with pytest.raises(lorvik.AuthenticationError):
+        submit_job(tmp_path)
+
+
+@pytest.mark.usefixtures("servers")
+def test_names_each_coordinator_after_timeout(tmp_path: Path) -> None:
+    with pytest.raises(lorvik.ClusterUnavailableError, match=r"c0 at .*scripted.*c1 at "):
+        submit_job(tmp_path, failover_timeout=0)
+
+
+def test_omits_secret_from_cluster_file_error(tmp_path: Path) -> None:
+    (tmp_path / "cluster.json").write_text(json.dumps({"secret": SECRET}))
+    with pytest.raises(lorvik.LorvikError, match="format_version") as error:
+        lorvik.Client(tmp_path)
+    assert SECRET not in "".join(traceback.format_exception(error.value))
