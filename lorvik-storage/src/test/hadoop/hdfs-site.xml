@@ -10,4 +10,8 @@
   <property name="dfs.nameservices" value="stopped"/>
   <property name="dfs.client.failover.proxy.provider.stopped"
             value="org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider"/>
+
+  <!-- For ConnectorStorageTest. -->
+  <property name="fs.viewfs.mounttable.test.link./local" value="file:///"/>
+  <property name="fs.uninstalled.impl" value="example.UninstalledFileSystem"/>
 </configuration>

@@ -61,7 +61,7 @@ final class ClusterCommands {
       @Option(
               names = "--storage",
               paramLabel = "URI",
-              converter = Converters.Location.class,
+              converter = Converters.WritableLocation.class,
               description = "Durable storage for checkpoints. Default: C/storage.")
           @Nullable String storage,
       @Mixin ResourceOptions resources,

@@ -46,7 +46,7 @@ final class ClusterInitCommand implements Callable<Integer> {
       names = "--storage",
       required = true,
       paramLabel = "URI",
-      converter = Converters.Location.class,
+      converter = Converters.WritableLocation.class,
       description = "Durable storage that every machine reaches.")
   private String storage = "";
 

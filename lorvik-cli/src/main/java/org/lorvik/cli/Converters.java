@@ -2,6 +2,7 @@ package org.lorvik.cli;
 
 import java.net.InetAddress;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.lorvik.client.ClusterFile;
@@ -75,11 +76,22 @@ final class Converters {
   static final class Location implements ITypeConverter<String> {
     @Override
     public String convert(String text) {
-      try {
-        return Locations.normalizeLocation(text);
-      } catch (IllegalArgumentException exception) {
-        throw new TypeConversionException(exception.getMessage());
-      }
+      return convertLocation(text, Locations::normalizeLocation);
+    }
+  }
+
+  static final class WritableLocation implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      return convertLocation(text, Locations::normalizeWritableLocation);
+    }
+  }
+
+  private static String convertLocation(String text, UnaryOperator<String> normalizer) {
+    try {
+      return normalizer.apply(text);
+    } catch (IllegalArgumentException exception) {
+      throw new TypeConversionException(exception.getMessage());
     }
   }
 

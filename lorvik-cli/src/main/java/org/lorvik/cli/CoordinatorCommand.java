@@ -66,7 +66,7 @@ final class CoordinatorCommand implements Callable<Integer> {
     ClusterAddresses addresses = ClusterAddresses.fromFile(file);
     ClusterFile.Coordinator address = addresses.getCoordinator(id);
     String host = Objects.requireNonNullElse(bindHost, address.host());
-    String storage = Locations.normalizeLocation(file.storage());
+    String storage = Locations.normalizeWritableLocation(file.storage());
     Long localTimeoutMillis = Long.getLong(JavaCommands.LOCAL_TIMEOUT_PROPERTY);
     long defaultTimeoutMillis =
         Objects.requireNonNullElse(

@@ -45,7 +45,7 @@ final class GenerateCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "URI",
-      converter = Converters.Location.class,
+      converter = Converters.WritableLocation.class,
       description = "A new or empty directory.")
   private String outputLocation = "";
 

@@ -18,7 +18,7 @@ final class ImportCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "GRAPH",
-      converter = Converters.Location.class,
+      converter = Converters.WritableLocation.class,
       description = "A new or empty directory for the graph.")
   private String outputLocation = "";
 

@@ -34,7 +34,7 @@ final class RunCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "URI",
-      converter = Converters.Location.class,
+      converter = Converters.WritableLocation.class,
       description = "A new or empty directory for part-* files with one row per vertex.")
   private String outputLocation = "";
 

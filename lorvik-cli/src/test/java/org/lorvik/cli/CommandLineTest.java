@@ -52,7 +52,7 @@ final class CommandLineTest {
           run pagerank IO --workers 2 --min-workers 3    | --min-workers 3 exceeds --workers 2
           run pagerank IO --worker-memory 99999999999T   | --worker-memory
           run pagerank IO --recovery-strategy none       | --recovery-strategy
-          import --input ftp://h/i --output o            | no supported scheme
+          import --input i --output unknown:///o         | unknown: is read-only
           generate ring --vertices 1 --edges 1 --output o | web, rmat, hub, grid
           cluster start --directory c --coordinators 2   | 1, 3 or 5
           """)

@@ -15,11 +15,10 @@ public final class Locations {
   private Locations() {}
 
   /**
-   * Converts a local path or a {@code file:}, {@code s3:}, {@code s3a:} or {@code hdfs:} location
-   * to the canonical form. Relative paths start at the working directory. Percent signs are
-   * literal.
+   * Converts a local path or a location with a scheme to the canonical form. Relative paths start
+   * at the working directory. Percent signs are literal.
    *
-   * @throws IllegalArgumentException if {@code userText} is malformed or has another scheme
+   * @throws IllegalArgumentException if {@code userText} is malformed
    */
   public static String normalizeLocation(String userText) {
     if (userText.isEmpty()) {
@@ -33,7 +32,8 @@ public final class Locations {
     String authority = remainder.startsWith("//") ? remainder.split("/", -1)[2] : "";
     String path =
         remainder.startsWith("//") ? remainder.substring(2 + authority.length()) : remainder;
-    return switch (matcher.group(1).toLowerCase(Locale.ROOT)) {
+    String scheme = matcher.group(1).toLowerCase(Locale.ROOT);
+    return switch (scheme) {
       case "file" -> {
         if (path.isEmpty() || !(authority.isEmpty() || authority.equals("localhost"))) {
           throw new IllegalArgumentException(
@@ -48,8 +48,7 @@ public final class Locations {
         }
         yield "s3://" + authority + normalizeRemotePath(userText, path);
       }
-      case "hdfs" -> "hdfs://" + authority + normalizeRemotePath(userText, path);
-      default -> throw new IllegalArgumentException(describeUnknownScheme(userText));
+      default -> scheme + "://" + authority + normalizeRemotePath(userText, path);
     };
   }
 
@@ -69,8 +68,19 @@ public final class Locations {
     return components.length == 4 ? components[3] : "";
   }
 
-  static String describeUnknownScheme(String location) {
-    return "location " + location + " has no supported scheme; use file:, s3: or hdfs:";
+  /** Like {@link #normalizeLocation}, but also refuses a scheme that can only be read. */
+  public static String normalizeWritableLocation(String userText) {
+    String location = normalizeLocation(userText);
+    if (!List.of("file", "s3", "hdfs").contains(getScheme(location))) {
+      throw new IllegalArgumentException(
+          "cannot write to " + location + ": " + describeReadOnlyScheme(location));
+    }
+    return location;
+  }
+
+  public static String describeReadOnlyScheme(String location) {
+    return "scheme %s: is read-only; outputs and cluster storage need file:, s3: or hdfs:"
+        .formatted(getScheme(location));
   }
 
   private static String normalizeLocalPath(String path) {

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Selects the backend by the location's scheme. S3 and HDFS are loaded on first use. */
+/** Selects the backend by the location's scheme. Remote backends are loaded on first use. */
 public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
   private final FileStorage fileStorage = new FileStorage();
@@ -152,7 +152,8 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
       case "file" -> fileStorage;
       case "s3" -> getRemoteBackend("s3.S3Storage", location);
       case "hdfs" -> getRemoteBackend("hdfs.HdfsStorage", location);
-      default -> throw new IOException(Locations.describeUnknownScheme(location));
+      case "" -> throw new IOException("location " + location + " has no scheme");
+      default -> getRemoteBackend("hdfs.ConnectorStorage", location);
     };
   }
 

@@ -68,9 +68,9 @@ class FileStorageTest extends StorageContract {
   }
 
   @Test
-  void unknownSchemeIsRejected() {
-    assertThatThrownBy(() -> storage.getStatus("gs://bucket/key"))
+  void missingSchemeIsRejected() {
+    assertThatThrownBy(() -> storage.getStatus("/key"))
         .isInstanceOf(IOException.class)
-        .hasMessageContainingAll("gs://bucket/key", "file:, s3: or hdfs:");
+        .hasMessageContainingAll("/key", "has no scheme");
   }
 }

@@ -25,6 +25,7 @@ class LocationsTest {
     "s3a://bucket/a//b/, s3://bucket/a/b",
     "s3://bucket/, s3://bucket",
     "hdfs://host:8020/a/, hdfs://host:8020/a",
+    "ABFS://data@account/a/, abfs://data@account/a",
     "hdfs:/a, hdfs:///a",
     "hdfs:///a, hdfs:///a"
   })
@@ -39,11 +40,19 @@ class LocationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "gs://b/k", "file://data/x", "file://", "s3:///k", "s3://b/../k"})
+  @ValueSource(strings = {"", "file://data/x", "file://", "s3:///k", "s3://b/../k"})
   void rejectsMalformedLocation(String userText) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> normalizeLocation(userText))
         .withMessageContaining("location " + userText);
+  }
+
+  @Test
+  void rejectsConnectorSchemeForWriting() {
+    assertThat(Locations.normalizeWritableLocation("s3a://b/k")).isEqualTo("s3://b/k");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Locations.normalizeWritableLocation("gs://b/k"))
+        .withMessageContaining("gs: is read-only");
   }
 
   @Property(seed = "1", tries = 300)

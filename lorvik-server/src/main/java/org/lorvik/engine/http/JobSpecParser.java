@@ -32,7 +32,9 @@ final class JobSpecParser {
       throw new IllegalArgumentException("invalid job: " + exception.getMessage(), exception);
     }
     checkCondition(!spec.getSubmissionKey().isEmpty(), "submission_key is required");
-    spec.setOutputLocation(normalizeLocation("output_location", spec.getOutputLocation()));
+    spec.setOutputLocation(
+        Locations.normalizeWritableLocation(
+            normalizeLocation("output_location", spec.getOutputLocation())));
     switch (spec.getActionCase()) {
       case GENERATE -> checkNonNegative("partition_count", spec.getGenerate().getPartitionCount());
       case IMPORT_GRAPH -> normalizeInput(spec.getImportGraphBuilder());

@@ -4,7 +4,6 @@ import static org.lorvik.storage.StorageExceptions.callBackend;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
 
-import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,11 +32,9 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSStripedInputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.security.AccessControlException;
-import org.apache.hadoop.security.UserGroupInformation;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
@@ -49,7 +46,7 @@ import org.lorvik.storage.Segments;
 import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.TemporaryNames;
 
-/** HDFS, configured by {@code client-defaults.xml} and then by the files in HADOOP_CONF_DIR. */
+/** HDFS, configured by {@link HadoopConfiguration}. */
 public final class HdfsStorage extends RemoteStorage implements ReplicatedStorage {
   // An open file reads one replica, and each open draws another. Large reads open their file again,
   // which spreads a reload over all replicas (journal/recovery-path.md).
@@ -57,7 +54,7 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
 
   private static final int MAX_STRIPED_READ_BYTES = 1 << 20;
 
-  private final Configuration configuration = new HdfsConfiguration();
+  private final Configuration configuration;
   private final Map<String, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
   private final Map<String, FilteredClient> filteredClientsByAuthority = new HashMap<>();
 
@@ -65,17 +62,7 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
   private volatile Set<String> unreachableHosts = Set.of();
 
   public HdfsStorage() throws IOException {
-    configuration.addResource(HdfsStorage.class.getResource("client-defaults.xml"));
-    String directory = System.getenv("HADOOP_CONF_DIR");
-    if (directory != null && !directory.isEmpty()) {
-      if (!new File(directory).isDirectory()) {
-        throw new PermanentStorageException("HADOOP_CONF_DIR " + directory + " is not a directory");
-      }
-      for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
-        configuration.addResource(new Path(new File(directory, name).toURI()));
-      }
-    }
-    UserGroupInformation.setConfiguration(configuration);
+    configuration = HadoopConfiguration.loadConfiguration();
   }
 
   @Override
@@ -85,8 +72,8 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       return Optional.of(convertStatus(location, status));
     } catch (FileNotFoundException exception) {
       return Optional.empty();
-    } catch (AccessControlException exception) {
-      throw translateDenial(location, exception);
+    } catch (IOException exception) {
+      throw translateFailure(location, exception);
     }
   }
 
@@ -106,8 +93,8 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       }
     } catch (FileNotFoundException exception) {
       return List.of();
-    } catch (AccessControlException exception) {
-      throw translateDenial(location, exception);
+    } catch (IOException exception) {
+      throw translateFailure(location, exception);
     }
     return children;
   }
@@ -304,8 +291,8 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       return client == null ? getFileSystem(location).open(path) : client.openFile(path);
     } catch (FileNotFoundException exception) {
       throw createMissingFileException(location);
-    } catch (AccessControlException exception) {
-      throw translateDenial(location, exception);
+    } catch (IOException exception) {
+      throw translateFailure(location, exception);
     }
   }
 
@@ -359,6 +346,16 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
     return new FileStatus(location, status.getLen(), false, version);
   }
 
+  /** Translates a denial among the causes, where the RPC client puts a failed authentication. */
+  static IOException translateFailure(String location, IOException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof AccessControlException denial) {
+        return translateDenial(location, denial);
+      }
+    }
+    return failure;
+  }
+
   /** Hadoop has one exception for a denied permission and for a failed authentication. */
   static IOException translateDenial(String location, AccessControlException denial) {
     String reason = String.valueOf(denial.getMessage()).lines().findFirst().orElse("");
@@ -375,7 +372,7 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
         : new AccessDeniedException(location, null, reason);
   }
 
-  private static Path toPath(String location) {
+  static Path toPath(String location) {
     return new Path(null, null, "/" + Locations.getRelativePath(location));
   }
 }
