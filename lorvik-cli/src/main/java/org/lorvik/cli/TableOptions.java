@@ -58,8 +58,7 @@ final class TableOptions {
   void addFields(JobRequest request) {
     if (sourceFile != null) {
       request
-          .setField("run.program.source_file.location", sourceFile)
-          .setField("run.program.skip_missing_sources", skipsMissingSources)
+          .setSourceFile(sourceFile, skipsMissingSources)
           .setField("run.program.source_file.options", sourceFileOptions);
     } else {
       checkUsage(!skipsMissingSources, "--skip-missing-sources requires --source-file");
@@ -67,7 +66,7 @@ final class TableOptions {
     }
     if (vertexValues != null) {
       request
-          .setField("run.program.vertex_values.location", vertexValues)
+          .setVertexValues(vertexValues)
           .setField("run.program.vertex_values.options", vertexValuesOptions);
     } else {
       checkUsage(vertexValuesOptions.isEmpty(), "--vertex-values-option requires --vertex-values");

@@ -56,6 +56,17 @@ public final class JobRequest {
     return setField((json.has("run") ? "run.input" : "import_graph") + ".options." + name, value);
   }
 
+  /** Sets the table of source ids, and whether the job may skip those that the graph lacks. */
+  public JobRequest setSourceFile(String location, boolean skipsMissingSources) {
+    return setField("run.program.source_file.location", location)
+        .setField("run.program.skip_missing_sources", skipsMissingSources);
+  }
+
+  /** Sets the table from which the program's input columns are read. */
+  public JobRequest setVertexValues(String location) {
+    return setField("run.program.vertex_values.location", location);
+  }
+
   /** Selects one of {@link #RECOVERY_STRATEGIES}. */
   public JobRequest setRecoveryStrategy(String name) {
     return setField("run.recovery_strategy", name.toUpperCase(Locale.ROOT).replace('-', '_'));

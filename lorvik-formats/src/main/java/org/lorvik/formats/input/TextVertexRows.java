@@ -8,6 +8,10 @@ import java.util.Map;
 /** Reads one split of a text file of a {@link VertexTableInput}. */
 final class TextVertexRows {
   private static final int MAX_EXCERPT_BYTES = 60;
+  private static final String FIRST_ROW_ADVICE =
+      "; if the line is a header or a title, set the option header=true or skip_lines";
+  private static final String SEPARATOR_ADVICE =
+      "; set the option decimal_separator, and remove any thousands separators";
 
   private final VertexTableInput table;
   private final VertexColumns columns;
@@ -54,14 +58,16 @@ final class TextVertexRows {
     TextLayout layout = detectLayout(table, file);
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextVertexRows rows = new TextVertexRows(table, file, layout, lines);
+      boolean isFirstRow = startOffset == 0 && layout.header.isEmpty();
       try {
         for (; lines.startLine(); lines.skipLine()) {
           if (lines.getOffset() >= layout.dataOffset && rows.findFields()) {
             rows.readRow(sink);
+            isFirstRow = false;
           }
         }
       } catch (InvalidValueException exception) {
-        throw lines.createError(String.valueOf(exception.getMessage()));
+        throw lines.createError(exception.getMessage() + (isFirstRow ? FIRST_ROW_ADVICE : ""));
       }
     }
   }
@@ -192,15 +198,8 @@ final class TextVertexRows {
                   column.name(),
                   column.isDouble() ? "a number" : "a signed 64-bit integer",
                   text,
-                  getAdvice(column, text)));
+                  column.isDouble() && TextSample.isNumber(text) ? SEPARATOR_ADVICE : ""));
     }
-  }
-
-  private static String getAdvice(VertexTableInput.ValueColumn column, String text) {
-    if (column.isDouble() && TextSample.isNumber(text)) {
-      return "; set the option decimal_separator, and remove any thousands separators";
-    }
-    return ColumnNames.isLabel(text) ? "; if the line is a header, set the option header=true" : "";
   }
 
   private void checkNotEmpty(int field) {

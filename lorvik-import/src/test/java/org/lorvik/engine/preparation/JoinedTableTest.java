@@ -108,6 +108,29 @@ class JoinedTableTest {
   }
 
   @Test
+  void mergesManyRunsByIdRange() throws IOException {
+    TestCluster cluster = new TestCluster();
+    List<String> ids = createSortedIds(IdType.INTEGER, 30_000);
+    String rows = ids.stream().map(id -> id + " " + id + " 1\n").collect(Collectors.joining());
+    InputSpec graph =
+        cluster.importGraph(cluster.writeInput(rows).toBuilder().setPartitionCount(200).build());
+    List<String> stageNames = new ArrayList<>();
+    cluster.stageListener = stage -> stageNames.add(stage.getName());
+    cluster.threadCount = 100;
+    cluster.taskMemoryBytes = 1536;
+
+    PreparedGraph prepared =
+        prepareGraph(
+            cluster,
+            graph,
+            ProgramSpec.newBuilder().setSourceFile(writeTable(cluster, String.join("\n", ids))));
+
+    assertThat(stageNames).containsExactly("read table", "merge runs", "join table");
+    assertThat(GraphDescriptor.parseFrom(prepared.getGraphDescriptor()).getSourceCount())
+        .isEqualTo(ids.size());
+  }
+
+  @Test
   void refusesDuplicateRowsEvenWithEqualValues() {
     assertThatThrownBy(() -> joinTable("a.org b.org\n", "b.org 1 2\na.org 3 4\nb.org 1 2\n", false))
         .hasMessageContaining("several rows with the id 'b.org'");
@@ -172,7 +195,7 @@ class JoinedTableTest {
         JobSpec.newBuilder()
             .setOutputLocation("mem:/output")
             .setRun(RunSpec.newBuilder().setInput(input).setProgram(program));
-    return new SequentialStageDriver()
+    return new SequentialStageDriver(cluster, Runnable::run)
         .runStages(cluster.createContext(spec, TWO_COLUMNS, cluster.taskMemoryBytes))
         .getGraph();
   }

@@ -1,0 +1,43 @@
+-- Checks the second night of examples/nightly, and its HITS scores, against their definitions.
+CREATE MACRO assert_true(condition, name) AS CASE WHEN condition THEN name ELSE error('wrong result: ' || name) END;
+
+CREATE TABLE edges AS
+SELECT DISTINCT source_url AS source, target_url AS target
+FROM 'crawl/night=2/*/*.parquet' WHERE NOT nofollow AND source_url != target_url;
+CREATE TABLE ranks AS FROM 'night2/ranks/*.parquet';
+CREATE TABLE trust AS FROM 'night2/trust/*.parquet';
+CREATE TABLE distances AS FROM 'night2/distances/*.parquet';
+CREATE TABLE communities AS FROM 'night2/communities/*.parquet';
+CREATE TABLE hits AS FROM 'night2/hits/*.parquet';
+CREATE TABLE seeds AS SELECT url AS id FROM read_csv('seeds.csv', header = true) WHERE url IN (SELECT id FROM ranks);
+
+-- The L1 change of one more PageRank iteration.
+CREATE MACRO measure_change(scores, sources) AS TABLE
+WITH shares AS (
+  SELECT target, value / count(*) OVER (PARTITION BY source) AS share FROM edges JOIN query_table(scores) ON id = source
+), teleports AS (
+  SELECT id, (1 - 0.85 * (SELECT sum(share) FROM shares)) / count(*) OVER () AS teleport FROM query_table(sources)
+)
+SELECT sum(abs(value - coalesce(received, 0) - coalesce(teleport, 0))) AS change
+FROM query_table(scores)
+LEFT JOIN (SELECT target AS id, 0.85 * sum(share) AS received FROM shares GROUP BY ALL) USING (id)
+LEFT JOIN teleports USING (id);
+
+SELECT assert_true(change < 1e-6, 'ranks') FROM measure_change('ranks', 'ranks');
+SELECT assert_true(change < 1e-6, 'trust') FROM measure_change('trust', 'seeds');
+
+SELECT assert_true(bool_and(value = IF(id IN (FROM seeds), 0, coalesce(expected, 9223372036854775807))), 'distances')
+FROM distances LEFT JOIN (
+  SELECT target AS id, min(value) + 1 AS expected
+  FROM edges JOIN distances ON id = source WHERE value < 9223372036854775807 GROUP BY target
+) USING (id);
+
+-- Each site should be nearly one community, and a community should have few sites.
+SELECT assert_true(avg((a.value = b.value)::INT) > 0.9 AND count(DISTINCT a.value) > 50, 'communities')
+FROM edges JOIN communities a ON a.id = source JOIN communities b ON b.id = target;
+
+SELECT assert_true(abs(sum(authority) - 1) < 1e-9 AND sum(abs(hub - coalesce(expected, 0))) < 1e-9, 'hits')
+FROM hits LEFT JOIN (
+  SELECT source AS id, sum(authority) / sum(sum(authority)) OVER () AS expected
+  FROM edges JOIN hits ON id = target GROUP BY source
+) USING (id);

@@ -1,0 +1,2 @@
+/** A program with two output columns. */
+package com.example.hits;
