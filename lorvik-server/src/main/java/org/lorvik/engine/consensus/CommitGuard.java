@@ -69,6 +69,13 @@ final class CommitGuard {
         isLeader);
   }
 
+  /**
+   * Returns whether every follower has answered a request of {@code term} sent after {@code nanos}.
+   */
+  synchronized boolean isAcknowledgedAfter(long term, long nanos) {
+    return countMembers(term, reply -> reply.sendNanos() > nanos) == memberCount;
+  }
+
   private boolean isReplicatedEverywhere(long term, long index) {
     return countMembers(term, reply -> reply.matchIndex() >= index) == memberCount;
   }

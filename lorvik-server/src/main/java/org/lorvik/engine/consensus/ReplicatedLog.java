@@ -133,11 +133,15 @@ public final class ReplicatedLog implements AutoCloseable {
     return monitor.listMembers();
   }
 
-  /** Leaves the cluster. The event thread must still be running. */
+  boolean isAcknowledgedAfter(long term, long nanos) {
+    return commitGuard.isAcknowledgedAfter(term, nanos);
+  }
+
   long getRefusedCandidateCount() {
     return voteGuard.getRefusedCandidateCount();
   }
 
+  /** Leaves the cluster. The event thread must still be running. */
   @Override
   public void close() throws IOException {
     isClosed = true;

@@ -126,8 +126,11 @@ class ReplicatedLogTest {
       cluster.startMembers(3);
       Member leader = cluster.awaitLeader();
       long term = leader.state().lastTerm;
+      long endNanos = System.nanoTime() + LocalServer.MAX_ELECTION_TIMEOUT_MILLIS * 2_500_000;
 
-      Thread.sleep(2500);
+      waitUntil(
+          "every follower answers a heartbeat of the same term, sent after 2.5 election timeouts",
+          () -> leader.log().isAcknowledgedAfter(term, endNanos));
 
       assertThat(cluster.awaitLeader().state().lastTerm).isEqualTo(term);
     }
