@@ -16,6 +16,7 @@ import org.lorvik.engine.proto.GenerateSpec;
 import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.LayoutKey;
+import org.lorvik.engine.proto.LayoutMemory;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.PreparedGraph;
@@ -85,7 +86,16 @@ class LargeGraphTest {
   }
 
   private TaskContext createContext(JobSpec.Builder spec) {
-    return cluster.createContext(spec, TestCluster.requireLayouts(List.of(KEY)), 1 << 20);
+    return cluster.createContext(
+        spec,
+        TestCluster.requireLayouts(List.of(KEY)).toBuilder()
+            .addLayoutMemory(
+                LayoutMemory.newBuilder()
+                    .setLayout(KEY)
+                    .setBytesPerExportSlot(16)
+                    .setBytesPerGhost(24))
+            .build(),
+        1 << 20);
   }
 
   private static long[] readGhosts(StoredGraph graph, int partition) throws IOException {

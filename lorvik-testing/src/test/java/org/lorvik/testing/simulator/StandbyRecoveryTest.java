@@ -16,11 +16,15 @@ class StandbyRecoveryTest {
   @ParameterizedTest
   @EnumSource
   void recoveryReadsNoGraphFile(Workload.Program program) {
+    // Louvain's many supersteps must fit in the termination timeout. Every loss comes after 6 s.
+    int superstepMillis = SUPERSTEP_MILLIS / (program == Workload.Program.LOUVAIN ? 8 : 1);
+    int lossSuperstep = 3 * SUPERSTEP_MILLIS / superstepMillis - 1;
     Cluster result =
         Simulation.runScenario(
             new EventQueue(0, false),
-            createScenario(program),
-            cluster -> runAfterSuperstep(cluster, 2, () -> killWorkerWithoutGraph(cluster)));
+            createScenario(program, superstepMillis),
+            cluster ->
+                runAfterSuperstep(cluster, lossSuperstep, () -> killWorkerWithoutGraph(cluster)));
 
     assertThat(result.eventCounts).containsKeys("recovery", "COMPLETED");
   }
@@ -42,6 +46,10 @@ class StandbyRecoveryTest {
   }
 
   static Scenario createScenario(Workload.Program program) {
+    return createScenario(program, SUPERSTEP_MILLIS);
+  }
+
+  private static Scenario createScenario(Workload.Program program, int superstepMillis) {
     return Scenario.createWithoutFaults(
         /* workerCount= */ 4,
         MILLISECOND,
@@ -51,7 +59,7 @@ class StandbyRecoveryTest {
             Scenario.Defect.NONE,
             /* checkpointInterval= */ 2,
             /* minWorkers= */ 1,
-            SUPERSTEP_MILLIS,
+            superstepMillis,
             RecoveryStrategy.PLANNED,
             Routing.DIRECT));
   }
