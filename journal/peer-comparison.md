@@ -1,7 +1,7 @@
 # Comparing with other engines
 
 The targets are ratios to Gemini, libgrape-lite, GraphX and Giraph. A ratio is only worth having if the peer is set up well, computes the same
-answer, and runs beside Lorvik. `docs/benchmarks.md` has the figures.
+answer, and runs beside Lorvik. `docs/benchmarks.md` has the current figures, and `earlier-benchmarks.md` those of the comparisons below.
 
 ## Alternating without reloading
 
