@@ -10,8 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
@@ -19,7 +18,8 @@ import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.engine.protocol.ProductVersion;
 
-@Execution(ExecutionMode.CONCURRENT)
+// A concurrent test in this JVM can delay heartbeats, and these tests require a stable leader.
+@Isolated
 class ReplicatedLogTest {
   @TempDir Path root;
 
