@@ -18,14 +18,11 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
 import org.lorvik.engine.protocol.MemberStatus;
 
-@Execution(ExecutionMode.CONCURRENT)
 class DamagedDiskTest {
   /** An election sends one request to each of the two other members, so this spans several. */
   private static final int OBSERVED_VOTE_REQUEST_COUNT = 8;

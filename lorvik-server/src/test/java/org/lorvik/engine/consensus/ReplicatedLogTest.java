@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
@@ -18,8 +17,6 @@ import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.engine.protocol.ProductVersion;
 
-// A concurrent test in this JVM can delay heartbeats, and these tests require a stable leader.
-@Isolated
 class ReplicatedLogTest {
   @TempDir Path root;
 
