@@ -29,6 +29,16 @@ is not known. About 11% was there at `3e88fb2`, where flow control was the only 
 | No inlining of Netty, for faster imports | Reverted together with the window |
 | Move at a peer checkpoint, and read the state from the holders | Not built. It is the next step, since moves are now the largest cost. |
 
+## Second series
+
+The regression's cause was a grant and an acknowledgement for each frame (`link-flow-control.md`). `docs/scaling.md` has the figures of `981dccf4`, on another set of 30 machines.
+
+- Goodput is about 90% with a loss every minute, partly because the payback rule refused three of the four moves. A longer job would have to make them.
+- **Moves are still the largest cost.** Moving at a peer checkpoint halved their stall on 7 machines (`move-barrier.md`), but on 30 an isolated one took 1.9 to 3.6 s. With a loss every 15 s, six moves stalled the job
+  for 28 s, against 26 s for the eight losses. One join reassigned partitions of 24 workers. Untried: delaying a move until several replacements wait, and moving only the lost worker's partitions.
+- A loss's stall is 0.6 to 1.2 s until the eviction, 0.5 to 2.2 s of reload and redo, and 0.7 s in the next superstep, which starts the storage checkpoint.
+- Killing a process every 10 s was a poor way to measure kills: the replacements' moves overlapped half of them. Reloads took 0.9 to 2.3 s, probably because the standby copies were never complete.
+
 ## Method
 
 A lost machine dropped all its packets to the others through a routing rule, and its worker was then killed, so no peer saw a connection close. Release 0.1.0 needed its whole heartbeat timeout
