@@ -35,7 +35,7 @@ The regression's cause was a grant and an acknowledgement for each frame (`link-
 
 - Goodput is about 90% with a loss every minute, partly because the payback rule refused three of the four moves. A longer job would have to make them.
 - **Moves are still the largest cost.** Moving at a peer checkpoint halved their stall on 7 machines (`move-barrier.md`), but on 30 an isolated one took 1.9 to 3.6 s. With a loss every 15 s, six moves stalled the job
-  for 28 s, against 26 s for the eight losses. One join reassigned partitions of 24 workers. Untried: delaying a move until several replacements wait, and moving only the lost worker's partitions.
+  for 28 s, against 26 s for the eight losses; some of those stalls overlap. One join reassigned partitions of 24 workers. Untried: delaying a move until several replacements wait, and moving only the lost worker's partitions.
 - A loss's stall is 0.6 to 1.2 s until the eviction, 0.5 to 2.2 s of reload and redo, and 0.7 s in the next superstep, which starts the storage checkpoint.
 - Killing a process every 10 s was a poor way to measure kills: the replacements' moves overlapped half of them. Reloads took 0.9 to 2.3 s, probably because the standby copies were never complete.
 
