@@ -236,3 +236,8 @@ first round before `afcb3b6` had a result for `social`.
 | `roadNet-CA.sssp` | 6.7, 7.1, 7.3 | 3.5, 3.5, 3.7 | 2.00 |
 | `roadNet-CA.wcc` | 7.9, 8.6, 9.0 | 3.0, 3.3, 3.4 | 2.64 |
 | Total | 238 | 138 | **1.73** |
+
+## Faults on one machine at `96df336`
+
+PageRank for 300 iterations with 16 workers and 120M edges, alternating with 0.1.0, and with a killed worker every 6 s. The supersteps took 8.3, 8.6 and 8.4 s without logs, and 8.3, 8.5 and 9.3 s
+with them. Seven crashes stalled for a median of 526 ms, or 21.9 supersteps, against 212 ms with 0.1.0, because as many as 40 supersteps were redone. The minimum redo was then scaled with short supersteps.
