@@ -81,11 +81,15 @@ final class StateHandover implements AutoCloseable {
    * Returns the states, if they are complete and those of the checkpoint in {@code configuration}.
    */
   @Nullable StateSource findStates(Configure configuration) {
-    int superstep =
-        configuration.hasPeerCheckpoint()
-            ? configuration.getPeerCheckpoint().getSuperstep()
-            : configuration.getCheckpoint().getSuperstep();
-    return states.canReplaceCheckpoint(superstep) ? states : null;
+    return states.canReplaceCheckpoint(getRestoreSuperstep(configuration)) ? states : null;
+  }
+
+  /** Returns the superstep from which an epoch's new shards start, or -1 for the input. */
+  static int getRestoreSuperstep(Configure configuration) {
+    if (configuration.hasPeerCheckpoint()) {
+      return configuration.getPeerCheckpoint().getSuperstep();
+    }
+    return configuration.hasCheckpoint() ? configuration.getCheckpoint().getSuperstep() : -1;
   }
 
   @Override
