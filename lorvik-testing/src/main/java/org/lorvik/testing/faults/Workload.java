@@ -154,7 +154,7 @@ public final class Workload {
       return Map.of("iterations", Integer.toString(SUPERSTEP_COUNT));
     }
     String source = Long.toString(model == null ? SOURCE_ID : 0);
-    return algorithm.equals("wcc") ? Map.of() : Map.of("source", source);
+    return List.of("bfs", "sssp").contains(algorithm) ? Map.of("source", source) : Map.of();
   }
 
   /** Returns a job on the imported graph, with a new output location. */
