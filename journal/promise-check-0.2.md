@@ -62,3 +62,69 @@ and resource leaks. The histories do not show which restored checkpoints were di
 | Two refusals in `TextFormatsTest` became accepted inputs | As strict: each asserts its edges, and an ambiguous input replaces it |
 | `StandbyCopiesTest` is rewritten | Stricter: both damage cases remain, and the placement property moved to `AdopterMapTest` |
 | Two cases of `GraphPreparationTest` have more input, or more threads and less memory | As strict: the same comparisons, and one more required merge stage |
+
+## The second check: changes since 6ef1007
+
+Another model that wrote none of the engine checked the five promises, and these statements of the docs:
+
+- Every job ends, and a reset link retransmits or starts a new epoch.
+- A peer checkpoint survives three losses, of which a move or a drain is one. SIGTERM recomputes nothing.
+- Speculative loads, attached batches, eager messages, label caches and repeated or duplicated tasks change no byte.
+- `cdlp` and `sssp` write the same files in both vertex orders. The counts of filters and tables are exact after faults.
+- A running job, a graph and a jar of 0.1.0 give that release's output.
+
+### Findings
+
+None is a wrong value.
+
+| Sequence | Effect | State |
+|---|---|---|
+| A link between hosts is reset while it has unacknowledged frames of the previous epoch. The sender dropped them, and new frames took their offsets | The receiver acknowledged the new frames as duplicates. That job and the next one never ended. Lazy acknowledgements had widened the window to 1 s | Found by the first job with link resets. Fixed, with a case in `LinkFaultTest` |
+| A handover at superstep 0, and then an epoch without a checkpoint | The absent checkpoint read as superstep 0, and the job failed | Fixed, with `StateHandoverTest`. It was found on a branch that suspends jobs. This check missed it by reading, and three scripted schedules did not reach it without that branch |
+| `scripts/check-promises` passed `source` to `louvain` | No campaign could start | Fixed |
+| A warm-up on a clustered graph sends to an id | A warning says that the preload failed because that vertex does not exist. The move and the output are correct | Open |
+
+Two suspicions were wrong. A warm-up's label history cannot reach a reused partition, because `setShard` clears it. A retried index request is not translated twice, because all reads precede it.
+
+### Method
+
+Three coordinators and six workers ran in a private network namespace of one shared 32-core machine, mostly with one loopback address per worker, on `file:` or HDFS.
+Graphs had 60,000 or 600,000 vertices in 24 partitions, in both orders. Four programs hashed every message into their output: one with dense, sparse and
+bytes channels, one with eager messages, one with a label channel, and one with partition arrays. All four also sent to ids.
+
+Faults waited for a stage, a peer checkpoint, a move, a recovery or the output. They were SIGKILL of one to three workers, the leader or every process, SIGTERM, SIGSTOP,
+a frozen host, and TCP resets. Some came after a short job's end. `scripts/check-promises check` judged the histories, and a script found no fallback to storage within the parity.
+
+Only 9 moves in 1,500 random seeds started from peers. Scripted seeds therefore put two faults at moves, drains, speculative loads and repeated tasks, for every program; 1,500 of them had about 510 such moves.
+
+| | 5f41e92 to a380a16 | 4a19469 |
+|---|---|---|
+| Jobs | 327 | 87 |
+| Workers lost | 558 | 104 |
+| Moves from peers (losses before their storage checkpoint) | 136 (42) | 35 (12) |
+| Recoveries from peers; from storage or the input | 225; 98 | 41; 28 |
+| Repeated tasks; second attempts | 328; 23 | 63; 9 |
+| Violations | 1, the link reset | 0 |
+| Jobs of 0.1.0 that resumed with the same files | 6 of 6 | 7 of 7 |
+| Random seeds | 1,500 from 30000000 pass | 12,000 from 31000000 pass |
+| Scripted seeds | 6,200 pass | 5,000 pass |
+
+The summaries of the resumed jobs gained only new keys, such as `vertex_order`. Both columns include `louvain`, source files, vertex values and filters; the last three's counts equal those of a separate script.
+
+Not checked: separate machines, a real power loss, S3, TLS and leaks. The simulator has neither the links' retransmission nor the joins of tables.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `FencingTest` runs `sssp` with `DELIVERY_LATE` | As strict. Stale attached batches are dropped with their report, which only the simulator covers |
+| `FencingTest` timed out | Each eviction doubles a process's heartbeat timeout. The third took 16 s, so the link timeout of 10 s started a new epoch, which the stale worker then read. It reproduced on the third repetition. Evicted workers now restart between cases |
+| `DamagedDiskTest` and `ReplicatedLogTest` wait for events instead of sleeping | Stricter: a slow machine no longer skips the observation |
+| `ModeGhostsTest` replaces `ImportHistoryTest` | Stricter: the same rule of two supersteps, with exact changes of random values |
+| `SimulatedShuffleDisk` fails after 6 s | No invariant changed. Fewer schedules report a failed read before the eviction |
+| `EventThreadTest` | As strict: a class timeout replaces the polls', and two cases left with their method |
+| `ClusteringTest`, `SectionPackerTest`, `ChangeCodecTest` | Fewer tries of one property each: 10 of 30, 100 of 200 and 200 of 300. The minimum edge count is now explicit |
+| `StandbyRecoveryTest` shortens `louvain`'s supersteps | As strict: the loss has the same time and assertions |
+| `PromiseChecker` accepts a rollback beyond the parity | Too weak: a lost worker without partitions counted. Tightened. A damaged log still excuses any such rollback |
+| The simulator counted a drain as two losses, and accepted any eviction of a leaving worker | Too weak. Both are tightened, and `MoveTest` has a drain with two losses |
+| `AdopterMapTest` | Weaker: after a loss, over a third of the partitions keep their adopter, instead of all unaffected ones. That concerns only speed |
