@@ -47,7 +47,6 @@ final class InboundLinks {
 
     private long receivedOffset;
     private long acknowledgedOffset;
-    private long frameEndOffset;
     private long requestedOffset;
     private int stalledTickCount;
     private boolean isTickScheduled;
@@ -89,9 +88,8 @@ final class InboundLinks {
 
     /** Records the end of a frame, and returns false if the frame is a duplicate. */
     boolean completeFrame() {
-      frameEndOffset = receivedOffset;
       return deliveredOffset == null
-          || deliveredOffset.getAndAccumulate(frameEndOffset, Math::max) < frameEndOffset;
+          || deliveredOffset.getAndAccumulate(receivedOffset, Math::max) < receivedOffset;
     }
 
     void completeRead() {
