@@ -7,12 +7,10 @@ import static org.lorvik.engine.process.RuntimeFixtures.TIMEOUT_SECONDS;
 import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -21,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
-import org.lorvik.engine.protocol.MemberStatus;
 
 class DamagedDiskTest {
   /** An election sends one request to each of the two other members, so this spans several. */
@@ -97,26 +94,12 @@ class DamagedDiskTest {
   @Test
   void memberThatLostItsVoteElectsNoSecondLeaderInThatTerm() throws Exception {
     try (var cluster = new TestCluster(root)) {
-      // Without c2 and without its mark, the first leader never completes a commit.
-      cluster.isUnwritable = location -> location.matches("file:/m/c\\d/mark");
-      cluster.assignAddresses(3);
-      Member first = cluster.startMember("c0");
-      cluster.startMember("c1");
-      waitUntil(
-          "Ratis has a leader",
-          () -> first.log().listMembers().stream().anyMatch(MemberStatus::isLeader));
-      String voterId = first.log().listMembers().getFirst().isLeader() ? "c1" : "c0";
-      cluster.stopMembers();
-      Properties vote = new Properties();
-      vote.load(
-          new StringReader(Files.readString(cluster.listFiles(voterId, "raft-meta").getFirst())));
-      cluster.deleteDirectory(voterId);
+      TestCluster.Vote vote = cluster.electLeaderAndDeleteVote();
 
       cluster.isUnwritable = _ -> false;
-      cluster.startMember(voterId);
+      cluster.startMember(vote.voterId());
       cluster.startMember("c2");
-      assertThat(cluster.awaitLeader().state().lastTerm)
-          .isGreaterThan(Long.parseLong(vote.getProperty("term")));
+      assertThat(cluster.awaitLeader().state().lastTerm).isGreaterThan(vote.term());
     }
   }
 

@@ -10,6 +10,7 @@ import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.StringReader;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,6 +32,7 @@ import org.apache.ratis.util.FileUtils;
 import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.process.RecordingCoordinator;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.storage.InMemoryStorage;
@@ -69,6 +72,8 @@ final class TestCluster implements AutoCloseable {
       return confirmation.orTimeout(TIMEOUT_SECONDS, SECONDS);
     }
   }
+
+  record Vote(String voterId, long term) {}
 
   /** The texts that were confirmed as applied. */
   final List<String> committedTexts = new ArrayList<>();
@@ -157,6 +162,27 @@ final class TestCluster implements AutoCloseable {
           return leader.get() != null;
         });
     return leader.get();
+  }
+
+  /**
+   * Lets c0 and c1 elect a leader without c2, stops both, and deletes the voter's directory. The
+   * commit marks stay unwritable, so no commit completes, and only the record of the candidacy has
+   * the term.
+   */
+  Vote electLeaderAndDeleteVote() throws IOException, InterruptedException {
+    isUnwritable = location -> location.matches("file:/m/c\\d/mark");
+    assignAddresses(3);
+    Member first = startMember("c0");
+    startMember("c1");
+    waitUntil(
+        "Ratis has a leader",
+        () -> first.log().listMembers().stream().anyMatch(MemberStatus::isLeader));
+    String voterId = first.log().listMembers().getFirst().isLeader() ? "c1" : "c0";
+    stopMembers();
+    Properties metadata = new Properties();
+    metadata.load(new StringReader(Files.readString(listFiles(voterId, "raft-meta").getFirst())));
+    deleteDirectory(voterId);
+    return new Vote(voterId, Long.parseLong(metadata.getProperty("term")));
   }
 
   Stream<Member> streamLeaders() {

@@ -6,10 +6,7 @@ import static org.lorvik.engine.process.RuntimeFixtures.SECRET;
 import static org.lorvik.engine.process.RuntimeFixtures.waitUntil;
 
 import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Properties;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -18,7 +15,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.RpcClient;
 import org.lorvik.engine.transport.Transport;
@@ -33,21 +29,9 @@ class VoteRequestTest {
   void replacedDiskGrantsNoSecondVoteInSameTerm() throws Exception {
     try (var cluster = new TestCluster(root);
         var transport = new Transport(new ClusterSecret(SECRET), 1)) {
-      // No commit is marked, so only the record of the candidacy has the term.
-      cluster.isUnwritable = location -> location.matches("file:/m/c\\d/mark");
-      cluster.assignAddresses(3);
-      var first = cluster.startMember("c0");
-      cluster.startMember("c1");
-      waitUntil(
-          "Ratis has a leader",
-          () -> first.log().listMembers().stream().anyMatch(MemberStatus::isLeader));
-      String voterId = first.log().listMembers().getFirst().isLeader() ? "c1" : "c0";
-      cluster.stopMembers();
-      Properties vote = new Properties();
-      vote.load(
-          new StringReader(Files.readString(cluster.listFiles(voterId, "raft-meta").getFirst())));
-      long term = Long.parseLong(vote.getProperty("term"));
-      cluster.deleteDirectory(voterId);
+      TestCluster.Vote vote = cluster.electLeaderAndDeleteVote();
+      String voterId = vote.voterId();
+      long term = vote.term();
       cluster.startMember(voterId);
       var client = new RpcClient(transport, cluster.addressesById.get(voterId));
       var preVote = createRequest(voterId, term).toBuilder().setPreVote(true).build();
