@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.BytesChannel;
-import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.program.FailureLatch;
 import org.lorvik.engine.program.ProgramSchema;
 
@@ -16,15 +15,14 @@ final class BytesAccess {
   private final WordCodec[] codecs;
   private final @Nullable BytesEndpoint[] endpoints;
 
-  BytesAccess(
-      StoredGraph graph, ProgramSchema schema, ChannelReader[] readers, FailureLatch latch) {
+  BytesAccess(ProgramSchema schema, ChannelReader[] readers, FailureLatch latch) {
     this.propertyNames = schema.getBytesPropertyNames();
     this.codecs =
         Stream.generate(WordCodec::new).limit(propertyNames.size()).toArray(WordCodec[]::new);
     this.endpoints = new BytesEndpoint[readers.length];
     for (int channel = 0; channel < readers.length; channel++) {
       if (readers[channel] instanceof UncombinedReader reader) {
-        endpoints[channel] = new BytesEndpoint(reader, reader.channel.getEdgeDirections(), latch);
+        endpoints[channel] = new BytesEndpoint(reader, latch);
       }
     }
   }

@@ -2,7 +2,6 @@ package org.lorvik.engine.compute;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.lorvik.api.BytesMessages;
 import org.lorvik.engine.compute.message.KeySpace;
@@ -27,11 +26,11 @@ final class BytesEndpoint implements BytesMessages {
   private int[] messageOffsets = new int[64];
   private int messageCount;
 
-  BytesEndpoint(UncombinedReader reader, List<EdgeDirection> directions, FailureLatch latch) {
+  BytesEndpoint(UncombinedReader reader, FailureLatch latch) {
     this.latch = latch;
     this.reader = reader;
     this.spec = reader.channel.getSpec();
-    this.directions = directions.toArray(new EdgeDirection[0]);
+    this.directions = reader.channel.getEdgeDirections().toArray(new EdgeDirection[0]);
   }
 
   void sendMessage(ChannelWriter writer, KeySpace keySpace, long key, ByteBuffer value) {

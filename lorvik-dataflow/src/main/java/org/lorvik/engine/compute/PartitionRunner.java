@@ -35,7 +35,7 @@ public final class PartitionRunner implements AutoCloseable {
     this.readers = channels.stream().map(BoundChannel::createReader).toArray(ChannelReader[]::new);
     this.hasEagerQueue = Arrays.stream(readers).anyMatch(reader -> reader.getEagerQueue() != null);
     this.latch = new FailureLatch(instance.program());
-    this.bytesAccess = new BytesAccess(graph, instance.schema(), readers, latch);
+    this.bytesAccess = new BytesAccess(instance.schema(), readers, latch);
   }
 
   /**
