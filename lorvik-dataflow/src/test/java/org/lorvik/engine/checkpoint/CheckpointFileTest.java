@@ -37,7 +37,7 @@ class CheckpointFileTest {
 
   CheckpointFileTest() throws IOException {
     schema.addLongProperty("value");
-    graph = StoredGraph.open(storage, PathGraphs.ghostGraph(storage, 3));
+    graph = StoredGraph.open(storage, PathGraphs.importGraph(storage, 3));
   }
 
   @Property(tries = 300, seed = "1")

@@ -29,7 +29,7 @@ class ReceivedStatesTest {
   ReceivedStatesTest() throws IOException {
     InMemoryStorage storage = new InMemoryStorage();
     schema.addLongProperty("value");
-    graph = StoredGraph.open(storage, PathGraphs.ghostGraph(storage, 1));
+    graph = StoredGraph.open(storage, PathGraphs.importGraph(storage, 1));
   }
 
   @Property(tries = 50, seed = "1")

@@ -36,7 +36,7 @@ class PartitionCodecTest {
     InMemoryStorage storage = new InMemoryStorage();
     schema.addLongProperty("first");
     schema.addLongProperty("second");
-    graph = StoredGraph.open(storage, PathGraphs.ghostGraph(storage, 1));
+    graph = StoredGraph.open(storage, PathGraphs.importGraph(storage, 1));
   }
 
   @Property(tries = 300, seed = "1")

@@ -54,7 +54,7 @@ class OutputStagerTest {
   /** Returns a stager whose shard is already closed. */
   private OutputStager startOutput(BufferPool pool) throws Exception {
     Configure.Builder configuration =
-        Configure.newBuilder().setGraphDescriptor(PathGraphs.ghostGraph(files, PARTITION_COUNT));
+        Configure.newBuilder().setGraphDescriptor(PathGraphs.importGraph(files, PARTITION_COUNT));
     configuration
         .getRunBuilder()
         .getProgramBuilder()

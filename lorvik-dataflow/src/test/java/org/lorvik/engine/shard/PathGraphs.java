@@ -21,7 +21,7 @@ public final class PathGraphs {
   private PathGraphs() {}
 
   /** Returns the descriptor of a new graph in {@code storage}. */
-  public static ByteString ghostGraph(InMemoryStorage storage, int partitionCount)
+  public static ByteString importGraph(InMemoryStorage storage, int partitionCount)
       throws IOException {
     storage.writeFile(
         "mem:/edges.txt",

@@ -73,7 +73,7 @@ class ShardSetTest {
   @BeforeEach
   void runUntilCheckpoint() throws IOException {
     initialAllocatedBytes = NativeAllocator.getAllocatedBytes();
-    configuration.setGraphDescriptor(PathGraphs.ghostGraph(storage, PARTITION_COUNT));
+    configuration.setGraphDescriptor(PathGraphs.importGraph(storage, PARTITION_COUNT));
     configuration.getRunBuilder().getProgramBuilder().setClassName(CountingProgram.class.getName());
     shards.configureShards(
         configuration.build(), List.of(createShard(0, 0, PARTITION_COUNT)), Map.of());
