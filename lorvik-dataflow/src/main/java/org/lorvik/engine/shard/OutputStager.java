@@ -53,7 +53,7 @@ public final class OutputStager implements AutoCloseable {
       Set<Integer> ownShardIds,
       PayloadSink sink) {
     int sourceShard = ownShardIds.iterator().next();
-    AtomicInteger nextPartIndex = new AtomicInteger();
+    AtomicInteger nextChunkIndex = new AtomicInteger();
     new OutputShuffle(context, files, shards)
         .sendRows(
             partitions,
@@ -62,7 +62,7 @@ public final class OutputStager implements AutoCloseable {
               if (ownShardIds.contains(target.getId())) {
                 addRows(payload);
               } else {
-                sink.sendPayload(sourceShard, target, nextPartIndex.getAndIncrement(), payload);
+                sink.sendPayload(sourceShard, target, nextChunkIndex.getAndIncrement(), payload);
               }
             });
     topValues = TopCollector.collectRows(context, partitions);
