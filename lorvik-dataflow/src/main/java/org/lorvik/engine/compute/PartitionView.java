@@ -14,6 +14,7 @@ import org.lorvik.api.PartitionChannel;
 import org.lorvik.api.PartitionEdges;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.RangeBounds;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ProgramSchema;
@@ -121,11 +122,7 @@ final class PartitionView extends SuperstepValues implements GraphPartition, Aut
   @Override
   public int findPartition(long vertexIndex) {
     Objects.checkIndex(vertexIndex, getGraphVertexCount());
-    int number = 0;
-    for (int length = getPartitionCount(); length > 1; length -= length / 2) {
-      number += firstVertexIndexes[number + length / 2] <= vertexIndex ? length / 2 : 0;
-    }
-    return number;
+    return RangeBounds.findRange(firstVertexIndexes, 0, getPartitionCount(), vertexIndex);
   }
 
   @Override

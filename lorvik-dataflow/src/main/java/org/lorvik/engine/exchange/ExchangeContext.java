@@ -56,17 +56,6 @@ public final class ExchangeContext implements AutoCloseable {
     return keySpace == KeySpace.INDEX ? firstVertexIndexes : firstVertexIds;
   }
 
-  /** Returns the partition of {@code key} among the {@code count} from {@code firstPartition}. */
-  public static int findPartition(long[] firstKeys, int firstPartition, int count, long key) {
-    int low = firstPartition;
-    for (int length = count; length > 1; ) {
-      int half = length >>> 1;
-      low += firstKeys[low + half] <= key ? half : 0;
-      length -= half;
-    }
-    return low;
-  }
-
   /** Returns the messages of a sorted list whose keys belong to {@code target}. */
   public static MessageRun selectRun(MessageList list, long[] firstKeys, ShardAssignment target) {
     PartitionRange range = PartitionRange.of(target);

@@ -107,13 +107,7 @@ public final class IdMap {
 
   /** Returns the last range whose lower bound is at most {@code id}. */
   public int findRange(long id) {
-    int range = 0;
-    for (int length = firstIds.length; length > 1; ) {
-      int half = length >>> 1;
-      range += firstIds[range + half] <= id ? half : 0;
-      length -= half;
-    }
-    return range;
+    return RangeBounds.findRange(firstIds, 0, firstIds.length, id);
   }
 
   public Range loadRange(int range) throws IOException {

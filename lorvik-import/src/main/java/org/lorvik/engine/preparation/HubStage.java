@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.lorvik.engine.graph.RangeBounds;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
@@ -107,22 +108,13 @@ final class HubStage implements PreparationStage {
         position < edges.getCount();
         position += stride) {
       int edge = (int) position;
-      int partition = findPartition(firstIndexes, columns.getValue(edge));
+      int partition =
+          RangeBounds.findRange(firstIndexes, 0, firstIndexes.length - 1, columns.getValue(edge));
       boolean isGhost =
           edge == 0
               || columns.getRow(edge - 1) != columns.getRow(edge)
               || columns.getValue(edge - 1) < firstIndexes[partition];
       result.addTargetSamples(2 * partition + (isGhost ? 1 : 0));
     }
-  }
-
-  private static int findPartition(long[] firstIndexes, long vertexIndex) {
-    int position = Arrays.binarySearch(firstIndexes, vertexIndex);
-    int partition = position < 0 ? -position - 2 : position;
-    // Empty partitions repeat a bound.
-    while (firstIndexes[partition + 1] <= vertexIndex) {
-      partition++;
-    }
-    return partition;
   }
 }

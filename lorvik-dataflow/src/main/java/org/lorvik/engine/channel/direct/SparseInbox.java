@@ -10,6 +10,7 @@ import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.RangeBounds;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -116,7 +117,6 @@ final class SparseInbox {
         && (previousIndex == lists.length - 1 || key < firstKeys[partition + 1])) {
       return previousIndex;
     }
-    return ExchangeContext.findPartition(firstKeys, firstPartition, lists.length, key)
-        - firstPartition;
+    return RangeBounds.findRange(firstKeys, firstPartition, lists.length, key) - firstPartition;
   }
 }

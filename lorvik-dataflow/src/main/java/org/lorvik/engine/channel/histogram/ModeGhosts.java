@@ -11,7 +11,7 @@ import org.lorvik.engine.channel.gather.GhostList;
 import org.lorvik.engine.channel.gather.GhostRuns;
 import org.lorvik.engine.channel.gather.GhostStore;
 import org.lorvik.engine.exchange.Chunk;
-import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.RangeBounds;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.ChangeCodec;
 import org.lorvik.engine.memory.CompilationBarrier;
@@ -179,7 +179,7 @@ final class ModeGhosts implements GhostStore {
 
     @Override
     public long getValue(int ghostIndex) {
-      int block = ExchangeContext.findPartition(firstGhosts, 0, starts.length, ghostIndex);
+      int block = RangeBounds.findRange(firstGhosts, 0, starts.length, ghostIndex);
       return readValue(block, starts[block] + ghostIndex - (int) firstGhosts[block]);
     }
 

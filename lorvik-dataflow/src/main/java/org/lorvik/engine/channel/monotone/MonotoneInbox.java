@@ -11,6 +11,7 @@ import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.graph.RangeBounds;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.ScratchBuffer;
 
@@ -80,7 +81,7 @@ final class MonotoneInbox implements ChannelInput.NeighborValues, AutoCloseable 
     for (long index = firstIndexes[range.first()]; index < end; ) {
       index = Math.max(index, table.findChange(index, end));
       if (index < end) {
-        int partition = ExchangeContext.findPartition(firstIndexes, range.first(), count, index);
+        int partition = RangeBounds.findRange(firstIndexes, range.first(), count, index);
         partitionIndexes.set(partition - range.first());
         index = firstIndexes[partition + 1];
       }
