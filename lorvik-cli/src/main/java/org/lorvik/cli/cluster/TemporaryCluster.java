@@ -34,11 +34,11 @@ public final class TemporaryCluster implements AutoCloseable {
   private final Path directory;
   private final Process watchdog;
   private final Map<String, Process> processesById = new TreeMap<>();
-  private final ProcessMonitor processWatch;
+  private final ProcessMonitor processMonitor;
 
   private TemporaryCluster(Path directory) throws IOException {
     this.directory = directory;
-    this.processWatch = new ProcessMonitor(new ClusterDirectory(directory), processesById);
+    this.processMonitor = new ProcessMonitor(new ClusterDirectory(directory), processesById);
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "read -r line; exec \"$@\"", "lorvik-watchdog"));
     command.addAll(
@@ -72,16 +72,16 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Returns a client whose calls fail at once, with the cause, if the coordinator has exited. */
   public LorvikClient createClient() {
-    return LorvikClient.forCluster(directory, processWatch::checkCoordinator);
+    return LorvikClient.forCluster(directory, processMonitor::checkCoordinator);
   }
 
   /** Throws, with the causes of the workers' exits, if the job is paused and can never resume. */
   public void checkJob(LorvikClient client, String jobId, JobState state, int minWorkerCount)
       throws InterruptedException {
     if (state == JobState.PAUSED) {
-      processWatch.checkPausedJob(client, jobId, minWorkerCount);
+      processMonitor.checkPausedJob(client, jobId, minWorkerCount);
     } else {
-      processWatch.resetMemoryTimeout();
+      processMonitor.resetMemoryTimeout();
     }
   }
 

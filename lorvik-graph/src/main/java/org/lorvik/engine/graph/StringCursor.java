@@ -73,10 +73,6 @@ public final class StringCursor {
     }
   }
 
-  public static int compareStrings(StringCursor left, StringCursor right) {
-    return Arrays.compareUnsigned(left.bytes, 0, left.length, right.bytes, 0, right.length);
-  }
-
   /** Compares the current string with {@code other}. */
   public int compareString(byte[] other) {
     return Arrays.compareUnsigned(bytes, 0, length, other, 0, other.length);
