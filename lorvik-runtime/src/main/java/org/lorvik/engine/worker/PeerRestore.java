@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
+import org.lorvik.engine.checkpoint.PeerChains;
 import org.lorvik.engine.checkpoint.PeerCopyReader;
 import org.lorvik.engine.checkpoint.PeerStates;
 import org.lorvik.engine.graph.PartitionRange;
@@ -127,8 +128,7 @@ final class PeerRestore {
   }
 
   private void requestStates(BitSet partitions) {
-    checkpoint.getBasesList().forEach(base -> requestCopies(base, partitions));
-    requestCopies(checkpoint, partitions);
+    PeerChains.listChain(checkpoint).forEach(link -> requestCopies(link, partitions));
     decodeIfComplete();
   }
 
