@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.lorvik.engine.proto.Adopters;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.FutureShard;
 
 /** The future shards that workers were told to preload, and those that they have confirmed. */
@@ -39,25 +40,27 @@ final class PreloadTracker {
     requestsByIncarnation.keySet().removeIf(incarnation -> !membership.isLive(incarnation));
     requestsByIncarnation.keySet().forEach(key -> shardsByIncarnation.putIfAbsent(key, List.of()));
     boolean hasSent = false;
+    Adopters adopters = null;
     for (Map.Entry<Long, List<FutureShard>> entry : shardsByIncarnation.entrySet()) {
       // The commands and answers of an earlier connection may be lost.
       Request request = new Request(membership.getConnectionId(entry.getKey()), entry.getValue());
       if (!request.equals(requestsByIncarnation.put(entry.getKey(), request))) {
         hasSent = true;
+        Configure.Builder preload =
+            messages.createConfiguration().addAllFutureShards(request.shards());
+        if (job.getReplicated().getShardsOf(entry.getKey()).isEmpty()
+            && !request.shards().isEmpty()) {
+          if (adopters == null) {
+            adopters = futureAdopters.get();
+          }
+          preload.setAdopters(adopters);
+        }
         membership.sendMessage(
             entry.getKey(),
             messages
                 .createMessage()
                 .setEpoch(job.getData().getEpoch())
-                .setPreload(
-                    messages
-                        .createConfiguration()
-                        .setAdopters(
-                            job.getReplicated().getShardsOf(entry.getKey()).isEmpty()
-                                    && !request.shards().isEmpty()
-                                ? futureAdopters.get()
-                                : Adopters.getDefaultInstance())
-                        .addAllFutureShards(request.shards()))
+                .setPreload(preload)
                 .build());
       }
     }
