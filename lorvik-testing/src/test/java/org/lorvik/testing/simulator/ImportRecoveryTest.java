@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class ImportRecoveryTest {
             "write adjacency",
             state -> {
               state.workers.getFirst().killProcess();
-              runAfterEvent(state, "repeated task", _ -> state.workers.get(2).killProcess());
+              runAfterEvent(state, "repeated task", () -> state.workers.get(2).killProcess());
             });
 
     assertThat(cluster.workers.get(2).process.isAlive()).isFalse();
@@ -74,16 +75,7 @@ class ImportRecoveryTest {
             5, /* maxWorkDuration= */ 100 * EventQueue.MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
         cluster -> {
           cluster.splitImportTasks();
-          runAfterEvent(cluster, "stage " + stageName, fault);
+          runAfterEvent(cluster, "stage " + stageName, () -> fault.accept(cluster));
         });
-  }
-
-  private static void runAfterEvent(Cluster cluster, String eventName, Consumer<Cluster> script) {
-    if (cluster.getEventCount(eventName) > 0) {
-      script.accept(cluster);
-    } else {
-      cluster.queue.scheduleEvent(
-          EventQueue.MILLISECOND, () -> runAfterEvent(cluster, eventName, script));
-    }
   }
 }
