@@ -1,0 +1,48 @@
+"""hdfs:///path and hdfs://namenode:port/path are one location for `graph delete` and for overlaps (GR-5, IO-17).
+
+docs/storage.md offers both spellings. With --control every location has the authority. Starts HDFS; see harness.Hdfs.
+"""
+
+from harness import IS_CONTROL, WCC, Cluster, Hdfs, SetupError, create_run_spec, run_script
+
+
+def check(directory, stack):
+    hdfs = Hdfs(directory / "hdfs", stack, data_node_count=2)
+    alias = hdfs.url if IS_CONTROL else "hdfs://"
+    (directory / "edges").mkdir()
+    (directory / "edges/edges.txt").write_text("1 2\n2 3\n4 5\n")
+    hdfs.run_shell("-put", directory / "edges", "/edges").check_returncode()
+    cluster = Cluster(
+        directory / "cluster", stack, workers=1, environment={"HADOOP_CONF_DIR": str(hdfs.client_configuration)}
+    )
+    status = cluster.run_job(
+        {"output_location": f"{hdfs.url}/graph", "import_graph": {"location": f"{hdfs.url}/edges"}}
+    )
+    if status["state"] != "COMPLETED":
+        raise SetupError(f"the import is {status['state']}: {status['reason']}")
+    violations = []
+
+    status = cluster.run_job(create_run_spec(f"{hdfs.url}/edges", f"{alias}/edges/components", WCC))
+    print("output inside the input:", status["state"], status["reason"])
+    if status["state"] == "COMPLETED":
+        status = cluster.run_job(create_run_spec(f"{hdfs.url}/edges", f"{hdfs.url}/ranks"))
+        violations.append(
+            f"a job wrote into its input, and the next job read {status['edge_count']} edges instead of 3"
+        )
+
+    blocker_id = cluster.submit_job(
+        create_run_spec(directory / "edges", directory / "blocker", min_superstep_ms=60_000)
+    )
+    job_id = cluster.submit_job(create_run_spec(f"{hdfs.url}/graph", directory / "output"))
+    result = cluster.run_command("graph", "delete", f"{alias}/graph", "--cluster", cluster.directory)
+    print("graph delete:", result.returncode, result.stderr.strip())
+    cluster.send_request("POST", f"jobs/{blocker_id}/cancel")
+    status = cluster.wait_for_job(job_id)
+    if result.returncode == 0:
+        violations.append(
+            f"graph delete deleted a queued job's graph; the job is {status['state']}: {status['reason']}"
+        )
+    return violations
+
+
+run_script(check)

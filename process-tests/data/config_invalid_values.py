@@ -1,0 +1,45 @@
+"""CLI-8, INS-2: an invalid value in a --config file must stop the process with exit code 2.
+
+The values are references to an unset variable, and a coordinator id that the cluster file lacks. A directory with
+the literal name ${LORVIK_UNSET} passes too. --control uses invalid values without these forms.
+"""
+
+import contextlib
+import shutil
+import subprocess
+
+from harness import IS_CONTROL, LORVIK, Cluster, run_script
+
+
+def check_promise(root, stack):
+    cluster = Cluster(root / "cluster", stack, workers=1)
+    cases = [
+        ("worker", "worker-memory = ${LORVIK_UNSET}"),
+        ("worker", "data-directory = ${LORVIK_UNSET}/worker"),
+        ("coordinator", "id = c7"),
+    ]
+    if IS_CONTROL:
+        cases = [("worker", "worker-memory = $LORVIK_UNSET"), ("coordinator", "heartbeat-timeout-ms = 0")]
+    violations = []
+    for index, (role, line) in enumerate(cases):
+        config = root / f"{index}.properties"
+        config.write_text(
+            f"cluster = {cluster.directory}\ndata-directory = {root}/data-{index}\nid = n{index}\n{line}\n"
+        )
+        process = subprocess.Popen([LORVIK, role, "--config", config], cwd=root, stderr=subprocess.DEVNULL)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(15)
+        exit_code = process.poll()
+        process.kill()
+        process.wait()
+        if (root / "null/worker").exists():
+            shutil.rmtree(root / "null")
+            violations.append(f"with '{line}', the worker uses the directory null/worker")
+        elif exit_code != 2 and not (line.startswith("data-directory") and (root / "${LORVIK_UNSET}").exists()):
+            violations.append(
+                f"with '{line}', the {role} " + ("runs" if exit_code is None else f"exits with {exit_code}")
+            )
+    return violations
+
+
+run_script(check_promise)

@@ -1,0 +1,1 @@
+../inputs/input_cases.py

@@ -1,0 +1,62 @@
+"""REC-4, B3, CLN-3: a paused worker must not add an object to a completed S3 output.
+
+Needs SeaweedFS. The proxy delays a worker's CompleteMultipartUpload of a staged output file, and the worker is
+paused. Another worker completes the job. Then the request reaches the server, and the paused worker is killed.
+The credentials lack s3:ListBucketMultipartUploads, except with --control.
+"""
+
+import os
+import signal
+import threading
+import time
+
+from harness import IS_CONTROL, WCC, Cluster, S3Proxy, S3Server, SetupError, create_run_spec, run_script, wait_until
+
+
+def check_promise(root, stack):
+    s3 = S3Server(root / "s3", stack)
+    proxy = S3Proxy(s3, stack)
+    cluster = Cluster(root / "cluster", stack, environment=proxy.environment, workers=1)
+    worker_pid = cluster.send_request("GET", "cluster")[1]["workers"][0]["pid"]
+    is_held, is_released, is_forwarded = threading.Event(), threading.Event(), threading.Event()
+    stack.callback(is_released.set)
+
+    def intercept_request(request):
+        if request.command == "GET" and "uploads" in request.query and not IS_CONTROL:
+            return request.send_s3_error(403, "AccessDenied")
+        if (
+            request.command == "POST"
+            and "uploadId" in request.query
+            and "part-" in request.key
+            and not is_held.is_set()
+        ):
+            request.read_body()
+            cluster.pause_process(worker_pid)
+            is_held.set()
+            is_released.wait()
+            print("the delayed request got status", request.forward_request()[0])
+            is_forwarded.set()
+            return True
+
+    proxy.intercept = intercept_request
+    (root / "edges.txt").write_text("1 2\n2 3\n")
+    job_id = cluster.submit_job(create_run_spec(root / "edges.txt", "s3://bucket/output", WCC))
+    if not is_held.wait(60):
+        raise SetupError("the worker completed no upload")
+    cluster.run_command("cluster", "add-workers", "--count", 1, "--cluster", cluster.directory)
+    if cluster.wait_for_job(job_id)["state"] != "COMPLETED":
+        raise SetupError("the job did not complete")
+    # The leader repeats a job's cleanup twice, within 20 s.
+    time.sleep(25)
+    expected_keys = s3.list_keys("output/")
+    is_released.set()
+    is_forwarded.wait(20)
+    print("objects before and after the request:", expected_keys, s3.list_keys("output/"))
+    os.kill(worker_pid, signal.SIGKILL)
+    cluster.paused_pids.clear()
+    wait_until(lambda: s3.list_keys("output/") == expected_keys, 30, 1)
+    extra_keys = sorted(set(s3.list_keys("output/")) - set(expected_keys))
+    return [f"30 s later, the completed output has the new objects {extra_keys}"] if extra_keys else []
+
+
+run_script(check_promise)

@@ -1,0 +1,119 @@
+"""The loss of a joining worker directly after its move must not fail the job.
+
+Four workers run pagerank. A fifth joins, is paused after its preload, and is killed once the move
+to it has committed. A TCP proxy delays the coordinator's messages to the four owners by up to 1 s
+and delivers them in bursts, so an owner gets the move's epoch and the recovery's epoch together.
+With --control the fifth worker is killed 4 s later, after the owners have configured the move.
+"""
+
+import json
+import signal
+import socket
+import threading
+import time
+
+from cluster_harness import Cluster, SetupError, hash_output, run_main, wait_until
+
+BURST_INTERVAL_SECONDS = 1.0
+
+
+class DelayingProxy:
+    """Forwards connections unchanged. The bytes from the server wait while is_open is clear."""
+
+    def __init__(self, server_port):
+        self.server_port = server_port
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.is_open = threading.Event()
+        self.is_open.set()
+        self.sends_bursts = False
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self):
+        while True:
+            client, _ = self.listener.accept()
+            try:
+                server = socket.create_connection(("127.0.0.1", self.server_port))
+            except OSError:
+                client.close()
+                continue
+            for arguments in ((client, server, False), (server, client, True)):
+                arguments[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                threading.Thread(target=self.forward_bytes, args=arguments, daemon=True).start()
+
+    def forward_bytes(self, source, target, is_delayed):
+        try:
+            while source.recv(1, socket.MSG_PEEK):
+                if is_delayed:
+                    self.is_open.wait()
+                    if self.sends_bursts:
+                        time.sleep(BURST_INTERVAL_SECONDS)
+                target.sendall(source.recv(1 << 20))
+            target.shutdown(socket.SHUT_RDWR)
+        except OSError:
+            target.close()
+
+
+def check_promise(is_control):
+    with Cluster(coordinator_options=["--heartbeat-timeout-ms", "60000"]) as cluster:
+        proxy = DelayingProxy(cluster.config["coordinators"][0]["worker_port"])
+        proxied_config = json.load(open(cluster.cluster_file))
+        proxied_config["coordinators"][0]["worker_port"] = proxy.listener.getsockname()[1]
+        proxied_file = cluster.directory + "/proxied.json"
+        with open(proxied_file, "w") as file:
+            json.dump(proxied_config, file)
+        for index in range(4):
+            cluster.start_worker(f"w{index}", cluster_file=proxied_file)
+        cluster.wait_for_workers(4)
+        cluster.run_job(
+            "graph",
+            generate={
+                "model": "web",
+                "vertex_count": 5000,
+                "edge_count": 40000,
+                "stored_graph": True,
+                "partition_count": 100,
+            },
+        )
+        run = {
+            "input": {"location": f"file:{cluster.directory}/graph"},
+            "program": {"class_name": "org.lorvik.algorithms.PageRank", "parameters": {"iterations": "150"}},
+        }
+        cluster.run_job("expected", run=run)
+        job_id = cluster.submit_job("output", run={**run, "min_superstep_ms": 50})
+        wait_until(lambda: cluster.get_status(job_id)["superstep"] >= 10, 60, "superstep 10")
+
+        proxy.sends_bursts = True
+        cluster.start_worker("w4")
+
+        def has_started_preload():
+            """A worker starts its compute thread for its first preload."""
+            return any(name.startswith("compute") for name in cluster.list_thread_names("w4"))
+
+        wait_until(has_started_preload, 60, "the preload of w4", interval_seconds=0.01)
+        proxy.is_open.clear()
+        time.sleep(10)
+        cluster.send_signal("w4", signal.SIGSTOP)
+        proxy.is_open.set()
+        wait_until(lambda: cluster.list_events(job_id, "partitions_moved"), 45, "the move to w4")
+        if is_control:
+            time.sleep(4)
+        cluster.kill_process("w4")
+        time.sleep(2 * BURST_INTERVAL_SECONDS)
+        proxy.sends_bursts = False
+
+        status = cluster.wait_for_end(job_id, 90)
+        for event in cluster.list_events(job_id, "partitions_moved", "worker_lost", "recovery_started"):
+            print(event["time_ms"], event["type"], event.get("worker", ""))
+        if status["state"] != "COMPLETED":
+            for index in range(4):
+                lines = cluster.read_log(f"w{index}").splitlines()
+                print(*[line for line in lines if "Exception" in line or "at org" in line][:4], sep="\n")
+            return f"after one lost worker the job is {status['state']}: {status['reason']}"
+        if not cluster.list_events(job_id, "recovery_started"):
+            raise SetupError("the job ended without a recovery")
+        if hash_output(cluster.directory + "/output") != hash_output(cluster.directory + "/expected"):
+            return "the output differs from that of the failure-free run"
+        return None
+
+
+run_main(check_promise)

@@ -1,0 +1,89 @@
+"""Two clusters with different memory per thread run cdlp on one stored graph at the same time (GR-3, B1).
+
+Both build the layout both-counted, with different hubs, and the later one replaces the manifest. A worker that
+then joins the other cluster's job reads the new manifest, while that job's other workers keep the old one.
+--control builds the layout before both jobs start.
+"""
+
+import random
+import shutil
+
+from harness import FINAL_STATES, IS_CONTROL, SMALL_WORKER, SetupError, count_different_rows, run_check, wait_until
+
+VERTEX_COUNT = 500_000
+
+
+def write_edges(path):
+    """Writes 10,000 communities of 50 vertices, and the edges to 8 hubs with in-degrees from 52,000 to 66,000."""
+    generator = random.Random(1)
+    with open(path, "w") as file:
+        for source in range(VERTEX_COUNT):
+            targets = [source % 10_000 + 10_000 * generator.randrange(50) for _ in range(8)]
+            file.writelines(f"{source} {target}\n" for target in targets)
+        for index in range(8):
+            sources = generator.sample(range(VERTEX_COUNT), 52_000 + 2_000 * index)
+            file.writelines(f"{source} {400_500 + index * 12_000}\n" for source in sources)
+
+
+def check_promise(workspace):
+    root = workspace.root
+    graph = root / "graph"
+    clusters = [workspace.create_cluster("first"), workspace.create_cluster("second")]
+    clusters[0].start_cluster("--workers", 2, *SMALL_WORKER)
+    clusters[1].start_cluster("--workers", 2, "--threads", 32, "--worker-memory", "200M", "--log-budget", "512M")
+    write_edges(root / "edges.txt")
+    clusters[0].run_command("import", "--input", root / "edges.txt", "--output", graph)
+    job_arguments = ["run", "cdlp", "--iterations", 30, "--input", graph]
+    clusters[0].run_command(*job_arguments, "--output", root / "expected")
+    if not IS_CONTROL:
+        shutil.rmtree(graph / "layouts")
+
+    request = {
+        "input": {"location": f"file:{graph}"},
+        "min_superstep_ms": 1000,
+        "program": {"class_name": "org.lorvik.algorithms.LabelPropagation", "parameters": {"iterations": "30"}},
+    }
+    job_ids = [
+        cluster.call_api(
+            "jobs", {"submission_key": "cdlp", "run": request, "output_location": f"file:{root}/output-{index}"}
+        )["id"]
+        for index, cluster in enumerate(clusters)
+    ]
+    for cluster, job_id in zip(clusters, job_ids, strict=False):
+        wait_until(
+            lambda: (job := cluster.get_job(job_id))["superstep"] >= 1 or job["state"] in FINAL_STATES,
+            60,
+            "superstep 1",
+        )
+    bytes_by_builder = {}
+    for path in (graph / "layouts").glob("both-counted-exports-*"):
+        builder = path.name.split("-")[4]
+        bytes_by_builder[builder] = bytes_by_builder.get(builder, 0) + path.stat().st_size
+    print("bytes of exports by building job:", bytes_by_builder)
+    for cluster in clusters:
+        cluster.run_command("cluster", "add-workers", "--count", 1)
+        cluster.run_command("cluster", "drain", "w0")
+
+    violations, move_counts = [], []
+    for index, (cluster, job_id) in enumerate(zip(clusters, job_ids, strict=False)):
+        job = cluster.wait_for_end(job_id, 45)
+        events = cluster.call_api(f"jobs/{job_id}/events")["events"]
+        lost_workers = [event["worker"] for event in events if event["type"] == "worker_lost"]
+        move_count = sum(event["type"] == "partitions_moved" for event in events)
+        print(
+            f"{cluster.path.name}: {job['state']}, reason {str(job['reason'])[:300]}, lost {lost_workers}, "
+            f"{move_count} moves"
+        )
+        if job["state"] != "COMPLETED":
+            violations.append(f"the job of {cluster.path.name} is {job['state']}: {str(job['reason'])[:200]}")
+        elif row_count := count_different_rows(root / "expected", root / f"output-{index}"):
+            violations.append(f"the job of {cluster.path.name} is COMPLETED with {row_count} wrong labels")
+        if lost_workers:
+            violations.append(f"{cluster.path.name} lost the workers {lost_workers} without a fault")
+        move_counts.append(move_count)
+    if not violations and 0 in move_counts:
+        raise SetupError("a job ended before its partitions moved")
+    return violations
+
+
+run_check(check_promise)

@@ -1,0 +1,29 @@
+"""A worker deletes DATA_DIRECTORY/shuffle recursively at its start, whoever wrote it (B4, RES-3).
+
+The directory holds a file of another program and the output of a COMPLETED job. --control names it shuffled.
+A worker that keeps the files, or that refuses to start, passes. So does a refusal of the job's output.
+"""
+
+from harness import IS_CONTROL, SMALL_WORKER, run_check, wait_until
+
+
+def check_promise(workspace):
+    data_directory = workspace.root / "scratch"
+    user_directory = data_directory / ("shuffled" if IS_CONTROL else "shuffle")
+    user_directory.mkdir(parents=True)
+    (user_directory / "edges.txt").write_text("1 2\n2 3\n")
+    cluster = workspace.create_cluster("cluster")
+    cluster.start_cluster("--workers", 1, *SMALL_WORKER)
+    cluster.run_command(
+        "run", "wcc", "--input", user_directory / "edges.txt", "--output", user_directory / "components", check=False
+    )
+    files = [path for path in user_directory.rglob("*") if path.is_file()]
+    worker = workspace.start_process(
+        "worker", "worker", "--cluster", cluster.path, "--data-directory", data_directory, *SMALL_WORKER
+    )
+    wait_until(lambda: worker.poll() is not None or len(cluster.list_live_workers()) == 2, 60, "the worker")
+    missing = [str(path.relative_to(data_directory)) for path in files if not path.exists()]
+    return [f"the worker deleted {missing}"] if missing else []
+
+
+run_check(check_promise)

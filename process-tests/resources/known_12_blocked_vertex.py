@@ -1,0 +1,58 @@
+"""After a job whose computeVertex blocks is cancelled, the next job must complete."""
+
+import time
+
+from local_cluster import Cluster, build_jar, run_check, wait_until
+
+SOURCE = """
+import org.lorvik.api.*;
+
+public final class Sleeper implements VertexProgram {
+  private final long sleepMillis;
+
+  public Sleeper(Schema schema, Parameters parameters) {
+    schema.addLongProperty("value");
+    sleepMillis = parameters.getLong("sleep_ms", 0);
+  }
+
+  @Override
+  public void computeVertex(Vertex vertex) {
+    if (vertex.getId() == 0 && vertex.getSuperstep() > 0) {
+      try {
+        Thread.sleep(sleepMillis);
+      } catch (InterruptedException exception) {
+        throw new IllegalStateException(exception);
+      }
+    }
+  }
+}
+"""
+
+
+def check_cancellation(is_control):
+    with Cluster() as cluster:
+        for worker_id in "w0", "w1":
+            cluster.start_worker(worker_id)
+        jar_path = build_jar(cluster.directory, "Sleeper", SOURCE)
+        cluster.wait_for_workers()
+        graph = cluster.generate_graph("graph", "web", 1000, 5000, stored_graph=True)
+        job_id = cluster.submit_run(
+            "Sleeper",
+            graph,
+            cluster.get_path("first"),
+            {"sleep_ms": 100 if is_control else 3_600_000},
+            jar_path=jar_path,
+        )
+        wait_until(lambda: cluster.get_status(job_id)["superstep"] >= 0, 60)
+        time.sleep(1)
+        cluster.send_request(f"jobs/{job_id}/cancel", {})
+        print("first job:", cluster.wait_for_end(job_id, 30)["state"])
+        status = cluster.wait_for_end(cluster.submit_run("bfs", graph, cluster.get_path("second"), {"source": 0}), 60)
+        return (
+            None
+            if status["state"] == "COMPLETED"
+            else f"after 60 s the next job is {status['state']}, reason {status['reason']}"
+        )
+
+
+run_check(check_cancellation)
