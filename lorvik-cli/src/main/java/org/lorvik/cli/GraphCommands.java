@@ -3,7 +3,6 @@ package org.lorvik.cli;
 import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.lorvik.client.JobStatus;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.RoutingStorage;
 import picocli.CommandLine.Command;
@@ -27,8 +27,6 @@ import picocli.CommandLine.Parameters;
     description = "Lists and deletes stored graphs.",
     synopsisSubcommandLabel = "COMMAND")
 final class GraphCommands {
-  private static final String LOCAL_PREFIX = "file:";
-
   @Command(name = "list", description = "Lists stored graphs with their sizes.")
   int listGraphs(
       @Parameters(
@@ -97,19 +95,17 @@ final class GraphCommands {
     checkUsage(
         (cluster == null) == skipsJobCheck,
         "exactly one of --cluster and --no-cluster is required");
-    String prefix = resolveLinks(location) + "/";
-    for (JobStatus job : listJobs(cluster)) {
-      if (!job.state().isTerminal()) {
-        for (String usedLocation : getLocations(job).toList()) {
-          if ((resolveLinks(usedLocation) + "/").startsWith(prefix)) {
-            throw new LorvikException(
-                "%s is in use by job %s, which is %s".formatted(location, job.id(), job.state()));
-          }
+    try (RoutingStorage storage = new RoutingStorage()) {
+      String resolvedLocation = storage.resolveLocation(location);
+      for (JobStatus job : listJobs(cluster)) {
+        if (!job.state().isTerminal()
+            && ResolvedLocations.resolveLocations(storage, job.output(), listInputs(job))
+                .overlapsDirectory(resolvedLocation)) {
+          throw new LorvikException(
+              "%s is in use by job %s, which is %s".formatted(location, job.id(), job.state()));
         }
       }
-    }
-    try (RoutingStorage storage = new RoutingStorage()) {
-      new GraphDirectory(storage, resolveLinks(location)).deleteGraph();
+      new GraphDirectory(storage, storage.followLinks(location)).deleteGraph();
     }
     System.err.println("Deleted " + location);
   }
@@ -122,11 +118,15 @@ final class GraphCommands {
     return Stream.concat(Stream.ofNullable(job.input()), Stream.of(job.output()));
   }
 
-  private static String resolveLinks(String location) throws IOException {
-    if (!location.startsWith(LOCAL_PREFIX)) {
-      return location;
-    }
-    Path path = Path.of(location.substring(LOCAL_PREFIX.length()));
-    return Files.exists(path) ? LOCAL_PREFIX + path.toRealPath() : location;
+  private static List<String> listInputs(JobStatus job) {
+    return Stream.concat(
+            Stream.ofNullable(job.input()),
+            Stream.of(
+                    "vertex_file_location",
+                    "input.vertex_file_location",
+                    "program.source_file.location",
+                    "program.vertex_values.location")
+                .map(path -> job.options().getOrDefault(path, "")))
+        .toList();
   }
 }

@@ -16,7 +16,8 @@ import org.lorvik.storage.Storage;
 record GraphDirectory(Storage storage, String location) {
   private static final String MANIFEST_NAME = StoredGraph.GRAPH_NAME + ".manifest";
   private static final String LAYOUTS_NAME = "layouts";
-  private static final String LAYOUT_FILE_PATTERN = ".+(\\.manifest|-\\d{5,}-[0-9a-f]{16}-.+)";
+  private static final String LAYOUT_FILE_PATTERN =
+      "(in-edges|(out|in|both)-(combined|counted|plain)(-weighted)?)\\.manifest|.+-[0-9a-f]{16}-.+";
 
   /** {@code bytes} includes the layouts. */
   record Summary(
@@ -47,7 +48,10 @@ record GraphDirectory(Storage storage, String location) {
         StoredGraph.listFileNames(StoredGraph.readManifest(storage, getManifestLocation())));
     List<FileStatus> children = storage.listDirectory(location);
     for (FileStatus child : children) {
-      checkOwnFile(child, ownNames.contains(child.getName()));
+      checkOwnFile(
+          child,
+          ownNames.contains(child.getName())
+              && child.isDirectory() == child.getName().equals(LAYOUTS_NAME));
     }
     for (FileStatus child : storage.listDirectory(location + "/" + LAYOUTS_NAME)) {
       checkOwnFile(
@@ -56,14 +60,15 @@ record GraphDirectory(Storage storage, String location) {
               ? child.getName().startsWith(FencedDirectories.NAME_PREFIX)
               : child.getName().matches(LAYOUT_FILE_PATTERN));
     }
+    // The layouts may belong to another user, and the graph is still whole if this fails.
+    // S3 does not list their directory if it has only prepared uploads.
+    storage.deleteRecursively(location + "/" + LAYOUTS_NAME);
     // The manifest is deleted last, so that an interrupted deletion can be repeated.
     for (FileStatus child : children) {
       if (!child.getName().equals(MANIFEST_NAME)) {
         storage.deleteRecursively(child.location());
       }
     }
-    // S3 does not list a directory that has only prepared uploads.
-    storage.deleteRecursively(location + "/" + LAYOUTS_NAME);
     storage.deleteRecursively(getManifestLocation());
     // A recursive deletion would discard another writer's uncommitted file.
     storage.deleteEmptyDirectory(location);

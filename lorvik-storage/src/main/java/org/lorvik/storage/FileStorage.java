@@ -51,6 +51,11 @@ public final class FileStorage implements Storage {
   }
 
   @Override
+  public String resolveLocation(String location) throws IOException {
+    return PREFIX + SymbolicLinks.resolvePath(toPath(location));
+  }
+
+  @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
     return listByPrefix(location, "");
   }

@@ -1,5 +1,7 @@
 package org.lorvik.storage;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -83,8 +85,31 @@ public final class Locations {
         .formatted(getScheme(location));
   }
 
+  /** Returns whether {@code location} is {@code directory} or below it, comparing their text. */
+  public static boolean isWithin(String location, String directory) {
+    return location.equals(directory) || location.startsWith(directory + "/");
+  }
+
+  /** Returns whether a child of a directory at {@code location} can be a link. */
+  public static boolean canHaveLinks(String location) {
+    return List.of("file", "viewfs").contains(getScheme(location));
+  }
+
+  /** Keeps symbolic links, except one before {@code ..}, which names its target's parent. */
   private static String normalizeLocalPath(String path) {
-    return "file:" + Path.of(path).toAbsolutePath().normalize();
+    Path normalized = Path.of("/");
+    try {
+      for (Path name : Path.of(path).toAbsolutePath()) {
+        if (name.toString().equals("..") && Files.isSymbolicLink(normalized)) {
+          normalized = SymbolicLinks.resolvePath(normalized);
+        }
+        normalized = normalized.resolve(name).normalize();
+      }
+    } catch (IOException exception) {
+      throw new IllegalArgumentException(
+          "location " + path + " is invalid: " + exception.getMessage(), exception);
+    }
+    return "file:" + normalized;
   }
 
   private static String normalizeRemotePath(String location, String path) {

@@ -43,6 +43,13 @@ public abstract class RemoteStorage implements Storage, Closeable {
   /** Implements {@link #deleteUncommittedFiles}. */
   protected abstract void discardOutputs(String directory) throws IOException;
 
+  /**
+   * Returns the status of a link's target. Omitting a dangling link would drop part of an input.
+   */
+  protected final FileStatus fetchLinkStatus(String location) throws IOException {
+    return fetchStatus(location).orElseThrow(() -> createMissingFileException(location));
+  }
+
   @Override
   public final Optional<FileStatus> getStatus(String location) throws IOException {
     return callBackend("access", location, () -> fetchStatus(location));

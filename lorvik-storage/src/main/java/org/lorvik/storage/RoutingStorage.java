@@ -38,6 +38,17 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
   }
 
   @Override
+  public String resolveLocation(String location) throws IOException {
+    String scheme = Locations.getScheme(location);
+    if (!Locations.canHaveLinks(location) && !scheme.equals("hdfs")) {
+      // An object has no aliases, so this process needs no configuration for its store.
+      return location;
+    }
+    String target = getBackend(location).resolveLocation(location);
+    return Locations.getScheme(target).equals(scheme) ? target : resolveLocation(target);
+  }
+
+  @Override
   public Optional<String> findChecksum(String location) throws IOException {
     return getBackend(location).findChecksum(location);
   }

@@ -21,6 +21,19 @@ import java.util.stream.Collectors;
 public interface Storage {
   Optional<FileStatus> getStatus(String location) throws IOException;
 
+  /**
+   * Returns the one spelling that all aliases of a location share: without symbolic links, mount
+   * table entries or a default authority. Neither the location nor a link's target has to exist.
+   */
+  default String resolveLocation(String location) throws IOException {
+    return location;
+  }
+
+  /** Like {@link #resolveLocation}, but keeps the authority through which the files are reached. */
+  default String followLinks(String location) throws IOException {
+    return Locations.canHaveLinks(location) ? resolveLocation(location) : location;
+  }
+
   /** Returns the direct children sorted by name, or an empty list if the directory is missing. */
   List<FileStatus> listDirectory(String location) throws IOException;
 

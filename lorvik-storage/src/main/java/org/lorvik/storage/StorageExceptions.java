@@ -2,7 +2,10 @@ package org.lorvik.storage;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The exceptions that all implementations of {@link Storage} throw. */
 public final class StorageExceptions {
@@ -45,6 +48,15 @@ public final class StorageExceptions {
   /** Reports that a file has fewer than {@code endOffset} bytes. */
   public static EOFException createEndOfFileException(String location, long endOffset) {
     return new EndOfFileException("file " + location + " ends before offset " + endOffset);
+  }
+
+  /** Returns whether the backend has refused the request, as opposed to being unavailable. */
+  public static boolean isAccessDenied(IOException failure) {
+    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(
+            cause ->
+                cause instanceof AccessDeniedException
+                    || cause instanceof RejectedRequestException);
   }
 
   /** Converts any failure of {@code call} to an IOException that names the location. */

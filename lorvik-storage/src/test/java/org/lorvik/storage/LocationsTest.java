@@ -2,8 +2,11 @@ package org.lorvik.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.storage.Locations.normalizeLocation;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -11,6 +14,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.NotEmpty;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +35,24 @@ class LocationsTest {
   })
   void convertsToCanonicalForm(String userText, String expected) {
     assertThat(normalizeLocation(userText)).isEqualTo(expected);
+  }
+
+  @Test
+  void parentOfLinkIsParentOfItsTarget(@TempDir Path directory) throws IOException {
+    Path root = directory.toRealPath();
+    Files.createSymbolicLink(root.resolve("link"), Files.createDirectories(root.resolve("a/b")));
+
+    assertThat(normalizeLocation(root + "/link/../x")).isEqualTo("file:" + root + "/a/x");
+    assertThat(normalizeLocation(root + "/link/./c/../../x")).isEqualTo("file:" + root + "/a/x");
+    assertThat(normalizeLocation(root + "/link/c/../x")).isEqualTo("file:" + root + "/link/x");
+  }
+
+  @Test
+  void cycleOfLinksIsPermanentFailure(@TempDir Path root) throws IOException {
+    Path link = Files.createSymbolicLink(root.resolve("link"), Path.of("link"));
+
+    assertThatThrownBy(() -> new FileStorage().resolveLocation("file:" + link))
+        .isInstanceOf(PermanentStorageException.class);
   }
 
   @Test

@@ -1,56 +1,41 @@
 package org.lorvik.engine.job;
 
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
-import java.util.stream.Stream;
-import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageExceptions;
 
 /** Refuses an output that would be read or deleted as a part of another location. */
 public final class NestedLocations {
-  private static final String FILE_SCHEME = "file:";
   private static final String CLUSTER_DIRECTORIES = "/(cluster-[0-9a-f]{8,}|consensus|jars)";
 
   private NestedLocations() {}
 
   /** Throws JobFailedException, which names both locations. */
-  public static void checkOutput(JobSpec spec, String storageLocation) {
-    String output = resolveLinks(spec.getOutputLocation());
-    InputSpec input = spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
-    for (String location :
-        List.of(
-            input.getLocation(),
-            input.getVertexFileLocation(),
-            spec.getRun().getProgram().getSourceFile().getLocation(),
-            spec.getRun().getProgram().getVertexValues().getLocation())) {
-      if (!location.isEmpty()) {
-        String resolved = resolveLinks(location);
-        if (isWithin(output, Pattern.quote(resolved))
-            || isWithinGlob(output, resolved)
-            || isWithin(resolved, Pattern.quote(output))) {
-          throw createException(spec, "overlaps the input " + location);
-        }
-      }
+  public static void checkOutput(Storage storage, JobSpec spec, String storageLocation)
+      throws IOException {
+    ResolvedLocations locations = ResolvedLocations.resolveJob(storage, spec);
+    String output = locations.output();
+    Optional<String> input = locations.findOverlappingInput(output);
+    if (input.isPresent()) {
+      throw createException(spec, "overlaps the input " + input.get());
     }
-    String root = resolveLinks(storageLocation);
-    if (isWithin(output, Pattern.quote(root) + CLUSTER_DIRECTORIES)
-        || isWithin(root, Pattern.quote(output))) {
+    String root = storage.resolveLocation(storageLocation);
+    if (output.matches("(?s)" + Pattern.quote(root) + CLUSTER_DIRECTORIES + "(/.*)?")
+        || Locations.isWithin(root, output)) {
       throw createException(spec, "overlaps the cluster's files in " + storageLocation);
     }
   }
 
   /** Returns why no job may write below one of the ancestors of {@code location}. */
-  static Optional<String> findAncestorConflict(Storage storage, String location) {
-    String output = resolveLinks(location);
+  static Optional<String> findAncestorConflict(Storage storage, String location)
+      throws IOException {
+    String output = storage.followLinks(location);
     for (int end = output.lastIndexOf('/');
         end > output.indexOf('/') + 1;
         end = output.lastIndexOf('/', end - 1)) {
@@ -62,7 +47,8 @@ public final class NestedLocations {
     return Optional.empty();
   }
 
-  private static Optional<String> describeOwner(Storage storage, String directory) {
+  private static Optional<String> describeOwner(Storage storage, String directory)
+      throws IOException {
     // A job publishes before it releases its claim, so this order cannot miss both.
     Optional<String> claim = findClaim(storage, directory);
     if (hasFile(storage, directory, JobLocations.GRAPH_MANIFEST_NAME)) {
@@ -76,7 +62,7 @@ public final class NestedLocations {
     return claim.map(location -> "another job's output, which has the claim " + location);
   }
 
-  private static Optional<String> findClaim(Storage storage, String directory) {
+  private static Optional<String> findClaim(Storage storage, String directory) throws IOException {
     try {
       for (FileStatus child : storage.listByPrefix(directory, FencedDirectories.NAME_PREFIX)) {
         if (FencedDirectories.isFencedName(child.getName())
@@ -84,49 +70,26 @@ public final class NestedLocations {
           return Optional.of(child.location());
         }
       }
-    } catch (IOException _) {
-      // Writing an output does not require the permission to list its ancestors.
+    } catch (IOException exception) {
+      rethrowUnlessDenied(exception);
     }
     return Optional.empty();
   }
 
-  private static boolean isWithin(String location, String directoryRegex) {
-    return location.matches("(?s)" + directoryRegex + "(/.*)?");
-  }
-
-  private static boolean isWithinGlob(String location, String glob) {
-    // A Path has no empty components.
-    String pathGlob = glob.replaceAll("/+", "/");
-    try {
-      return Stream.of(pathGlob, pathGlob + "/**")
-          .anyMatch(
-              pattern ->
-                  FileSystems.getDefault()
-                      .getPathMatcher("glob:" + pattern)
-                      .matches(Path.of(location)));
-    } catch (PatternSyntaxException _) {
-      // The input is a literal name, or its reader reports the malformed glob.
-      return false;
-    }
-  }
-
-  private static boolean hasFile(Storage storage, String directory, String name) {
+  private static boolean hasFile(Storage storage, String directory, String name)
+      throws IOException {
     try {
       return storage.getStatus(directory + "/" + name).isPresent();
-    } catch (IOException _) {
-      // Writing an output does not require the permission to read its ancestors.
+    } catch (IOException exception) {
+      rethrowUnlessDenied(exception);
       return false;
     }
   }
 
-  private static String resolveLinks(String location) {
-    try {
-      return location.startsWith(FILE_SCHEME)
-          ? FILE_SCHEME + new File(location.substring(FILE_SCHEME.length())).getCanonicalPath()
-          : location;
-    } catch (IOException _) {
-      // The first access to the location reports the cause.
-      return location;
+  /** Writing an output does not require the permission to read its ancestors. */
+  private static void rethrowUnlessDenied(IOException failure) throws IOException {
+    if (!StorageExceptions.isAccessDenied(failure)) {
+      throw failure;
     }
   }
 

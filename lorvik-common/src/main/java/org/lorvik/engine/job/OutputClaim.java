@@ -41,9 +41,10 @@ public record OutputClaim(
     FencedDirectories.createDirectory(storage, output + "/" + name);
     Predicate<String> isOwnName = child -> isOwnDirectory(child) || publishedNames.contains(child);
     // A job that claimed an ancestor meanwhile may have listed it before this claim existed.
-    conflict =
-        OutputChecks.findConflict(storage, output, isOwnName)
-            .or(() -> NestedLocations.findAncestorConflict(storage, output));
+    conflict = OutputChecks.findConflict(storage, output, isOwnName);
+    if (conflict.isEmpty()) {
+      conflict = NestedLocations.findAncestorConflict(storage, output);
+    }
     if (conflict.isEmpty()) {
       // A listing is not atomic: it can miss both the files and the claim of a job that ends during
       // it.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.RoutingStorage;
@@ -28,6 +30,7 @@ class NestedLocationsTest {
     "out/in, out, the input",
     "in/*, in/wcc, the input",
     "in/202[0-9]-??, in/2024-01/wcc, the input",
+    "in/*/part-*, in/wcc, the input",
     "in, data, the cluster's files",
     "in, data/storage/jars/out, the cluster's files",
     "in, data/storage/cluster-cfe07ebaa1ff0f3e/job-1, the cluster's files"
@@ -73,24 +76,48 @@ class NestedLocationsTest {
           }
           return method.invoke(files, arguments);
         };
-    Storage storage =
-        (Storage)
-            Proxy.newProxyInstance(
-                Storage.class.getClassLoader(),
-                new Class<?>[] {Storage.class},
-                claimAncestorBeforeWrite);
+    Storage storage = createProxy(claimAncestorBeforeWrite);
+
     assertThat(acquireClaim(storage, "mem:/outer/inner").orElseThrow())
         .contains("is inside another job's output");
     assertThat(files.listDirectory("mem:/outer/inner")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mem:/outer", "mem:/outer/_SUCCESS", "mem:/outer/graph.manifest"})
+  void ignoresOnlyDeniedAccessToAncestor(String location) throws IOException {
+    IOException outage = new IOException("SlowDown");
+    IOException denial = new IOException(new AccessDeniedException(location));
+
+    assertThatThrownBy(() -> acquireClaim(createFailingStorage(location, outage), "mem:/outer/a"))
+        .isSameAs(outage);
+    assertThat(acquireClaim(createFailingStorage(location, denial), "mem:/outer/a")).isEmpty();
+  }
+
+  private static Storage createFailingStorage(String location, IOException failure) {
+    InMemoryStorage files = new InMemoryStorage();
+    return createProxy(
+        (_, method, arguments) -> {
+          if (arguments != null && arguments[0].equals(location)) {
+            throw failure;
+          }
+          return method.invoke(files, arguments);
+        });
+  }
+
+  private static Storage createProxy(InvocationHandler handler) {
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   private static Optional<String> acquireClaim(Storage storage, String output) throws IOException {
     return new OutputClaim(storage, "", output, "cluster", "job").acquireClaim(1, Set.of());
   }
 
-  private static void checkOutput(String input, String output) {
+  private static void checkOutput(String input, String output) throws IOException {
     JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(output);
     spec.getImportGraphBuilder().setLocation(input);
-    NestedLocations.checkOutput(spec.build(), "s3://b/data/storage");
+    NestedLocations.checkOutput(new RoutingStorage(), spec.build(), "s3://b/data/storage");
   }
 }

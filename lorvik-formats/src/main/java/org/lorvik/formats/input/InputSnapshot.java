@@ -119,6 +119,11 @@ public final class InputSnapshot {
     }
 
     @Override
+    public String resolveLocation(String location) throws IOException {
+      return storage.resolveLocation(location);
+    }
+
+    @Override
     public List<FileStatus> listDirectory(String location) throws IOException {
       List<FileStatus> children = storage.listDirectory(location);
       for (FileStatus child : children) {

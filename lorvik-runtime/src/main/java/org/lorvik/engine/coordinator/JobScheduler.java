@@ -1,15 +1,12 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
-import org.lorvik.engine.proto.InputSpec;
-import org.lorvik.engine.proto.JobSpec;
 
 /**
  * Drives the started jobs, and gives the workers to another job while the active one lacks workers
@@ -24,6 +21,7 @@ final class JobScheduler {
   private final ClusterState cluster;
   private final Membership membership;
   private final HostSpeeds hostSpeeds;
+  private final JobDependencies dependencies;
   private final Map<Long, JobDriver> driversByNumber = new TreeMap<>();
   private boolean isActivationProposed;
 
@@ -32,6 +30,7 @@ final class JobScheduler {
     this.cluster = cluster;
     this.membership = membership;
     this.hostSpeeds = new HostSpeeds(context::getNowMillis);
+    this.dependencies = new JobDependencies(context);
   }
 
   @Nullable JobDriver findDriver(long jobNumber) {
@@ -85,17 +84,17 @@ final class JobScheduler {
 
   /** Activates the first job in the queue that can run, if there is one. */
   private void yieldWorkers(JobDriver blockedDriver) {
-    List<JobSpec> skippedJobs = new ArrayList<>();
-    for (ReplicatedJob job : cluster.getUnfinishedJobs()) {
-      JobSpec spec = job.getData().getSpec();
+    List<ReplicatedJob> queue = List.copyOf(cluster.getUnfinishedJobs());
+    Set<Integer> independentIndexes =
+        queue.size() > 1 ? dependencies.getIndependentIndexes(queue) : Set.of();
+    for (int index = 0; index < queue.size(); index++) {
+      ReplicatedJob job = queue.get(index);
       JobDriver driver = findDriver(job.getData().getNumber());
       boolean canRun =
           driver == null
               ? membership.getLiveCount() >= job.getMinWorkerCount()
               : !driver.isBlocked() && !driver.getJob().isOutcomeProposed();
-      if (canRun
-          && skippedJobs.stream()
-              .noneMatch(skipped -> usesOutput(spec, skipped) || usesOutput(skipped, spec))) {
+      if (canRun && (index == 0 || independentIndexes.contains(index))) {
         blockedDriver.yieldWorkers();
         isActivationProposed = true;
         context.proposeCommand(
@@ -103,17 +102,6 @@ final class JobScheduler {
             () -> isActivationProposed = false);
         return;
       }
-      skippedJobs.add(spec);
     }
-  }
-
-  /** Returns whether a location of {@code job} overlaps the output of {@code writer}. */
-  static boolean usesOutput(JobSpec job, JobSpec writer) {
-    InputSpec input = job.hasRun() ? job.getRun().getInput() : job.getImportGraph();
-    String output = writer.getOutputLocation() + "/";
-    return Stream.of(job.getOutputLocation(), input.getLocation(), input.getVertexFileLocation())
-        .filter(location -> !location.isEmpty())
-        .map(location -> location + "/")
-        .anyMatch(location -> location.startsWith(output) || output.startsWith(location));
   }
 }

@@ -71,9 +71,12 @@ final class OutputClaimer {
         .submitWork(
             Scheduler.ExecutorKind.CONCURRENT,
             () -> {
-              NestedLocations.checkOutput(spec, context.getConfig().storageLocation());
+              boolean isNewDirectory =
+                  access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty());
+              NestedLocations.checkOutput(
+                  context.getStorage(), spec, context.getConfig().storageLocation());
               return new Attempt(
-                  access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty()),
+                  isNewDirectory,
                   access.retryOperation(
                       () -> claim.acquireClaim(context.getTerm(), publishedNames)));
             },

@@ -133,6 +133,11 @@ final class TaskStorage implements Storage, RunDirectories {
   }
 
   @Override
+  public String resolveLocation(String location) throws IOException {
+    return storage.resolveLocation(location);
+  }
+
+  @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
     return storage.listDirectory(location);
   }

@@ -3,9 +3,17 @@ package org.lorvik.engine.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.storage.FileStorage;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
 
 class JobSchedulerTest {
   @ParameterizedTest
@@ -13,6 +21,11 @@ class JobSchedulerTest {
     "run { input { location: 'file:/a/out' } }, true",
     "run { input { location: 'file:/a' } }, true",
     "import_graph { vertex_file_location: 'file:/a/out/part-00000' }, true",
+    "run { input { location: 'file:/a/o*' } }, true",
+    "run { input { location: 'file:/a/*/part-0000[1-7].csv' } }, true",
+    "run { input { location: 'file:/a/*/edges.csv' } }, false",
+    "run { program { source_file { location: 'file:/a' } } }, true",
+    "run { program { vertex_values { location: 'file:/a/out' } } }, true",
     "output_location: 'file:/a/out', true",
     "output_location: 'file:/a/out2' run { input { location: 'file:/a/o' } }, false",
     "output_location: 'file:/b' generate {}, false"
@@ -20,7 +33,48 @@ class JobSchedulerTest {
   void detectsUseOfAnotherJobsOutput(String job, boolean expected) throws Exception {
     JobSpec writer = JobSpec.newBuilder().setOutputLocation("file:/a/out").build();
 
-    assertThat(JobScheduler.usesOutput(TextFormat.parse(job, JobSpec.class), writer))
-        .isEqualTo(expected);
+    JobSpec other =
+        JobSpec.newBuilder()
+            .setOutputLocation("file:/other")
+            .mergeFrom(TextFormat.parse(job, JobSpec.class))
+            .build();
+
+    assertConflict(new InMemoryStorage(), writer, other, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "latest, results/, latest, true",
+    "latest, results/day-2, latest, true",
+    "latest, results, latest/day-*, true",
+    "in/a/link, ../../results, in, true",
+    "in/a/link, ../../results/day-2, in, true",
+    "in/a/link, ../../results, in/*/l*/day-?, true",
+    "in/a/link, ../../results, in/*/l*/day-1, false",
+    "in/a/_link, ../../results, in, false",
+    "in/a/link, .., in, false"
+  })
+  void followsLinksToUnwrittenOutput(
+      String link, String target, String input, boolean expected, @TempDir Path root)
+      throws Exception {
+    Files.createDirectories(root.resolve("results"));
+    Files.createDirectories(root.resolve("in/a"));
+    // Path would remove a trailing slash.
+    assertThat(new ProcessBuilder("ln", "-s", target, root + "/" + link).start().waitFor())
+        .isZero();
+    JobSpec writer =
+        JobSpec.newBuilder().setOutputLocation("file:" + root + "/results/day-2").build();
+    JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("file:" + root + "/other");
+    reader.getImportGraphBuilder().setLocation("file:" + root + "/" + input);
+
+    assertConflict(new FileStorage(), writer, reader.build(), expected);
+  }
+
+  private static void assertConflict(
+      Storage storage, JobSpec first, JobSpec second, boolean expected) {
+    for (List<JobSpec> queue : List.of(List.of(first, second), List.of(second, first))) {
+      assertThat(JobDependencies.findIndependentIndexes(storage, queue))
+          .isEqualTo(expected ? Set.of(0) : Set.of(0, 1));
+    }
   }
 }

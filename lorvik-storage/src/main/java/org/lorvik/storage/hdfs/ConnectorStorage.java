@@ -26,6 +26,7 @@ import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RemoteStorage;
+import org.lorvik.storage.StorageExceptions;
 import org.lorvik.storage.StorageOutput;
 
 /**
@@ -55,6 +56,26 @@ public final class ConnectorStorage extends RemoteStorage {
   }
 
   @Override
+  public String resolveLocation(String location) throws IOException {
+    return Locations.canHaveLinks(location)
+        ? StorageExceptions.callBackend("resolve", location, () -> resolveMountPoint(location))
+        : location;
+  }
+
+  private String resolveMountPoint(String location) throws IOException {
+    try {
+      Path target = getFileSystem(location).resolvePath(HdfsStorage.toPath(location));
+      // A directory of the mount table itself resolves to its unqualified path.
+      return target.toUri().getScheme() == null
+          ? location
+          : Locations.normalizeLocation(target.toString());
+    } catch (FileNotFoundException _) {
+      int parentEnd = location.lastIndexOf('/');
+      return resolveMountPoint(location.substring(0, parentEnd)) + location.substring(parentEnd);
+    }
+  }
+
+  @Override
   protected List<FileStatus> fetchChildren(String location, String namePrefix) throws IOException {
     Optional<FileStatus> directory = fetchStatus(location);
     if (directory.isEmpty()) {
@@ -68,7 +89,10 @@ public final class ConnectorStorage extends RemoteStorage {
         getFileSystem(location)
             .listStatus(
                 HdfsStorage.toPath(location), path -> path.getName().startsWith(namePrefix))) {
-      children.add(convertStatus(location + "/" + child.getPath().getName(), child));
+      String childLocation = location + "/" + child.getPath().getName();
+      // viewfs: lists a mount point as a symbolic link.
+      children.add(
+          child.isSymlink() ? fetchLinkStatus(childLocation) : convertStatus(childLocation, child));
     }
     return children;
   }

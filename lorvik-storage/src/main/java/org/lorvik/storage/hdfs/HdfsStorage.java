@@ -8,6 +8,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
@@ -31,10 +32,14 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSStripedInputStream;
+import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.HAUtilClient;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.security.SecurityUtil;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
@@ -78,6 +83,31 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
   }
 
   @Override
+  public String resolveLocation(String location) throws IOException {
+    String authority = callBackend("resolve", location, () -> resolveAuthority(location));
+    return Locations.normalizeLocation(
+        "hdfs://" + authority + "/" + Locations.getRelativePath(location));
+  }
+
+  /** Returns the NameNode's HA name service if it has one, and otherwise its address and port. */
+  private String resolveAuthority(String location) throws IOException {
+    DistributedFileSystem fileSystem = getFileSystem(location);
+    if (HAUtilClient.isLogicalUri(configuration, fileSystem.getUri())) {
+      return fileSystem.getUri().getHost();
+    }
+    InetSocketAddress address = DFSUtilClient.getNNAddress(fileSystem.getUri());
+    for (var nameNode : configuration.getPropsWithPrefix("dfs.namenode.rpc-address.").entrySet()) {
+      int serviceEnd = nameNode.getKey().lastIndexOf('.');
+      if (serviceEnd > 0
+          && nameNode.getValue().endsWith(":" + address.getPort())
+          && NetUtils.createSocketAddr(nameNode.getValue()).equals(address)) {
+        return nameNode.getKey().substring(0, serviceEnd);
+      }
+    }
+    return SecurityUtil.buildTokenService(address).toString();
+  }
+
+  @Override
   protected List<FileStatus> fetchChildren(String location, String namePrefix) throws IOException {
     List<FileStatus> children = new ArrayList<>();
     Path directory = toPath(location);
@@ -88,7 +118,11 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
         }
         String name = child.getPath().getName();
         if (name.startsWith(namePrefix)) {
-          children.add(convertStatus(location + "/" + name, child));
+          String childLocation = location + "/" + name;
+          children.add(
+              child.isSymlink()
+                  ? fetchLinkStatus(childLocation)
+                  : convertStatus(childLocation, child));
         }
       }
     } catch (FileNotFoundException exception) {

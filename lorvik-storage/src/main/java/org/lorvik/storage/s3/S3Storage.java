@@ -10,10 +10,13 @@ import java.net.HttpURLConnection;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RejectedRequestException;
@@ -98,7 +101,7 @@ public final class S3Storage extends RemoteStorage {
   private Optional<FileStatus> findObjectOrPrefix(String location) {
     ObjectName name = ObjectName.parseLocation(location);
     Optional<HeadObjectResponse> metadata = fetchMetadata(client, name);
-    if (metadata.isPresent()) {
+    if (metadata.isPresent() && !isDirectoryMarker(name, metadata.get().contentLength())) {
       return Optional.of(
           createFileStatus(location, metadata.get().contentLength(), metadata.get().eTag()));
     }
@@ -107,11 +110,20 @@ public final class S3Storage extends RemoteStorage {
         : Optional.empty();
   }
 
+  /** Some tools mark a directory with an empty object whose key has no trailing slash. */
+  private boolean isDirectoryMarker(ObjectName name, long size) {
+    // Every fenced write checks its claim's empty marker file, which needs no listing.
+    return size == 0
+        && !name.key().endsWith(FencedDirectories.getMarkerLocation(FencedDirectories.NAME_SUFFIX))
+        && hasDescendants(name);
+  }
+
   @Override
   protected List<FileStatus> fetchChildren(String location, String namePrefix) {
     ObjectName name = ObjectName.parseLocation(location);
     String root = "s3://" + name.bucket() + "/";
     List<FileStatus> children = new ArrayList<>();
+    Set<String> directories = new HashSet<>();
     var listing = createListing(name).prefix(name.getPrefix() + namePrefix).delimiter("/");
     for (var page : client.listObjectsV2Paginator(listing.build())) {
       for (var object : page.contents()) {
@@ -124,10 +136,12 @@ public final class S3Storage extends RemoteStorage {
         String key = directory.prefix().substring(0, directory.prefix().length() - 1);
         // SeaweedFS still lists a prefix for some time after its last key is deleted.
         if (hasDescendants(new ObjectName(name.bucket(), key))) {
-          children.add(new FileStatus(root + key, 0, true));
+          directories.add(root + key);
         }
       }
     }
+    children.removeIf(file -> file.size() == 0 && directories.contains(file.location()));
+    directories.forEach(directory -> children.add(new FileStatus(directory, 0, true)));
     return children;
   }
 

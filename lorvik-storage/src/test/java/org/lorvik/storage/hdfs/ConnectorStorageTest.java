@@ -50,6 +50,20 @@ final class ConnectorStorageTest {
   }
 
   @Test
+  void listsMountPointAsDirectory() throws IOException {
+    assertThat(storage.listDirectory("viewfs://test"))
+        .containsExactly(new FileStatus("viewfs://test/local", 0, true));
+  }
+
+  @Test
+  void resolvesMountPoint() throws IOException {
+    assertThat(storage.resolveLocation(file)).isEqualTo("file:" + path.toRealPath());
+    assertThat(storage.resolveLocation(directory + "/a/b"))
+        .isEqualTo("file:" + path.toRealPath().resolveSibling("a/b"));
+    assertThat(storage.resolveLocation("viewfs://test/a")).isEqualTo("viewfs://test/a");
+  }
+
+  @Test
   void readsRanges() throws IOException {
     byte[] range = new byte[content.length - 5];
     storage.readFully(file, 5, MemorySegment.ofArray(range));

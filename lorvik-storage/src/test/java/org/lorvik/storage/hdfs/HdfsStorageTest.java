@@ -63,6 +63,13 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @Test
+  void resolvesAliasesOfNameNode() throws IOException {
+    assertThat(storage.resolveLocation(file.replace("127.0.0.1", "localhost"))).isEqualTo(file);
+    // Resolving sends no request.
+    assertThat(storage.resolveLocation("hdfs://localhost/a")).isEqualTo("hdfs://127.0.0.1:8020/a");
+  }
+
+  @Test
   void siteConfigurationApplies() throws IOException {
     storage.writeFile(file, createContent(1));
     var status = cluster.getFileSystem().getFileStatus(new org.apache.hadoop.fs.Path(file));

@@ -18,9 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RejectedRequestException;
 import org.lorvik.storage.RoutingStorage;
+import org.lorvik.storage.StorageExceptions;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** Uses a mock server for the responses that SeaweedFS never sends. */
@@ -80,6 +82,42 @@ class S3ResponsesTest {
     assertThatThrownBy(() -> storage.readFile("s3://errors/" + code))
         .cause()
         .matches(cause -> (cause.getCause() instanceof RejectedRequestException) == isRejected);
+  }
+
+  @Test
+  void emptyObjectWithDescendantsIsDirectory() throws IOException {
+    server.createContext(
+        "/markers",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("HEAD")) {
+            exchange.getResponseHeaders().add("Content-Length", "0");
+          }
+          sendResponse(
+              exchange,
+              200,
+              "<Result><Contents><Key>a</Key><Size>0</Size></Contents>"
+                  + "<CommonPrefixes><Prefix>a/</Prefix></CommonPrefixes></Result>");
+        });
+    FileStatus expected = new FileStatus("s3://markers/a", 0, true);
+
+    assertThat(storage.getStatus("s3://markers/a")).contains(expected);
+    assertThat(storage.listDirectory("s3://markers")).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"403, AccessDenied, true", "400, ExpiredToken, false"})
+  void distinguishesDenialFromOutage(int status, String code, boolean isDenied) {
+    server.createContext(
+        "/bucket" + status,
+        exchange -> sendResponse(exchange, status, "<Error><Code>" + code + "</Code></Error>"));
+    String location = "s3://bucket" + status + "/a";
+
+    for (ThrowingCallable request :
+        List.<ThrowingCallable>of(
+            () -> storage.getStatus(location), () -> storage.listDirectory(location))) {
+      assertThatThrownBy(request)
+          .matches(failure -> StorageExceptions.isAccessDenied((IOException) failure) == isDenied);
+    }
   }
 
   @Test

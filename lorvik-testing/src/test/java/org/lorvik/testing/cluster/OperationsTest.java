@@ -95,6 +95,9 @@ final class OperationsTest {
     Path output = Files.createDirectories(graph.resolve("layouts/wcc"));
     assertRefusesDeletion(graph, "layouts/wcc is not part of the stored graph");
     Files.delete(output);
+    Path backup = Files.writeString(graph.resolve("layouts/backup.manifest"), "text");
+    assertRefusesDeletion(graph, "backup.manifest is not part of the stored graph");
+    Files.delete(backup);
     Files.writeString(graph.resolve("graph.manifest"), "another program's manifest");
     assertRefusesDeletion(graph, "graph.manifest");
   }

@@ -128,10 +128,11 @@ class PausedJobTest {
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
   }
 
-  @Test
-  void jobDoesNotOvertakeTheWriterOfItsInput() {
+  @ParameterizedTest
+  @ValueSource(strings = {"mem:/output-0", "mem:/output-[0]/part-*"})
+  void jobDoesNotOvertakeTheWriterOfItsInput(String input) {
     JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("mem:/output-2");
-    reader.getImportGraphBuilder().setLocation("mem:/output-0");
+    reader.getImportGraphBuilder().setLocation(input);
 
     runJobs(
         LARGE_JOB.withMinWorkers(4),

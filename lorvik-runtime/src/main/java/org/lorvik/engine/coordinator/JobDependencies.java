@@ -1,0 +1,82 @@
+package org.lorvik.engine.coordinator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lorvik.engine.job.ResolvedLocations;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the jobs that may overtake all earlier ones. Resolves their locations in the background.
+ */
+final class JobDependencies {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobDependencies.class);
+
+  /** A link can change and an outage can end while the queue stays the same. */
+  private static final long RESULT_LIFETIME_MILLIS = 10_000;
+
+  private final LeaderContext context;
+  private List<Long> checkedJobNumbers = List.of();
+  private Set<Integer> independentIndexes = Set.of();
+  private long expiryMillis;
+  private boolean isChecking;
+
+  JobDependencies(LeaderContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns the indexes of the jobs that are known to conflict with no earlier one in {@code
+   * queue}, and starts a check if there is no current result.
+   */
+  Set<Integer> getIndependentIndexes(List<ReplicatedJob> queue) {
+    List<Long> jobNumbers = queue.stream().map(job -> job.getData().getNumber()).toList();
+    if (jobNumbers.equals(checkedJobNumbers) && context.getNowMillis() < expiryMillis) {
+      return independentIndexes;
+    }
+    if (!isChecking) {
+      isChecking = true;
+      List<JobSpec> specs = queue.stream().map(job -> job.getData().getSpec()).toList();
+      context.submitWork(
+          Scheduler.ExecutorKind.CONCURRENT,
+          () -> findIndependentIndexes(context.getStorage(), specs),
+          indexes -> finishCheck(jobNumbers, indexes),
+          failure -> {
+            LOGGER.warn("cannot compare the locations of the queued jobs", failure);
+            finishCheck(jobNumbers, Set.of());
+          });
+    }
+    return Set.of();
+  }
+
+  private void finishCheck(List<Long> jobNumbers, Set<Integer> indexes) {
+    isChecking = false;
+    checkedJobNumbers = jobNumbers;
+    independentIndexes = indexes;
+    expiryMillis = context.getNowMillis() + RESULT_LIFETIME_MILLIS;
+  }
+
+  static Set<Integer> findIndependentIndexes(Storage storage, List<JobSpec> queue) {
+    Set<Integer> indexes = new HashSet<>();
+    List<ResolvedLocations> earlierJobs = new ArrayList<>();
+    try {
+      for (JobSpec spec : queue) {
+        ResolvedLocations job = ResolvedLocations.resolveJob(storage, spec);
+        if (earlierJobs.stream().noneMatch(job::conflictsWithJob)) {
+          indexes.add(earlierJobs.size());
+        }
+        earlierJobs.add(job);
+      }
+    } catch (IOException exception) {
+      LOGGER.warn(
+          "no job can overtake one with an unresolved location: {}", exception.getMessage());
+    }
+    return indexes;
+  }
+}

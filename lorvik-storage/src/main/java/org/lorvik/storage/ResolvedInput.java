@@ -1,0 +1,128 @@
+package org.lorvik.storage;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
+
+/**
+ * Every resolved location that an input file, directory or glob covers, including the targets of
+ * the links below it and the files that do not exist yet.
+ */
+public final class ResolvedInput {
+  private static final List<String> OUTPUT_FILE_NAMES =
+      List.of("part-00000", "part-00000.csv", "part-00000.parquet", "part-00000.zst");
+
+  /** One component of a glob, which is also a valid literal name. */
+  private record NamePattern(Predicate<String> matcher, boolean matchesOutputFile) {}
+
+  /** The trees below the resolved location {@code base} whose paths match {@code names}. */
+  private record TreePattern(String base, List<NamePattern> names) {}
+
+  private final TreePattern root;
+  private final Set<TreePattern> patterns = new HashSet<>();
+
+  private ResolvedInput(TreePattern root) {
+    this.root = root;
+  }
+
+  /** Lists the input's directories if they can hold links, so this may block. */
+  public static ResolvedInput resolveInput(Storage storage, String location) throws IOException {
+    String prefix = InputNames.getFixedPrefix(location);
+    ResolvedInput input =
+        new ResolvedInput(
+            new TreePattern(
+                storage.resolveLocation(prefix),
+                InputNames.listGlobComponents(location).stream()
+                    .map(ResolvedInput::parseName)
+                    .toList()));
+    input.addPattern(storage, input.root);
+    if (Locations.getScheme(location).equals("viewfs")) {
+      // The target of a directory lacks the mount points below it.
+      input.addLinks(storage, prefix, input.root.names);
+    }
+    return input;
+  }
+
+  /**
+   * Returns whether writing or deleting the resolved output {@code directory} changes the input.
+   */
+  public boolean overlapsDirectory(String directory) {
+    return Locations.isWithin(root.base, directory)
+        || patterns.stream().anyMatch(pattern -> matchesDirectory(pattern, directory));
+  }
+
+  private static boolean matchesDirectory(TreePattern pattern, String directory) {
+    if (!Locations.isWithin(directory, pattern.base)) {
+      return Locations.isWithin(pattern.base, directory);
+    }
+    // The first element is empty.
+    String[] names = directory.substring(pattern.base.length()).split("/", -1);
+    int depth = names.length - 1;
+    int patternDepth = pattern.names.size();
+    return IntStream.range(0, Math.min(depth, patternDepth))
+            .allMatch(index -> pattern.names.get(index).matcher.test(names[index + 1]))
+        && (patternDepth <= depth
+            || (patternDepth == depth + 1 && pattern.names.getLast().matchesOutputFile));
+  }
+
+  private void addPattern(Storage storage, TreePattern pattern) throws IOException {
+    if (patterns.add(pattern) && Locations.canHaveLinks(pattern.base)) {
+      addLinks(storage, pattern.base, pattern.names);
+    }
+  }
+
+  private void addLinks(Storage storage, String directory, List<NamePattern> names)
+      throws IOException {
+    List<NamePattern> remainingNames = names.stream().skip(1).toList();
+    String resolvedDirectory = storage.resolveLocation(directory);
+    for (FileStatus child : listChildren(storage, directory)) {
+      if (!InputNames.isHidden(child)
+          && (names.isEmpty() || names.getFirst().matcher.test(child.getName()))) {
+        String target = storage.resolveLocation(child.location());
+        if (!target.equals(resolvedDirectory + "/" + child.getName())) {
+          addPattern(storage, new TreePattern(target, remainingNames));
+        } else if (child.isDirectory()) {
+          addLinks(storage, child.location(), remainingNames);
+        }
+      }
+    }
+  }
+
+  private static List<FileStatus> listChildren(Storage storage, String location)
+      throws IOException {
+    try {
+      return storage.getStatus(location).filter(FileStatus::isDirectory).isPresent()
+          ? storage.listDirectory(location)
+          : List.of();
+    } catch (NoSuchFileException exception) {
+      // The input cannot be read before a job has written the target of this dangling link.
+      return List.of(new FileStatus(Objects.requireNonNull(exception.getFile()), 0, false));
+    } catch (IOException exception) {
+      if (StorageExceptions.isAccessDenied(exception)) {
+        // Only the workers need the permission to read an input.
+        return List.of();
+      }
+      throw exception;
+    }
+  }
+
+  private static NamePattern parseName(String glob) {
+    try {
+      // With all digits replaced by 0, a glob for any output file matches the first one.
+      Predicate<String> firstFileMatcher =
+          InputNames.compileGlob(glob.replaceAll("\\[[^]]*]", "?").replaceAll("\\d", "0"));
+      return new NamePattern(
+          InputNames.compileGlob(glob).or(glob::equals),
+          OUTPUT_FILE_NAMES.stream().anyMatch(firstFileMatcher));
+    } catch (PatternSyntaxException _) {
+      // The name is literal, or the input's reader reports the malformed glob.
+      return new NamePattern(glob::equals, false);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.lorvik.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Resolves local paths as the operating system does, also if they do not exist yet. */
+final class SymbolicLinks {
+  /** The limit of Linux. */
+  private static final int MAX_LINK_COUNT = 40;
+
+  private SymbolicLinks() {}
+
+  /** Returns {@code absolutePath} without symbolic links, {@code .} and {@code ..}. */
+  static Path resolvePath(Path absolutePath) throws IOException {
+    List<Path> names = new ArrayList<>();
+    absolutePath.forEach(names::add);
+    Path resolved = Path.of("/");
+    int linkCount = 0;
+    while (!names.isEmpty()) {
+      Path child = resolved.resolve(names.removeFirst()).normalize();
+      if (!Files.isSymbolicLink(child)) {
+        resolved = child;
+      } else if (++linkCount > MAX_LINK_COUNT) {
+        throw new PermanentStorageException(
+            "cannot resolve file:" + absolutePath + ": its symbolic links form a cycle");
+      } else {
+        List<Path> targetNames = new ArrayList<>();
+        // Parsing the text removes a trailing slash, which would hide a further link.
+        resolved.resolve(Files.readSymbolicLink(child).toString()).forEach(targetNames::add);
+        names.addAll(0, targetNames);
+        resolved = Path.of("/");
+      }
+    }
+    return resolved;
+  }
+}
