@@ -11,6 +11,7 @@ import java.net.URISyntaxException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.FileStatus;
@@ -45,17 +46,24 @@ final class DeltaLog {
   record Protocol(int minReaderVersion, @Nullable List<String> readerFeatures) {}
 
   record Metadata(
-      @Nullable Map<String, String> configuration, @Nullable List<String> partitionColumns) {}
+      @Nullable Map<String, String> configuration,
+      @Nullable List<String> partitionColumns,
+      @Nullable String schemaString) {}
+
+  record Schema(@Nullable List<Field> fields) {}
+
+  record Field(@Nullable String name) {}
 
   private final String table;
   private final Map<String, FileAction> filesByLocation = new HashMap<>();
+  private List<String> columnNames = List.of();
   private boolean isPartitioned;
 
   private DeltaLog(String table) {
     this.table = table;
   }
 
-  static Set<String> listCurrentFiles(Storage storage, String table) throws IOException {
+  static DeltaLog readLog(Storage storage, String table) throws IOException {
     DeltaLog log = new DeltaLog(table);
     long nextVersion = 0;
     long lastVersion = 0;
@@ -73,7 +81,16 @@ final class DeltaLog {
       throw log.createError("without the JSON commit of version " + nextVersion);
     }
     log.filesByLocation.values().forEach(log::checkFile);
-    return log.filesByLocation.keySet();
+    return log;
+  }
+
+  Set<String> getCurrentFiles() {
+    return filesByLocation.keySet();
+  }
+
+  /** Returns the columns of the current schema, of which an older file may lack some. */
+  List<String> getColumnNames() {
+    return columnNames;
   }
 
   private void applyCommit(String location, String text) {
@@ -108,7 +125,7 @@ final class DeltaLog {
       throw new JsonParseException("a file action has no path");
     }
     URI path = new URI(file.path());
-    if (path.isAbsolute() || path.getPath().matches("/.*|(.*/)?[._].*")) {
+    if (path.isAbsolute() || path.getPath().matches("/.*|(.*/)?(\\.|_(?![^/]*=[^/]*/)).*")) {
       throw createError("with the absolute or hidden path " + path);
     }
     return table + "/" + path.getPath();
@@ -130,6 +147,14 @@ final class DeltaLog {
       throw createError("with column mapping");
     }
     isPartitioned = metadata.partitionColumns() != null && !metadata.partitionColumns().isEmpty();
+    Schema schema = GSON.fromJson(metadata.schemaString(), Schema.class);
+    if (schema != null && schema.fields() != null) {
+      columnNames =
+          schema.fields().stream()
+              .filter(Objects::nonNull)
+              .map(field -> String.valueOf(field.name()))
+              .toList();
+    }
   }
 
   private void checkFile(FileAction file) {

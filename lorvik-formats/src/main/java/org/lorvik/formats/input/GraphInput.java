@@ -10,7 +10,6 @@ import java.util.stream.Gatherers;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.formats.EdgeSink;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /**
@@ -41,7 +40,7 @@ public final class GraphInput {
       throw new IllegalArgumentException("targetBytes must be positive, but is " + targetBytes);
     }
     InputOptions userOptions = InputOptions.create(options, isVertexFile);
-    List<FileStatus> files = InputLister.listFiles(storage, location);
+    List<ListedFile> files = InputLister.listFiles(storage, location, userOptions);
     InputOptions tableOptions = HivePartitions.selectKeys(files, userOptions);
     InputOptions resolvedOptions =
         ParquetReader.detectBinaryIds(
@@ -50,7 +49,7 @@ public final class GraphInput {
   }
 
   static List<InputSplit> splitFiles(
-      Storage storage, List<FileStatus> files, InputOptions options, long targetBytes)
+      Storage storage, List<ListedFile> files, InputOptions options, long targetBytes)
       throws IOException {
     try {
       return files.stream()
@@ -65,17 +64,22 @@ public final class GraphInput {
     }
   }
 
-  private static IdType detectIdType(Storage storage, List<FileStatus> files, InputOptions options)
+  private static IdType detectIdType(Storage storage, List<ListedFile> files, InputOptions options)
       throws IOException {
     Optional<IdType> detected = Optional.empty();
+    InputFile emptyParquetFile = null;
     for (int index = 0; index < files.size() && detected.isEmpty(); index++) {
       if (files.get(index).size() == 0) {
         continue;
       }
-      InputFile file = new InputFile(storage, files.get(index).location(), options);
+      InputFile file = files.get(index).openFile(storage, options);
       if (file.isParquet()) {
         try (ParquetReader reader = new ParquetReader(file)) {
-          detected = Optional.of(reader.detectIdType());
+          if (reader.hasRows()) {
+            detected = reader.resolveTable().findIdType();
+          } else {
+            emptyParquetFile = file;
+          }
         }
       } else {
         detected =
@@ -84,11 +88,19 @@ public final class GraphInput {
                 : Preamble.detectLayout(file).sampledIdType;
       }
     }
+    if (detected.isEmpty() && emptyParquetFile != null) {
+      // Without any edge, the schema decides how a vertex file is read.
+      try (ParquetReader reader = new ParquetReader(emptyParquetFile)) {
+        detected = reader.resolveTable().findIdType();
+      }
+    }
     return options.hasValue("id_type") ? options.getIdType() : detected.orElse(IdType.INTEGER);
   }
 
   private static List<InputSplit> splitFile(
-      Storage storage, FileStatus file, InputOptions options, long targetBytes) throws IOException {
+      Storage storage, ListedFile file, InputOptions inputOptions, long targetBytes)
+      throws IOException {
+    InputOptions options = HivePartitions.addFileOptions(file, inputOptions);
     if (file.size() <= targetBytes
         || file.location().matches(".*\\.(gz|zst|bz2)")
         || !new InputFile(storage, file.location(), options).isSplittable()) {

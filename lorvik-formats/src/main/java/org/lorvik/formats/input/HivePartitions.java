@@ -9,13 +9,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.storage.FileStatus;
 
 /** Finds the columns that a partitioned table stores in directory names, as {@code key=value}. */
 final class HivePartitions {
   private static final String KEYS_OPTION = "partition_keys";
+
+  /** An internal option: the directory to which links lead, if that has partition keys. */
+  private static final String TARGET_OPTION = "link_target";
+
+  /** An internal option: the filter's columns that the file's table has. */
+  private static final String TABLE_COLUMNS_OPTION = "table_columns";
 
   /** Keys that divide a table by time or size, and so are neither ids nor weights. */
   private static final Pattern BATCH_KEY =
@@ -28,13 +35,13 @@ final class HivePartitions {
    * Records the keys that are columns of the input: those whose values differ between files, and
    * those directly above a file that name an id or weight column.
    */
-  static InputOptions selectKeys(List<FileStatus> files, InputOptions options) {
+  static InputOptions selectKeys(List<ListedFile> files, InputOptions options) {
     Map<String, String> firstValues = new HashMap<>();
     Set<String> varyingKeys = new TreeSet<>();
     Set<String> keys = new TreeSet<>();
-    for (FileStatus file : files) {
-      keys.addAll(parseLocation(file.location(), true).keySet());
-      parseLocation(file.location(), false)
+    for (ListedFile file : files) {
+      keys.addAll(parseLink(file.location(), file.target(), true).keySet());
+      parseLink(file.location(), file.target(), false)
           .forEach(
               (key, value) -> {
                 if (!firstValues.computeIfAbsent(key, _ -> value).equals(value)) {
@@ -58,7 +65,7 @@ final class HivePartitions {
    * option.
    */
   static Map<String, String> getValues(InputFile file, List<String> columnNames) {
-    Map<String, String> values = parseLocation(file.location, false);
+    Map<String, String> values = parseFile(file, false);
     values.keySet().retainAll(List.of(file.options.getValue(KEYS_OPTION).split("/", -1)));
     values.keySet().removeIf(key -> columnNames.stream().anyMatch(key::equalsIgnoreCase));
     boolean hasKnownNames = Columns.hasKnownNames(columnNames, file.options);
@@ -73,9 +80,61 @@ final class HivePartitions {
     return values;
   }
 
-  /** Returns the value of {@code key} in the file's partition directories, or null. */
+  /** Adds what only the listing knows about the columns that {@code file} does not store. */
+  static InputOptions addFileOptions(ListedFile file, InputOptions inputOptions) {
+    InputOptions options = inputOptions;
+    String directory = file.target().substring(0, file.target().lastIndexOf('/') + 1);
+    if (!List.copyOf(parseLocation(directory, false).entrySet())
+        .equals(List.copyOf(parseLocation(file.location(), false).entrySet()))) {
+      options = options.withValue(TARGET_OPTION, directory);
+    }
+    List<String> columns = file.tableColumns();
+    return columns == null
+        ? options
+        : options.withValue(
+            TABLE_COLUMNS_OPTION,
+            columns.stream()
+                .filter(name -> RowCondition.isFilterColumn(name, inputOptions))
+                .collect(Collectors.joining("\n")));
+  }
+
+  static boolean isTableFile(InputOptions fileOptions) {
+    return fileOptions.hasValue(TABLE_COLUMNS_OPTION);
+  }
+
+  /**
+   * Returns the value of a column that the file does not store: that of a partition directory, or a
+   * null's text if its table gained the column later. Returns null if there is no such column.
+   */
   static @Nullable String findValue(InputFile file, String key) {
-    return parseLocation(file.location, false).get(key);
+    String value = parseFile(file, false).get(key);
+    return value == null
+            && file.options.getValue(TABLE_COLUMNS_OPTION).lines().anyMatch(key::equalsIgnoreCase)
+        ? PartitionColumn.NULL_TEXT
+        : value;
+  }
+
+  /** Returns a test for the locations whose partition directories the option filter rejects. */
+  static Predicate<String> createRejectionTest(InputOptions options) {
+    List<RowCondition> conditions = RowCondition.parseFilter(options);
+    return location -> {
+      Map<String, String> values = parseLocation(location, false);
+      return conditions.stream()
+          .anyMatch(
+              condition ->
+                  rejectsValue(condition, values.get(condition.columnName), options, location));
+    };
+  }
+
+  /** {@code value} is null if no directory of {@code location} has the condition's column. */
+  static boolean rejectsValue(
+      RowCondition condition, @Nullable String value, InputOptions options, String location) {
+    try {
+      return value != null
+          && !condition.acceptsValue(PartitionColumn.isNullText(value, options) ? "" : value);
+    } catch (InvalidValueException exception) {
+      throw exception.addPosition(location);
+    }
   }
 
   /** Refuses a text file whose directory may hold one of its id or weight columns. */
@@ -96,8 +155,8 @@ final class HivePartitions {
    */
   static List<String> listIgnoredKeys(InputFile file, List<String> columnNames) {
     Set<String> keys = new TreeSet<>(List.of(file.options.getValue(KEYS_OPTION).split("/", -1)));
-    keys.addAll(parseLocation(file.location, true).keySet());
-    return parseLocation(file.location, false).keySet().stream()
+    keys.addAll(parseFile(file, true).keySet());
+    return parseFile(file, false).keySet().stream()
         .filter(key -> keys.contains(key) && columnNames.stream().noneMatch(key::equalsIgnoreCase))
         .filter(key -> !RowCondition.isFilterColumn(key, file.options))
         .toList();
@@ -107,7 +166,7 @@ final class HivePartitions {
   static void checkDirectionKey(InputFile file, List<String> columnNames) {
     Columns noColumns = new Columns(Columns.NONE, Columns.NONE, Columns.NONE, "");
     for (String key : listIgnoredKeys(file, columnNames)) {
-      String value = parseLocation(file.location, false).getOrDefault(key, "");
+      String value = parseFile(file, false).getOrDefault(key, "");
       if (!file.options.hasValue("undirected")
           && DirectionColumn.findColumn(List.of(key), noColumns, file.options)
               .isUndirected(value)) {
@@ -116,6 +175,18 @@ final class HivePartitions {
                 .formatted(key, value));
       }
     }
+  }
+
+  private static Map<String, String> parseFile(InputFile file, boolean isInnermostOnly) {
+    return parseLink(file.location, file.options.getValue(TARGET_OPTION), isInnermostOnly);
+  }
+
+  /** Returns the keys of both locations. The name of a link overrides that of its target. */
+  private static Map<String, String> parseLink(
+      String location, String target, boolean isInnermostOnly) {
+    Map<String, String> values = parseLocation(target, isInnermostOnly);
+    values.putAll(parseLocation(location, isInnermostOnly));
+    return values;
   }
 
   /** With {@code isInnermostOnly}, omits the keys above a directory that has no key. */

@@ -1,53 +1,74 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.InputNames;
 import org.lorvik.storage.Storage;
 
 /** Expands a file, directory, glob or BVGraph base name into the files to read. */
 final class InputLister {
-  private static final Pattern FIRST_GLOB_COMPONENT = Pattern.compile("/[^/]*[*?\\[{]");
   private static final Pattern BVGRAPH_SIDECAR = Pattern.compile(".*\\.(properties|offsets|obl)");
 
-  private final Storage storage;
-  private final TableFormats tables;
-  private final List<FileStatus> files = new ArrayList<>();
+  /** Hadoop's and Spark's committers delete these directories before they write _SUCCESS. */
+  private static final Pattern STAGING_NAME = Pattern.compile("_temporary|\\.spark-staging-.*");
 
-  private InputLister(Storage storage) {
+  /** {@code hadoop fs -put} renames a file once it is complete. */
+  private static final String COPYING_SUFFIX = "._COPYING_";
+
+  private final Storage storage;
+  private final Predicate<String> isRejectedByFilter;
+  private final TableFormats tables;
+  private final List<ListedFile> files = new ArrayList<>();
+  private final Set<String> openDirectoryTargets = new HashSet<>();
+  private final Set<String> fileLinks = new HashSet<>();
+
+  private InputLister(Storage storage, InputOptions options) {
     this.storage = storage;
+    isRejectedByFilter = HivePartitions.createRejectionTest(options);
     tables = new TableFormats(storage);
   }
 
-  static List<FileStatus> listFiles(Storage storage, String location) throws IOException {
-    InputLister lister = new InputLister(storage);
+  static List<ListedFile> listFiles(Storage storage, String location, InputOptions options)
+      throws IOException {
+    InputLister lister = new InputLister(storage, options);
     Optional<FileStatus> root = storage.getStatus(location);
-    Matcher glob = FIRST_GLOB_COMPONENT.matcher(location);
+    List<String> globs = InputNames.listGlobComponents(location);
     if (root.isPresent()) {
       lister.addTree(root.get());
-    } else if (glob.find()) {
-      lister.addMatches(location.substring(0, glob.start()), location.substring(glob.start() + 1));
+    } else if (!globs.isEmpty()) {
+      lister.addChildren(InputNames.getFixedPrefix(location), globs);
     } else {
-      storage.getStatus(location + BvGraphReader.EXTENSION).ifPresent(lister.files::add);
+      Optional<FileStatus> graph = storage.getStatus(location + BvGraphReader.EXTENSION);
+      if (graph.isPresent()) {
+        lister.addTree(graph.get());
+      }
     }
-    List<FileStatus> files = lister.files;
-    if (root.isEmpty() || root.get().isDirectory()) {
-      lister.tables.retainCurrentFiles(files);
-    }
+    List<ListedFile> files =
+        root.isEmpty() || root.get().isDirectory()
+            ? lister.tables.selectCurrentFiles(lister.files)
+            : lister.files;
+    lister.checkFiles(files);
     if (files.isEmpty()) {
       throw new InvalidInputException(
           location
-              + (root.isPresent()
-                  ? ": the directory has no input files"
-                  : ": the input does not exist"));
+              + (!lister.files.isEmpty()
+                  ? ": the input is inside a Delta Lake table, whose current version has none of"
+                      + " its files"
+                  : root.isPresent()
+                      ? ": the directory has no input files"
+                      : ": the input does not exist"));
     }
     if (files.stream().anyMatch(InputLister::isBvGraph)
         && files.removeIf(file -> BVGRAPH_SIDECAR.matcher(file.location()).matches())
@@ -59,46 +80,97 @@ final class InputLister {
     return files;
   }
 
-  private static boolean isBvGraph(FileStatus file) {
+  private static boolean isBvGraph(ListedFile file) {
     return file.location().endsWith(BvGraphReader.EXTENSION);
   }
 
   private void addTree(FileStatus root) throws IOException {
     if (root.isDirectory()) {
-      for (FileStatus child : listVisibleChildren(root.location())) {
-        addTree(child);
-      }
+      addChildren(root.location(), List.of());
     } else {
-      files.add(root);
+      files.add(new ListedFile(root, storage.followLinks(root.location()), null));
     }
   }
 
-  private void addMatches(String directory, String glob) throws IOException {
-    String[] firstAndRest = glob.split("/", 2);
-    PathMatcher matcher;
-    try {
-      matcher = FileSystems.getDefault().getPathMatcher("glob:" + firstAndRest[0]);
-    } catch (PatternSyntaxException exception) {
+  /** Adds the trees whose paths below {@code directory} match {@code globs}, one per component. */
+  private void addChildren(String directory, List<String> globs) throws IOException {
+    String target = storage.followLinks(directory);
+    if (globs.isEmpty() && !openDirectoryTargets.add(target)) {
       throw new InvalidInputException(
-          directory + "/" + glob + ": invalid glob: " + exception.getDescription(), exception);
+          "%s: a symbolic link leads back to its own ancestor %s; remove the link"
+              .formatted(directory, target));
     }
-    for (FileStatus child : listVisibleChildren(directory)) {
-      if (!matcher.matches(Path.of(child.getName()))) {
+    Predicate<String> matcher = globs.isEmpty() ? _ -> true : compileGlob(directory, globs);
+    List<FileStatus> children = storage.listDirectory(directory);
+    Set<String> names = children.stream().map(FileStatus::getName).collect(Collectors.toSet());
+    tables.recordListing(directory, target, names);
+    int previousFileCount = files.size();
+    for (FileStatus child : children) {
+      if (InputNames.isHidden(child) || !matcher.test(child.getName())) {
         continue;
       }
-      if (firstAndRest.length == 1) {
+      if (child.isDirectory()) {
+        addChildren(child.location(), globs.stream().skip(1).toList());
+      } else if (globs.size() <= 1) {
         addTree(child);
-      } else if (child.isDirectory()) {
-        addMatches(child.location(), firstAndRest[1]);
+        if (!files.getLast().target().equals(target + "/" + child.getName())) {
+          fileLinks.add(child.location());
+        }
+      }
+    }
+    // A glob also lists directories that are not part of the input, such as the job's own output.
+    if (globs.isEmpty() || files.size() > previousFileCount) {
+      checkCommitted(directory, names);
+    }
+    openDirectoryTargets.remove(target);
+  }
+
+  private static Predicate<String> compileGlob(String directory, List<String> globs) {
+    try {
+      return InputNames.compileGlob(globs.getFirst());
+    } catch (PatternSyntaxException exception) {
+      throw new InvalidInputException(
+          "%s/%s: invalid glob: %s"
+              .formatted(directory, String.join("/", globs), exception.getDescription()),
+          exception);
+    }
+  }
+
+  /** A leftover staging directory is harmless beside _SUCCESS or in a Delta Lake table. */
+  private void checkCommitted(String directory, Set<String> names) throws IOException {
+    if (!names.contains("_SUCCESS")) {
+      for (String name : names) {
+        if ((STAGING_NAME.matcher(name).matches() || FencedDirectories.isFencedName(name))
+            && tables.findTable(storage.followLinks(directory)).isEmpty()) {
+          refuseUnfinishedWrite(directory + "/" + name);
+        }
       }
     }
   }
 
-  private List<FileStatus> listVisibleChildren(String directory) throws IOException {
-    List<FileStatus> children = storage.listDirectory(directory);
-    tables.recordListing(directory, children);
-    return children.stream()
-        .filter(child -> !child.getName().startsWith("_") && !child.getName().startsWith("."))
-        .toList();
+  private void refuseUnfinishedWrite(String location) {
+    if (!isRejectedByFilter.test(location)) {
+      throw new InvalidInputException(
+          "the input is incomplete: %s belongs to a writer that has not finished; run the job after the writer, or delete that leftover if the input is complete"
+              .formatted(location));
+    }
+  }
+
+  private void checkFiles(List<ListedFile> selectedFiles) {
+    Map<String, String> locationsByTarget = new HashMap<>();
+    for (ListedFile file : selectedFiles) {
+      if (file.location().endsWith(COPYING_SUFFIX)) {
+        refuseUnfinishedWrite(file.location());
+      }
+      String other = locationsByTarget.put(file.target(), file.location());
+      // A content-addressed store, such as git-annex, links distinct equal files to one target.
+      if (other != null
+          && file.size() > 0
+          && !fileLinks.containsAll(List.of(other, file.location()))) {
+        throw new InvalidInputException(
+            "%s: a symbolic link makes this the same file as %s, so it would be read twice; remove the link, or give a glob that matches only one"
+                .formatted(file.location(), other));
+      }
+    }
   }
 }

@@ -37,6 +37,7 @@ record InputOptions(Map<String, String> values) {
           Map.entry("comments", BOOLEAN),
           Map.entry("trim", BOOLEAN),
           Map.entry("multiline", BOOLEAN),
+          Map.entry("null_partitions", BOOLEAN),
           Map.entry("bipartite", "negate|merge"),
           Map.entry("filter", "(?s).+"),
           Map.entry("max_bad_rows", "[0-9]{1,18}"),
@@ -83,7 +84,8 @@ record InputOptions(Map<String, String> values) {
             throw new InvalidInputException(
                 "input option %s must match %s, but is '%s'".formatted(name, pattern, value));
           }
-          String readerName = isVertexFile ? VERTEX_FILE_NAMES.get(name) : name;
+          String readerName =
+              isVertexFile && !name.equals("null_partitions") ? VERTEX_FILE_NAMES.get(name) : name;
           if (readerName != null) {
             values.put(readerName, value);
           }

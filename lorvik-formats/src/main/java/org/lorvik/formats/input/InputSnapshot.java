@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.Durability;
@@ -69,6 +71,41 @@ public final class InputSnapshot {
     return result;
   }
 
+  /**
+   * Lists an input again, after all its splits have been read and pinned. A file that has appeared
+   * or changed since the first listing shows that a writer had not finished. A Delta Lake table is
+   * exempt, because each of its versions is complete.
+   *
+   * @param splits those of {@code location}, and possibly others that differ in {@code
+   *     isVertexFile}
+   */
+  public void checkListing(String location, boolean isVertexFile, List<InputSplit> splits)
+      throws IOException {
+    Set<String> plannedLocations = new TreeSet<>();
+    InputOptions options = new InputOptions(Map.of());
+    for (InputSplit split : splits) {
+      InputOptions splitOptions = InputOptions.decodeText(split.format());
+      if (splitOptions.isVertexFile() == isVertexFile) {
+        if (HivePartitions.isTableFile(splitOptions)) {
+          return;
+        }
+        options = splitOptions;
+        plannedLocations.add(split.location());
+      }
+    }
+    Predicate<String> isRejected = HivePartitions.createRejectionTest(options);
+    for (ListedFile file : InputLister.listFiles(storage, location, options)) {
+      // An empty file has no split.
+      if ((plannedLocations.remove(file.location()) || file.size() > 0)
+          && !isRejected.test(file.location())) {
+        versionsByLocation.putIfAbsent(file.location(), MISSING_VERSION + " or empty");
+        checkStatus(file.location(), Optional.of(file.status()));
+      }
+    }
+    plannedLocations.removeIf(isRejected);
+    plannedLocations.forEach(missing -> checkStatus(missing, Optional.empty()));
+  }
+
   /** Detects a write in place to an open file, and a mismatch that a library has wrapped. */
   private void checkReadFiles() throws IOException {
     InvalidInputException mismatch = versionMismatch;
@@ -82,12 +119,16 @@ public final class InputSnapshot {
 
   private Optional<FileStatus> checkVersion(String location) throws IOException {
     Optional<FileStatus> status = storage.getStatus(location);
+    checkStatus(location, status);
+    return status;
+  }
+
+  private void checkStatus(String location, Optional<FileStatus> status) {
     String version = formatVersion(status);
     String expectedVersion = versionsByLocation.computeIfAbsent(location, _ -> version);
     if (!version.equals(expectedVersion)) {
       throw recordMismatch(location, "it was [%s] and is [%s]".formatted(expectedVersion, version));
     }
-    return status;
   }
 
   private InvalidInputException recordMismatch(String location, String difference) {

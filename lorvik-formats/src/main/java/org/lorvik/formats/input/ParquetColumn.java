@@ -77,12 +77,17 @@ final class ParquetColumn implements ColumnValues {
     return isId(column)
         || isNumber(column)
         || column.type() == PhysicalType.BOOLEAN
-        || column.logicalType() instanceof LogicalType.DateType
-        || column.logicalType() instanceof LogicalType.NullType;
+        || column.logicalType() instanceof LogicalType.DateType;
+  }
+
+  /** pandas gives this type to a column of only nulls, which can stand for any other type. */
+  static boolean hasNullType(ColumnSchema column) {
+    return column.logicalType() instanceof LogicalType.NullType;
   }
 
   static boolean isNumber(ColumnSchema column) {
     return isInteger(column)
+        || hasNullType(column)
         || column.type() == PhysicalType.FLOAT
         || column.type() == PhysicalType.DOUBLE
         || column.logicalType() instanceof LogicalType.DecimalType;

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /** Reads the row groups of a Parquet file that belong to a byte range. */
@@ -27,27 +26,31 @@ final class ParquetReader implements Closeable {
     reader = callLibrary(() -> ParquetFileReader.open(source, ParquetMemory.CONTEXT));
   }
 
-  IdType detectIdType() {
-    return resolveTable().getIdType();
+  /** The schema of a file without rows is arbitrary: pandas has no values to infer it from. */
+  boolean hasRows() {
+    return reader.getFileMetaData().rowGroups().stream().anyMatch(group -> group.numRows() > 0);
   }
 
   /** Sets the option binary_ids if the first file with rows has binary Parquet ids. */
-  static InputOptions detectBinaryIds(Storage storage, List<FileStatus> files, InputOptions options)
+  static InputOptions detectBinaryIds(Storage storage, List<ListedFile> files, InputOptions options)
       throws IOException {
     if (!options.hasStringIds() || options.hasValue("binary_ids")) {
       return options;
     }
-    for (FileStatus status : files.stream().filter(each -> each.size() > 0).toList()) {
-      InputFile file = new InputFile(storage, status.location(), options);
+    for (ListedFile listed : files.stream().filter(each -> each.size() > 0).toList()) {
+      InputFile file = listed.openFile(storage, options);
       if (!file.isParquet()) {
         break;
       }
       try (ParquetReader parquet = new ParquetReader(file)) {
-        ParquetTable table = parquet.resolveTable();
-        if (!table.hasBinaryIdColumn()) {
-          break;
+        if (!parquet.hasRows()) {
+          continue;
         }
-        if (parquet.reader.getFileMetaData().numRows() > 0) {
+        ParquetTable table = parquet.resolveTable();
+        if (table.findIdType().isPresent()) {
+          if (!table.hasBinaryIdColumn()) {
+            break;
+          }
           return options.withValue("binary_ids", parquet.hasBinaryIds(table) ? "hex" : "text");
         }
       }
@@ -76,6 +79,9 @@ final class ParquetReader implements Closeable {
   }
 
   void readRange(long startOffset, long endOffset, SplitOutput output) throws IOException {
+    if (!hasRows()) {
+      return;
+    }
     ParquetTable table = resolveTable();
     output.invalidWeightMessage = table.columns.weightProblem();
     output.reading =

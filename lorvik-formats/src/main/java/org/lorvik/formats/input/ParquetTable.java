@@ -4,6 +4,7 @@ import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.schema.ColumnSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -77,7 +78,7 @@ final class ParquetTable {
         .forEach(
             (key, value) -> {
               names.add(key);
-              partitionColumns.add(new PartitionColumn(key, value, new IntegerIds(file.options)));
+              partitionColumns.add(new PartitionColumn(key, value, file.location, file.options));
             });
   }
 
@@ -123,7 +124,17 @@ final class ParquetTable {
     return partitionColumns.get(index - storedColumns.size());
   }
 
+  /** Returns whether a column has only nulls, and so no type. */
+  private boolean isNull(int index) {
+    return isStored(index)
+        ? ParquetColumn.hasNullType(storedColumns.get(index))
+        : getPartitionColumn(index).isNull(0);
+  }
+
   private boolean isNumber(int index) {
+    if (isStored(index) && isNull(index)) {
+      return Columns.isSelectedName(names.get(index), file.options);
+    }
     return isStored(index)
         ? ParquetColumn.isNumber(storedColumns.get(index))
         : getPartitionColumn(index).isNumber();
@@ -145,10 +156,13 @@ final class ParquetTable {
     }
   }
 
-  IdType getIdType() {
-    return IntStream.of(selectedIndexes).limit(2).allMatch(this::isNumber)
-        ? IdType.INTEGER
-        : IdType.STRING;
+  /** Returns nothing if an id column has only nulls and no other has strings. */
+  Optional<IdType> findIdType() {
+    List<Integer> indexes = IntStream.of(selectedIndexes).limit(2).boxed().toList();
+    if (indexes.stream().anyMatch(index -> !isNull(index) && !isNumber(index))) {
+      return Optional.of(IdType.STRING);
+    }
+    return indexes.stream().anyMatch(this::isNull) ? Optional.empty() : Optional.of(IdType.INTEGER);
   }
 
   boolean hasBinaryIdColumn() {

@@ -46,6 +46,9 @@ final class ParquetVertexRows {
       VertexTableInput.RowSink sink)
       throws IOException {
     try (ParquetReader reader = new ParquetReader(file)) {
+      if (!reader.hasRows()) {
+        return;
+      }
       List<ColumnSchema> columns = selectColumns(table, file, reader.getColumns());
       reader.readBatches(
           columns.stream().distinct().toList(),

@@ -7,27 +7,34 @@ import org.jspecify.annotations.Nullable;
 
 /** A column whose value for every row of a file is in the name of a partition directory. */
 final class PartitionColumn implements ColumnValues {
+  static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
+  private static final String NULL_OPTION = "null_partitions";
   private static final Pattern NUMBER =
       Pattern.compile("-?(\\d+(\\.\\d+)?([eE][-+]?\\d+)?|Infinity|NaN)");
 
   private final String name;
   private final String text;
   private final boolean isNull;
+  private final String location;
+  private final boolean mayBeString;
   private final IntegerIds integerIds;
   private @Nullable Long id;
   private @Nullable StringId stringId;
   private @Nullable Double weight;
 
-  PartitionColumn(String name, String text, IntegerIds integerIds) {
+  PartitionColumn(String name, String text, String location, InputOptions options) {
     this.name = name;
     this.text = text;
-    this.integerIds = integerIds;
-    isNull = isNullText(text);
+    this.location = location;
+    integerIds = new IntegerIds(options);
+    isNull = isNullText(text, options);
+    mayBeString = text.equals("NULL") && !options.hasValue(NULL_OPTION) && options.hasStringIds();
   }
 
-  static boolean isNullText(String text) {
-    // DuckDB writes the second form.
-    return text.equals("__HIVE_DEFAULT_PARTITION__") || text.equals("NULL");
+  static boolean isNullText(String text, InputOptions options) {
+    // DuckDB writes a null as NULL, which is a string for pyarrow and Spark.
+    return text.equals(NULL_TEXT)
+        || (text.equals("NULL") && !options.getValue(NULL_OPTION).equals("false"));
   }
 
   boolean isNumber() {
@@ -50,6 +57,11 @@ final class PartitionColumn implements ColumnValues {
   @Override
   public StringId getStringId(int index) {
     if (stringId == null) {
+      if (mayBeString) {
+        throw new InvalidInputException(
+            "%s: the directory %s=NULL may hold a null or the id 'NULL'; set the option %s to true for a null, or to false for that id"
+                .formatted(location, name, NULL_OPTION));
+      }
       byte[] bytes = text.getBytes(UTF_8);
       StringId parsedId = new StringId();
       String defect =

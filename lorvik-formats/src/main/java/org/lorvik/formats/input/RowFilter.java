@@ -22,14 +22,10 @@ record RowFilter(List<Term> terms, boolean rejectsFile) {
     for (RowCondition condition : RowCondition.parseFilter(file.options)) {
       String name = findName(names, condition.columnName);
       String value = names.contains(name) ? null : HivePartitions.findValue(file, name);
-      try {
-        if (value == null) {
-          storedConditions.add(condition);
-        } else if (!condition.acceptsValue(PartitionColumn.isNullText(value) ? "" : value)) {
-          return new RowFilter(List.of(), true);
-        }
-      } catch (InvalidValueException exception) {
-        throw exception.addPosition(file.location);
+      if (value == null) {
+        storedConditions.add(condition);
+      } else if (HivePartitions.rejectsValue(condition, value, file.options, file.location)) {
+        return new RowFilter(List.of(), true);
       }
     }
     for (RowCondition condition : storedConditions) {

@@ -1,13 +1,17 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOSupplier;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageExceptions;
 
 /**
  * Finds the Delta Lake, Iceberg and Hudi tables that contain input files. Their directories also
@@ -17,36 +21,41 @@ final class TableFormats {
   private static final String HUDI_DIRECTORY = ".hoodie";
   private static final String ICEBERG_DIRECTORY = "metadata";
 
+  /** A version number or a UUID, unlike the name of a data set's own description. */
+  private static final Pattern ICEBERG_METADATA_NAME =
+      Pattern.compile(
+          "(v\\d+|\\d{5}-.*|.*\\p{XDigit}{4}-\\p{XDigit}{12})(\\.gz)?\\.metadata\\.json(\\.gz)?");
+
   private final Storage storage;
-  private final Set<String> listedDirectories = new HashSet<>();
-  private final Set<String> listedChildren = new HashSet<>();
+  private final Map<String, Set<String>> namesByDirectory = new HashMap<>();
+  private final Map<String, String> targetsByDirectory = new HashMap<>();
+  private final Map<String, Optional<DeltaLog>> tablesByDirectory = new HashMap<>();
 
   TableFormats(Storage storage) {
     this.storage = storage;
   }
 
   /** Records a complete listing, so that this directory costs no further storage request. */
-  void recordListing(String directory, List<FileStatus> children) {
-    listedDirectories.add(directory);
-    children.forEach(child -> listedChildren.add(child.location()));
+  void recordListing(String directory, String target, Set<String> childNames) {
+    targetsByDirectory.put(directory, target);
+    namesByDirectory.put(target, childNames);
+    namesByDirectory.put(directory, childNames);
   }
 
-  /** Removes the files outside a Delta Lake table's current version, and refuses other tables. */
-  void retainCurrentFiles(List<FileStatus> files) throws IOException {
-    Set<String> directories = listAncestors(files);
-    for (String directory : directories) {
-      if (hasChild(directory, DeltaLog.DIRECTORY)) {
-        Set<String> current = DeltaLog.listCurrentFiles(storage, directory);
-        current.forEach(location -> checkNotMissing(directory, location));
-        files.removeIf(
-            file ->
-                file.location().startsWith(directory + "/") && !current.contains(file.location()));
-      } else if (hasChild(directory, HUDI_DIRECTORY)) {
-        throw createError(directory, "an Apache Hudi table");
-      } else if (directories.contains(directory + "/data") && hasIcebergMetadata(directory)) {
-        throw createError(directory, "an Apache Iceberg table");
+  /** Omits the files outside a Delta Lake table's current version, and refuses other tables. */
+  List<ListedFile> selectCurrentFiles(List<ListedFile> files) throws IOException {
+    List<ListedFile> currentFiles = new ArrayList<>();
+    for (ListedFile file : files) {
+      String location = locateInTable(file);
+      Optional<DeltaLog> table = findTable(getParent(location));
+      if (table.isEmpty()) {
+        currentFiles.add(file);
+      } else if (table.get().getCurrentFiles().contains(location)) {
+        currentFiles.add(
+            new ListedFile(file.status(), file.target(), table.get().getColumnNames()));
       }
     }
+    return currentFiles;
   }
 
   static InvalidInputException createError(String table, String description) {
@@ -55,23 +64,52 @@ final class TableFormats {
             .formatted(table, description));
   }
 
-  /** Returns every directory above a Parquet file, up to a bucket but without a local root. */
-  private static Set<String> listAncestors(List<FileStatus> files) {
-    Set<String> directories = new TreeSet<>();
-    for (FileStatus file : files) {
-      if (file.location().endsWith(".parquet")) {
-        String directory = getParent(file.location());
-        while (!directory.matches("\\w+:/*") && directories.add(directory)) {
-          directory = getParent(directory);
-        }
+  /** A link may lead into a table, and a table's own files may be links that lead out of it. */
+  private String locateInTable(ListedFile file) throws IOException {
+    String location = file.location();
+    if (findTable(getParent(location)).isPresent()) {
+      return location;
+    }
+    for (String directory = getParent(location);
+        !isRoot(directory);
+        directory = getParent(directory)) {
+      String alias =
+          targetsByDirectory.getOrDefault(directory, directory)
+              + location.substring(directory.length());
+      if (findTable(getParent(alias)).isPresent()) {
+        return alias;
       }
     }
-    return directories;
+    return file.target();
+  }
+
+  /** Returns the innermost table at or above {@code directory}. */
+  Optional<DeltaLog> findTable(String directory) throws IOException {
+    Optional<DeltaLog> table = tablesByDirectory.get(directory);
+    if (table == null) {
+      table = isRoot(directory) ? Optional.empty() : readTable(directory);
+      tablesByDirectory.put(directory, table);
+    }
+    return table;
+  }
+
+  private Optional<DeltaLog> readTable(String directory) throws IOException {
+    if (hasChild(directory, DeltaLog.DIRECTORY)) {
+      DeltaLog log = DeltaLog.readLog(storage, directory);
+      log.getCurrentFiles().forEach(location -> checkNotMissing(directory, location));
+      return Optional.of(log);
+    } else if (hasChild(directory, HUDI_DIRECTORY)) {
+      throw createError(directory, "an Apache Hudi table");
+    } else if (hasIcebergMetadata(directory)) {
+      throw createError(directory, "an Apache Iceberg table");
+    }
+    return findTable(getParent(directory));
   }
 
   private void checkNotMissing(String table, String location) {
     for (String path = location; path.length() > table.length(); path = getParent(path)) {
-      if (listedDirectories.contains(getParent(path)) && !listedChildren.contains(path)) {
+      Set<String> names = namesByDirectory.get(getParent(path));
+      if (names != null && !names.contains(path.substring(path.lastIndexOf('/') + 1))) {
         throw new InvalidInputException(
             location
                 + ": the Delta Lake log lists this file, but it is missing or was added during the"
@@ -81,21 +119,37 @@ final class TableFormats {
   }
 
   private boolean hasIcebergMetadata(String directory) throws IOException {
+    String location = directory + "/" + ICEBERG_DIRECTORY;
     return hasChild(directory, ICEBERG_DIRECTORY)
-        && storage.listDirectory(directory + "/" + ICEBERG_DIRECTORY).stream()
-            .anyMatch(file -> file.getName().contains(".metadata.json"));
+        && testIfPermitted(
+            () ->
+                storage.getStatus(location).filter(FileStatus::isDirectory).isPresent()
+                    && storage.listDirectory(location).stream()
+                        .anyMatch(file -> ICEBERG_METADATA_NAME.matcher(file.getName()).matches()));
   }
 
   private boolean hasChild(String directory, String name) throws IOException {
-    String location = directory + "/" + name;
+    Set<String> names = namesByDirectory.get(directory);
+    return names != null
+        ? names.contains(name)
+        : testIfPermitted(() -> storage.getStatus(directory + "/" + name).isPresent());
+  }
+
+  /** Credentials often cover only the input's own prefix. */
+  private static boolean testIfPermitted(IOSupplier<Boolean> condition) throws IOException {
     try {
-      return listedDirectories.contains(directory)
-          ? listedChildren.contains(location)
-          : storage.getStatus(location).isPresent();
-    } catch (AccessDeniedException _) {
-      // Credentials often cover only the input's own prefix.
-      return false;
+      return condition.get();
+    } catch (IOException exception) {
+      if (StorageExceptions.isAccessDenied(exception)) {
+        return false;
+      }
+      throw exception;
     }
+  }
+
+  /** Returns whether {@code directory} is only a scheme. A bucket can be a table. */
+  private static boolean isRoot(String directory) {
+    return directory.indexOf('/') < 0 || directory.endsWith("/");
   }
 
   private static String getParent(String location) {

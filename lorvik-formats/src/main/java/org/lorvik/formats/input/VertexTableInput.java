@@ -29,6 +29,7 @@ public record VertexTableInput(
           "encoding",
           "header",
           "multiline",
+          "null_partitions",
           "skip_lines",
           "trim");
 
@@ -56,7 +57,7 @@ public record VertexTableInput(
               IntegerIds.selectUnsignedIds(options.encodeText(), "those of the graph"));
     }
     return GraphInput.splitFiles(
-        storage, InputLister.listFiles(storage, location), options, targetBytes);
+        storage, InputLister.listFiles(storage, location, options), options, targetBytes);
   }
 
   /** Passes the rows of {@code split} to {@code sink}, in file order. */

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.function.IOFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,22 @@ class InputSnapshotTest {
             return input.readAllBytes();
           }
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void detectsChangeAfterReading(Change change) throws IOException {
+    Files.writeString(file.resolveSibling("other"), "5 6\n");
+    String directory = "file:" + file.getParent();
+    InputSnapshot snapshot = new InputSnapshot(new FileStorage());
+    List<InputSplit> splits =
+        snapshot.readFiles(
+            storage -> GraphInput.planSplits(storage, directory, false, Map.of(), 100));
+    snapshot.checkListing(directory, false, splits);
+    changeFile(change);
+
+    assertThatThrownBy(() -> snapshot.checkListing(directory, false, splits))
+        .hasMessageStartingWith(location + ": the file changed during the import");
   }
 
   @Test

@@ -4,8 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -194,5 +207,77 @@ class TableDirectoriesTest {
     for (String suffix : List.of("", "/data", "/data/day=1", "/data/*/*.parquet", "*/d*")) {
       assertThatThrownBy(() -> readEdges(suffix, "")).hasMessageContainingAll(TABLE, formatName);
     }
+  }
+
+  @Test
+  void readsColumnThatOnlyTheDeltaSchemaHasAsNull() throws IOException {
+    writeRow("_day=1/a", "source,target", 1, 2);
+    writeRow("_day=1/b", "source,target,spam", 2, 3, 1);
+    writeCommit(
+        0,
+        "{'metaData':{'schemaString':'{\\'fields\\':[{\\'name\\':\\'spam\\'}]}'}}",
+        "{'add':{'path':'_day=1/a'}}",
+        "{'add':{'path':'_day=1/b'}}");
+
+    assertThat(readEdges("", "filter=spam!=1")).containsExactly("1>2");
+    assertThatThrownBy(() -> readEdges("", "filter=span!=1"))
+        .hasMessageContaining("no column 'span'");
+  }
+
+  @Property(seed = "1", tries = 50)
+  void readsExactlyTheFilesThatDeltaCommitsLeave(
+      @ForAll @Size(max = 12) List<@IntRange(min = 1, max = 4) Integer> toggledFiles)
+      throws IOException {
+    storage.deleteRecursively(TABLE);
+    List<String> paths = List.of("a", "b.csv", "_day=1/c", "day=2/d.txt", "day=2/_hour=3/e");
+    Set<String> expectedEdges = new HashSet<>();
+    int version = 0;
+    for (int file : Stream.concat(Stream.of(0), toggledFiles.stream()).toList()) {
+      writeText(paths.get(file), file + ",9\n");
+      boolean isAdded = !expectedEdges.remove(file + ">9") && expectedEdges.add(file + ">9");
+      writeCommit(
+          version++, "{'%s':{'path':'%s'}}".formatted(isAdded ? "add" : "remove", paths.get(file)));
+    }
+
+    assertThat(readEdges("", "")).containsExactlyInAnyOrderElementsOf(expectedEdges);
+  }
+
+  @Test
+  void partitionValueNullIsAmbiguousAsStringId() throws IOException {
+    writeRow("source=NULL/a.parquet", "target", 1);
+    writeRow("source=a/a.parquet", "target", 2);
+
+    assertThatThrownBy(() -> readEdges("", "max_bad_rows=9"))
+        .hasMessageContaining("null_partitions");
+    assertThat(readEdges("", "null_partitions=false")).containsExactly("NULL>1", "a>2");
+    assertThat(readEdges("", "null_partitions=true max_bad_rows=1")).containsExactly("a>2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void fileWithoutValuesDoesNotDecideIdType(int rowCount) throws IOException {
+    FileSchema.Builder schema = FileSchema.builder("edges");
+    for (String name : List.of("source", "target", "weight")) {
+      schema.primitive(
+          name,
+          new LogicalType.NullType(),
+          RepetitionType.OPTIONAL,
+          column -> column.physicalType(PhysicalType.INT32));
+    }
+    boolean[] nulls = new boolean[rowCount];
+    Arrays.fill(nulls, true);
+    storage.writeFile(
+        TABLE + "/a.parquet",
+        ParquetFiles.writeBatch(
+            schema,
+            batch ->
+                IntStream.range(0, 3)
+                    .forEach(column -> batch.ints(column, new int[rowCount], nulls))));
+    writeText("b.csv", "source,target\nx,1.0\ny,z\n");
+
+    RecordedGraph graph = RecordedGraph.readInput(storage, TABLE, "max_bad_rows=9", 1 << 20);
+
+    assertThat(graph.edges).containsExactly("x>1.0", "y>z");
+    assertThat(graph.badCount).isEqualTo(rowCount);
   }
 }

@@ -8,15 +8,18 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.lorvik.formats.input.VertexTableInput.ValueColumn;
 import org.lorvik.formats.output.OutputFormat;
@@ -121,6 +124,55 @@ class VertexTableInputTest {
     assertThatThrownBy(() -> readText(table, text))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Property(seed = "1", tries = 100)
+  void readsParquetOutputExactly(
+      @ForAll IdType idType, @ForAll @Size(max = 20) long[] numbers, @ForAll boolean isDouble)
+      throws IOException {
+    List<String> strings =
+        List.of(
+            "id",
+            "NULL",
+            "007",
+            "1.0",
+            "#a",
+            " a ",
+            "\"a\"",
+            "[a, b]",
+            "\\N",
+            "http://é/😀?a=1,2;3");
+    LongFunction<String> getString = number -> strings.get(Math.floorMod(number, strings.size()));
+    List<MemorySegment> segments = List.of(MemorySegment.ofArray(numbers));
+    ResultColumn ids =
+        switch (idType) {
+          case INTEGER -> new ResultColumn.Longs(segments);
+          case UNSIGNED -> new ResultColumn.UnsignedLongs(segments);
+          case STRING ->
+              new ResultColumn.Strings(
+                  segments,
+                  batch ->
+                      Arrays.stream(batch)
+                          .mapToObj(getString)
+                          .map(id -> id.getBytes(UTF_8))
+                          .toArray(byte[][]::new));
+        };
+    ResultColumn values =
+        isDouble ? new ResultColumn.Doubles(segments) : new ResultColumn.Longs(segments);
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    ResultWriter.writeRows(file, ids, values, OutputFormat.PARQUET);
+    var table =
+        new VertexTableInput(
+            idType, List.of(new VertexTableInput.ValueColumn("rank", isDouble)), false);
+
+    assertThat(readRows(table, "part-00000.parquet", file.toByteArray(), Map.of(), 100))
+        .isEqualTo(
+            Arrays.stream(numbers)
+                .mapToObj(
+                    number ->
+                        (idType == IdType.STRING ? getString.apply(number) : Long.toString(number))
+                            + formatValues(table, new long[] {number}))
+                .toList());
   }
 
   private static List<String> readText(VertexTableInput table, String text, String... options)

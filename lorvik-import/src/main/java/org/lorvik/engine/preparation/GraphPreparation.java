@@ -110,6 +110,7 @@ public final class GraphPreparation implements StageRunner {
   private static NextStep finishStage(
       TaskContext context, PreparationState state, PreparationResult results) throws IOException {
     PreparationTask planner = new PreparationTask(context, state, PreparationTask.PLANNING_INDEX);
+    InputSplits.checkListings(planner);
     NextStep next = getStage(state).finishStage(planner, results);
     if (next instanceof NextStep.RunStage(var nextState)) {
       next = new NextStep.RunStage(ClusteringStage.insertClustering(planner, results, nextState));

@@ -151,12 +151,44 @@ final class InputSplits {
   /** Reads the version of a split that was planned. */
   static <T> T readSplit(Storage storage, PreparationSplit planned, SplitReader<T> reader)
       throws IOException {
+    InputSnapshot snapshot = new InputSnapshot(storage);
+    InputSplit split = pinSplit(snapshot, planned);
+    return snapshot.readFiles(pinned -> reader.readSplit(pinned, split));
+  }
+
+  private static InputSplit pinSplit(InputSnapshot snapshot, PreparationSplit planned) {
     InputSplit split =
         new InputSplit(
             planned.getLocation(), planned.getOffset(), planned.getLength(), planned.getFormat());
-    InputSnapshot snapshot = new InputSnapshot(storage);
     snapshot.pinVersions(split, planned.getFileVersionsList());
-    return snapshot.readFiles(pinned -> reader.readSplit(pinned, split));
+    return split;
+  }
+
+  /** After a stage that reads input files, refuses an input that has changed since its listing. */
+  static void checkListings(PreparationTask planner) throws IOException {
+    InputSpec input = InputStage.getInput(planner.getContext().spec());
+    switch (planner.getState().getPhase()) {
+      case READ_INPUT, READ_STRING_INPUT -> {
+        checkListing(planner, input.getLocation(), false);
+        checkListing(planner, input.getVertexFileLocation(), true);
+      }
+      case READ_TABLE ->
+          checkListing(planner, JoinedTable.forTask(planner).getSpec().getLocation(), true);
+      default -> {}
+    }
+  }
+
+  private static void checkListing(PreparationTask planner, String location, boolean isVertexFile)
+      throws IOException {
+    if (!location.isEmpty()) {
+      InputSnapshot snapshot = new InputSnapshot(planner.getStorage());
+      snapshot.checkListing(
+          location,
+          isVertexFile,
+          planner.getState().getSplitsList().stream()
+              .map(split -> pinSplit(snapshot, split))
+              .toList());
+    }
   }
 
   /** Returns how the files of all tasks were read, and refuses files that disagree. */

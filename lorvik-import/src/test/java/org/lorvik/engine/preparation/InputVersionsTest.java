@@ -40,6 +40,43 @@ class InputVersionsTest {
     assertImportFails(TestCluster.createInput("mem:/in").build(), "mem:/in/b");
   }
 
+  @ParameterizedTest
+  @CsvSource({"in/b, 1 2", "in/empty, 1 2", "in/b, http://a http://b", "vertices/b, 1 2"})
+  void fileThatAppearsDuringTheImportIsNamed(String path, String edge) throws IOException {
+    writeText("mem:/in/a", edge + "\n");
+    writeText("mem:/in/empty", "");
+    writeText("mem:/vertices/a", "");
+    cluster.stageListener = _ -> writeText("mem:/" + path, "3 4\n");
+
+    assertImportFails(
+        TestCluster.createInput("mem:/in").setVertexFileLocation("mem:/vertices").build(),
+        "mem:/" + path);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, night!=3", "false, night=1"})
+  void fileMayAppearInDeltaTableOrRejectedPartition(boolean isTable, String filter)
+      throws IOException {
+    writeText("mem:/in/night=1/a", "1 2\n");
+    String commit = "mem:/in/_delta_log/%020d.json";
+    String action = "{\"add\":{\"path\":\"night=%d/a\"}}";
+    if (isTable) {
+      writeText(commit.formatted(0), action.formatted(1));
+    }
+    cluster.stageListener =
+        _ -> {
+          writeText("mem:/in/night=2/a", "2 3\n");
+          if (isTable) {
+            writeText(commit.formatted(1), action.formatted(2));
+          }
+        };
+
+    assertThat(
+            prepareGraph(TestCluster.createInput("mem:/in").putOptions("filter", filter).build())
+                .getEdgeCount())
+        .isOne();
+  }
+
   @Test
   void replacedVertexFileIsNamed() throws IOException {
     writeText("mem:/vertices", "1\n2\n");

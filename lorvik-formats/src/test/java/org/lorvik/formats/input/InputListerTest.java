@@ -1,0 +1,160 @@
+package org.lorvik.formats.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.storage.FileStorage;
+import org.lorvik.storage.Storage;
+
+/** Lists inputs on a file system with symbolic links and unfinished writers. */
+class InputListerTest {
+  private Storage storage = new FileStorage();
+  private Path root;
+
+  @BeforeEach
+  void setRoot(@TempDir Path directory) {
+    root = directory;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "latest, table, latest",
+    "latest, table/n=2, latest",
+    "latest, table/n=2, l*/*",
+    "in/a, table/n=2, in"
+  })
+  void readsCurrentVersionOfLinkedDeltaTable(String link, String target, String input)
+      throws IOException {
+    writeText("table/n=2/old", "1 2\n9 2\n");
+    writeText("blob", "1 2\n");
+    createLink("table/n=2/new", "blob");
+    writeText("table/_delta_log/%020d.json".formatted(0), "{\"add\":{\"path\":\"n=2/new\"}}");
+    createLink(link, target);
+
+    assertThat(readEdges(input, "")).containsExactly("1>2");
+    Files.delete(root.resolve("table/n=2/new"));
+    assertThatThrownBy(() -> readEdges(input, "")).hasMessageContaining("it is missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"metadata/v1.metadata.json, Iceberg", ".hoodie/hoodie.properties, Hudi"})
+  void refusesLinkIntoOtherTable(String marker, String formatName) throws IOException {
+    writeText("table/n=2/a", "1 2\n");
+    writeText("metadata", "");
+    writeText("table/metadata/crawl.metadata.json", "{}");
+    createLink("in/a", "table/n=2/a");
+    assertThat(readEdges("in", "")).containsExactly("1>2");
+
+    writeText("table/" + marker, "{}");
+    assertThatThrownBy(() -> readEdges("in", "")).hasMessageContaining(formatName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"in, edges/weight=10", "in, edges/weight=10/a", "in/night=1/b, edges/weight=10/a"})
+  void keepsPartitionKeyOfLinkTarget(String link, String target) throws IOException {
+    storage.writeFile(
+        getLocation("edges/weight=10/a"), ParquetFiles.writeRow("source,target", 1, 2));
+    createLink(link, target);
+
+    assertThat(readEdges("in", "")).containsExactly("1>2:10.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"in, its own ancestor", "in/day, read twice", "in/day/a, read twice"})
+  void refusesLinkToPartOfTheSameInput(String target, String expectedCause) throws IOException {
+    writeText("in/day/a", "1 2\n");
+    createLink("in/latest", target);
+
+    assertThatThrownBy(() -> readEdges("in", ""))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("in/latest", expectedCause);
+  }
+
+  @Test
+  void readsEachLinkToOneExternalFile() throws IOException {
+    writeText("blob", "1 2\n");
+    createLink("in/a", "blob");
+    createLink("in/b", "blob");
+
+    assertThat(readEdges("in", "")).containsExactly("1>2", "1>2");
+  }
+
+  @Test
+  void needsNoPermissionForAncestors() throws IOException {
+    Storage files = storage;
+    files.writeFile(getLocation("in/a.parquet"), ParquetFiles.writeRow("source,target", 1, 2));
+    InvocationHandler denyAncestors =
+        (_, method, arguments) -> {
+          if (!arguments[0].toString().contains("/in")) {
+            throw new IOException(new AccessDeniedException(arguments[0].toString()));
+          }
+          return method.invoke(files, arguments);
+        };
+    storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Storage.class}, denyAncestors);
+
+    assertThat(readEdges("in", "")).containsExactly("1>2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_temporary/0/b",
+        ".spark-staging-1/b",
+        "_staging-job.claim/_owner",
+        "b._COPYING_"
+      })
+  void refusesUnfinishedWriteUnlessFiltered(String path) throws IOException {
+    writeText("in/night=1/a", "1 2\n");
+    writeText("in/night=2/" + path, "");
+
+    assertThatThrownBy(() -> readEdges("in", "")).hasMessageContaining("has not finished");
+    assertThat(readEdges("in", "filter=night=1")).containsExactly("1>2");
+    assertThat(readEdges("in/*/a", "")).containsExactly("1>2");
+  }
+
+  @Test
+  void ignoresStagingDirectoryBesideSuccessMarker() throws IOException {
+    writeText("in/a", "1 2\n");
+    writeText("in/_temporary/0/a", "1 2\n");
+    writeText("in/_SUCCESS", "");
+
+    assertThat(readEdges("in", "")).containsExactly("1>2");
+  }
+
+  private String getLocation(String path) {
+    return "file:" + root + "/" + path;
+  }
+
+  private void writeText(String path, String text) throws IOException {
+    Files.writeString(createParents(path), text);
+  }
+
+  private void createLink(String path, String target) throws IOException {
+    Files.createSymbolicLink(createParents(path), root.resolve(target));
+  }
+
+  private Path createParents(String path) throws IOException {
+    Files.createDirectories(root.resolve(path).getParent());
+    return root.resolve(path);
+  }
+
+  private List<String> readEdges(String input, String options) throws IOException {
+    return RecordedGraph.readInput(storage, getLocation(input), options, 1 << 20).edges;
+  }
+}
