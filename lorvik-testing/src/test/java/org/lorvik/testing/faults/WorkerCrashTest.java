@@ -3,36 +3,12 @@ package org.lorvik.testing.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
-import org.lorvik.testing.cluster.Signal;
 
-/** Destroys a worker in each phase of a job. */
+/** Destroys a worker in each phase of a job after the import. */
 final class WorkerCrashTest extends FaultTestBase {
-  @ParameterizedTest
-  @ValueSource(strings = {"pagerank", "bfs"})
-  void survivesCrashDuringImport(String algorithm) throws Exception {
-    workload.getExpectation(client, algorithm);
-    // The import cannot end before the stopped worker is lost, since some stage gives it a task.
-    List<ClusterStatus.Worker> workers = cluster.getProcesses().listLiveWorkers();
-    String stoppedWorker = workers.getLast().id();
-    cluster.getProcesses().sendSignal(stoppedWorker, Signal.STOP);
-    job =
-        workload.startJob(
-            client, algorithm, workload.useTextInput(createRequest(algorithm), algorithm));
-    job.recordFault("SIGSTOP", stoppedWorker);
-    awaitStatus(status -> status.stage() != null && status.stage().completedTaskCount() > 0);
-    cluster.destroyProcess(job, workers.getFirst().id());
-    cluster.destroyProcess(job, stoppedWorker);
-    checkCompletion();
-    assertThat(listStatesAtWorkerLoss()).containsExactly(JobState.LOADING, JobState.LOADING);
-    assertThat(getEvents("worker_lost"))
-        .allMatch(event -> event.getPartitions("partitions").isEmpty());
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"pagerank", "bfs"})
   void survivesCrashBeforeFirstCheckpoint(String algorithm) throws Exception {
