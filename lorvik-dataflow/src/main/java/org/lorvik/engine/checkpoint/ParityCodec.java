@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.getByte;
 import static org.lorvik.engine.memory.NativeMemory.setByte;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
@@ -92,13 +93,21 @@ final class ParityCodec {
   }
 
   private static void readTile(@Nullable NativeBuffer block, long offset, long[] words) {
-    MemorySegment tile = MemorySegment.ofArray(words);
-    long size = block == null ? 0 : Math.min(block.getSize() - offset, tile.byteSize());
-    if (size < tile.byteSize()) {
+    long tileBytes = (long) words.length * Long.BYTES;
+    long size = block == null ? 0 : Math.min(block.getSize() - offset, tileBytes);
+    if (size < tileBytes) {
       Arrays.fill(words, 0);
     }
     if (block != null && size > 0) {
-      MemorySegment.copy(block.getSegment(), offset, tile, 0, size);
+      // A segment of words as the target would trigger journal/bug-dropped-words.md.
+      int wordCount = (int) (size / Long.BYTES);
+      MemorySegment.copy(
+          block.getSegment(), ValueLayout.JAVA_LONG_UNALIGNED, offset, words, 0, wordCount);
+      for (long index = size - 1; index >= (long) wordCount * Long.BYTES; index--) {
+        words[wordCount] =
+            words[wordCount] << Byte.SIZE
+                | Byte.toUnsignedLong(getByte(block.getAddress(), offset + index));
+      }
     }
   }
 
