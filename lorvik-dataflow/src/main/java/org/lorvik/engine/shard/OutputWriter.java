@@ -14,8 +14,8 @@ import org.lorvik.engine.proto.TopValue;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.formats.output.ResultColumn;
 import org.lorvik.formats.output.ResultWriter;
-import org.lorvik.storage.Durability;
 import org.lorvik.storage.StorageOutput;
+import org.lorvik.storage.VerifiedOutput;
 
 /** Writes rows to one staging directory, with the job's format and types. Thread-safe. */
 final class OutputWriter {
@@ -47,8 +47,7 @@ final class OutputWriter {
       results.add(createValueColumn(column, rows.getValues(column)));
     }
     String name = getFileName(rows.file);
-    try (StorageOutput output =
-        context.storage.createFile(directory + "/" + name, Durability.DURABLE)) {
+    try (StorageOutput output = new VerifiedOutput(context.storage, directory + "/" + name)) {
       ResultWriter.writeRows(output, names, results, format);
       output.commit();
     }

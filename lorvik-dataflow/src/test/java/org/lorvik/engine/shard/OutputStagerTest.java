@@ -3,12 +3,15 @@ package org.lorvik.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,9 +21,13 @@ import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.StagedFile;
 import org.lorvik.engine.proto.WriteOutput;
+import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.Durability;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageOutput;
 
 class OutputStagerTest {
   private static final int PARTITION_COUNT = 4;
@@ -33,7 +40,7 @@ class OutputStagerTest {
   void closeEndsBlockedWriteAndFreesItsRows() throws Exception {
     long initialBytes = NativeAllocator.getAllocatedBytes();
     BufferPool pool = new BufferPool();
-    OutputStager stager = startOutput(pool);
+    OutputStager stager = startOutput(pool, this::blockUntilInterrupt);
     FutureTask<Boolean> isStillInterrupted =
         new FutureTask<>(
             () -> {
@@ -51,8 +58,35 @@ class OutputStagerTest {
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(initialBytes);
   }
 
+  @Test
+  void stagesFileOnlyIfStoredBytesEqualFormattedBytes() throws Exception {
+    AtomicBoolean damagesFiles = new AtomicBoolean(true);
+    List<StagedFile> stagedFiles = new ArrayList<>();
+    BufferPool pool = new BufferPool();
+    FileFactory factory =
+        location -> {
+          StorageOutput output = files.createFile(location, Durability.DURABLE);
+          if (damagesFiles.get()) {
+            output.write(0);
+          }
+          return output;
+        };
+    try (OutputStager stager = startOutput(pool, factory)) {
+      int fileCount = stager.countCompleteFiles();
+      assertThatThrownBy(() -> stager.writeCompleteFiles(stagedFiles::add))
+          .hasCauseInstanceOf(CorruptFileException.class);
+      assertThat(stagedFiles).isEmpty();
+
+      damagesFiles.set(false);
+      stager.writeCompleteFiles(stagedFiles::add);
+      assertThat(stagedFiles).hasSize(fileCount);
+      assertThat(files.readFile("mem:/staging/part-00000")).doesNotContain(0);
+    }
+    pool.freeUnusedBuffers();
+  }
+
   /** Returns a stager whose shard is already closed. */
-  private OutputStager startOutput(BufferPool pool) throws Exception {
+  private OutputStager startOutput(BufferPool pool, FileFactory factory) throws Exception {
     Configure.Builder configuration =
         Configure.newBuilder().setGraphDescriptor(PathGraphs.importGraph(files, PARTITION_COUNT));
     configuration
@@ -64,7 +98,7 @@ class OutputStagerTest {
     try (ShardSet shards =
         new ShardSet(
             new ShardResources(
-                createBlockingStorage(),
+                createStorage(factory),
                 files::readImmutableRange,
                 pool,
                 ParallelExecutor.create(1),
@@ -80,8 +114,19 @@ class OutputStagerTest {
     }
   }
 
-  /** Returns storage in which the creation of a file blocks until its thread is interrupted. */
-  private Storage createBlockingStorage() {
+  private StorageOutput blockUntilInterrupt(String location) throws IOException {
+    writeStarted.countDown();
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.park();
+    }
+    throw new InterruptedIOException(location);
+  }
+
+  private interface FileFactory {
+    StorageOutput createFile(String location) throws IOException;
+  }
+
+  private Storage createStorage(FileFactory factory) {
     return (Storage)
         Proxy.newProxyInstance(
             Storage.class.getClassLoader(),
@@ -90,11 +135,7 @@ class OutputStagerTest {
               if (!method.getName().equals("createFile")) {
                 return method.invoke(files, arguments);
               }
-              writeStarted.countDown();
-              while (!Thread.currentThread().isInterrupted()) {
-                LockSupport.park();
-              }
-              throw new InterruptedIOException();
+              return factory.createFile((String) arguments[0]);
             });
   }
 }

@@ -17,8 +17,8 @@ import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.generator.GraphGenerator;
 import org.lorvik.formats.generator.PageIds;
 import org.lorvik.formats.output.EdgeListWriter;
-import org.lorvik.storage.Durability;
 import org.lorvik.storage.StorageOutput;
+import org.lorvik.storage.VerifiedOutput;
 
 /** Writes a generated graph as text, one file per task. */
 final class GenerateStage implements PreparationStage {
@@ -97,8 +97,7 @@ final class GenerateStage implements PreparationStage {
     String fileName =
         String.format(
             Locale.ROOT, "part-%05d%s", task.getTaskIndex(), spec.getCompressed() ? ".zst" : "");
-    try (StorageOutput output =
-        context.storage().createFile(directory + "/" + fileName, Durability.DURABLE)) {
+    try (StorageOutput output = new VerifiedOutput(context.storage(), directory + "/" + fileName)) {
       EdgeListWriter.writeEdges(
           output,
           spec.getCompressed(),
