@@ -85,6 +85,27 @@ def test_encodes_locations_and_parameters(servers: list[ScriptedServer], tmp_pat
     assert spec["run"]["program"]["parameters"] == {"weighted": "true"}
 
 
+def test_leaves_fields_unchanged(servers: list[ScriptedServer], tmp_path: Path) -> None:
+    servers[0].statuses = [200]
+    options = {"header": "true"}
+    fields = [("input.options", options), ("input.options.filter", "a=1")]
+    with lorvik.Client(tmp_path) as client:
+        for ordered_fields in (fields, fields[::-1]):
+            client.submit_run("wcc", input="i", output="o", fields=dict(ordered_fields))
+            sent_options = json.loads(servers[0].bodies[-1])["run"]["input"]["options"]
+            assert sent_options == {"header": "true", "filter": "a=1"}
+    assert options == {"header": "true"}
+
+
+def test_refuses_two_submission_keys(servers: list[ScriptedServer], tmp_path: Path) -> None:
+    servers[0].statuses = [200]
+    with lorvik.Client(tmp_path) as client:
+        with pytest.raises(ValueError, match=r"'night-2'.*'template'"):
+            client.submit_job({"submission_key": "template"}, submission_key="night-2")
+        client.submit_job({"submission_key": ""}, submission_key="night-2")
+    assert [json.loads(body) for body in servers[0].bodies] == [{"submission_key": "night-2"}]
+
+
 def test_does_not_retry_refused_request(servers: list[ScriptedServer], tmp_path: Path) -> None:
     servers[0].statuses = [409, 200]
     with pytest.raises(lorvik.RequestError, match=r"^scripted$") as error:

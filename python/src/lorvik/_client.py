@@ -1,5 +1,6 @@
 """Builds and submits job specifications."""
 
+import copy
 import hashlib
 import json
 import os
@@ -82,8 +83,9 @@ class Client:
             },
             "output_format": output_format,
         }
-        for path, value in (fields or {}).items():
-            _set_field(run, path, value)
+        # A parent sorts before its dotted children, so it cannot replace them.
+        for path, value in sorted((fields or {}).items()):
+            _set_field(run, path, copy.deepcopy(value))
         spec = {"output_location": _resolve_location(output), "run": run}
         return self.submit_job(spec, submission_key=submission_key)
 
@@ -91,8 +93,13 @@ class Client:
         """Submits any JobSpec of the HTTP API, such as an import.
 
         A second submission with the same `submission_key` and `spec` returns the first job.
+        Raises ValueError if `spec` has another key.
         """
-        body = json.dumps({"submission_key": submission_key or str(uuid.uuid4()), **spec})
+        spec_key = spec.get("submission_key")
+        if submission_key and spec_key and submission_key != spec_key:
+            raise ValueError(f"submission_key is {submission_key!r}, but spec has {spec_key!r}")
+        key = submission_key or spec_key or str(uuid.uuid4())
+        body = json.dumps({**spec, "submission_key": key})
         return self.get_job(self._connection.send_request("POST", "jobs", body.encode())["id"])
 
     def upload_jar(self, jar: Location) -> str:
