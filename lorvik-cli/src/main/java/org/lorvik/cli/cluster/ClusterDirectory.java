@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lorvik.client.ClusterFile;
@@ -76,7 +77,6 @@ public record ClusterDirectory(Path root) {
     }
   }
 
-  /** A record names its directory, so that a copy of the directory owns no process. */
   private record ProcessRecord(String directory, ProcessIdentity process) {}
 
   void recordProcess(String id, ProcessIdentity process) throws IOException {
@@ -100,20 +100,62 @@ public record ClusterDirectory(Path root) {
   /** Returns the live processes by id, coordinators first. */
   public Map<String, ProcessIdentity> findLiveProcesses() throws IOException {
     Map<String, ProcessIdentity> processes = new TreeMap<>();
-    String realRoot = root.toRealPath().toString();
     for (String id : listProcessIds()) {
       Path file = getRunDirectory().resolve(id + RECORD_SUFFIX);
       // Records are not synced, so a power loss, which ends the process, may leave one empty.
       if (Files.size(file) > 0) {
         ProcessRecord record = ClusterFiles.readDocument(file, ProcessRecord.class);
-        boolean isCopy =
-            !record.directory().equals(realRoot) && Files.exists(Path.of(record.directory()));
-        if (!isCopy && record.process().isAlive()) {
+        if (record.process().isAlive() && ownsProcess(record.process().pid())) {
           processes.put(id, record.process());
         }
       }
     }
     return processes;
+  }
+
+  /** A process's working directory follows a rename, and stays with the original of a copy. */
+  private boolean ownsProcess(long pid) throws IOException {
+    Path realRoot = root.toRealPath();
+    return findWorkingDirectory(pid).orElse(realRoot).equals(realRoot);
+  }
+
+  /** Returns another directory from which a coordinator with {@code secret} runs. */
+  Optional<Path> findRunningCopy(String secret) throws IOException {
+    Path realRoot = root.toRealPath();
+    // Other programs' working directories may be on a hung mount.
+    return ProcessHandle.allProcesses()
+        .filter(
+            process ->
+                process
+                    .info()
+                    .commandLine()
+                    .orElse("")
+                    .contains(JavaCommands.LOCAL_TIMEOUT_PROPERTY))
+        .flatMap(process -> findWorkingDirectory(process.pid()).stream())
+        .distinct()
+        .filter(
+            path -> !path.equals(realRoot) && new ClusterDirectory(path).runsCoordinator(secret))
+        .findFirst();
+  }
+
+  private boolean runsCoordinator(String secret) {
+    try {
+      return Files.exists(getSettingsFile())
+          && ClusterFile.readFile(root).secret().equals(secret)
+          && !findLiveProcesses().keySet().stream().allMatch(ClusterDirectory::isWorker);
+    } catch (IOException | LorvikException _) {
+      // The directory is another user's, or is being created or deleted.
+      return false;
+    }
+  }
+
+  /** Returns nothing if the directory is deleted, or the process is gone or another user's. */
+  private static Optional<Path> findWorkingDirectory(long pid) {
+    try {
+      return Optional.of(Path.of("/proc", Long.toString(pid), "cwd").toRealPath());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   String readLogTail(String id) throws IOException {

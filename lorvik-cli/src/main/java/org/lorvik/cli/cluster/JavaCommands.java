@@ -77,7 +77,9 @@ public final class JavaCommands {
   static ProcessBuilder createCoordinatorProcess(List<String> arguments, ClusterSettings settings) {
     List<String> command = createBaseCommand();
     command.add("-Xms64m");
-    command.add("-D" + LOCAL_TIMEOUT_PROPERTY + "=" + settings.getDefaultHeartbeatTimeoutMillis());
+    // ClusterDirectory finds coordinators by this option, and the JDK truncates command lines.
+    command.add(
+        1, "-D" + LOCAL_TIMEOUT_PROPERTY + "=" + settings.getDefaultHeartbeatTimeoutMillis());
     command.addAll(getExtraOptions("LORVIK_COORDINATOR_JAVA_OPTIONS"));
     command.addAll(List.of(MAIN_CLASS, "coordinator"));
     command.addAll(arguments);

@@ -2,10 +2,12 @@ package org.lorvik.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -105,6 +107,12 @@ public final class LocalCluster {
         throw new LorvikException(
             directory.getClusterFile()
                 + " belongs to a cluster on other hosts; choose another --directory");
+      }
+      Optional<Path> runningCopy = directory.findRunningCopy(cluster.secret());
+      if (runningCopy.isPresent()) {
+        throw new LorvikException(
+            "%s is a copy of the running cluster in %s, and would overwrite its files in %s; stop that cluster first, or choose a new --directory"
+                .formatted(directory.root(), runningCopy.get(), cluster.storage()));
       }
       checkUnchanged("--coordinators", cluster.coordinators().size(), settings.coordinatorCount());
       checkUnchanged("--storage", cluster.storage(), getStorage(settings));
