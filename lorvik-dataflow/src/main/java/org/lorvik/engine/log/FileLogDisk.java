@@ -3,7 +3,6 @@ package org.lorvik.engine.log;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -28,14 +27,9 @@ public final class FileLogDisk implements LogDisk {
   private final Deque<OpenFile> unusedDirectFiles = new ArrayDeque<>();
   private long fileCount;
 
-  /** Creates the directory, and deletes the files of an earlier process. */
+  /** Creates the directory, which must have no log files. */
   public FileLogDisk(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
-    try (DirectoryStream<Path> oldFiles = Files.newDirectoryStream(directory, "segment-*")) {
-      for (Path file : oldFiles) {
-        Files.delete(file);
-      }
-    }
   }
 
   @Override

@@ -10,13 +10,13 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.MemoryLimitException;
 
@@ -105,8 +105,10 @@ final class SpillFile {
     }
     try {
       if (channel == null || arena == null) {
-        Files.deleteIfExists(path);
-        channel = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        // The suffix keeps the name apart from other programs' files. Linux unlinks it at once.
+        Path uniquePath =
+            Path.of(path + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
+        channel = FileChannel.open(uniquePath, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
         arena = Arena.ofShared();
       }
       // A full disk must fail here, because a failed page fault would end the process.

@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /** What a process has opened, which is closed in reverse order. */
 final class ProcessResources implements AutoCloseable {
+  static final String LOCK_FILE_NAME = "lock";
+
   /** Closing a second channel to a file would release this process's POSIX lock on it. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
@@ -30,7 +32,7 @@ final class ProcessResources implements AutoCloseable {
     Path realPath = Files.createDirectories(directory).toRealPath();
     if (LOCKED_DIRECTORIES.add(realPath)) {
       addResource(() -> LOCKED_DIRECTORIES.remove(realPath));
-      if (addResource(FileChannel.open(realPath.resolve("lock"), CREATE, WRITE)).tryLock()
+      if (addResource(FileChannel.open(realPath.resolve(LOCK_FILE_NAME), CREATE, WRITE)).tryLock()
           != null) {
         return;
       }

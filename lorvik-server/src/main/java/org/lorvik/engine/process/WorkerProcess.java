@@ -71,7 +71,8 @@ public final class WorkerProcess implements AutoCloseable {
   private void openResources(WorkerOptions options) throws IOException {
     Path directory = options.dataDirectory().toAbsolutePath();
     int threadCount = options.threadCount();
-    resources.lockDirectory(directory);
+    WorkerDirectory workerDirectory = new WorkerDirectory(directory);
+    workerDirectory.acquireDirectory(resources);
     NativeAllocator.setLimitBytes(options.memoryBytes());
     long logBudgetBytes = options.logBudgetBytes();
     BufferPool bufferPool = new BufferPool(directory.resolve("spill"), logBudgetBytes);
@@ -117,8 +118,8 @@ public final class WorkerProcess implements AutoCloseable {
             network,
             new WorkerResources(
                 storage,
-                new FileLogDisk(directory.resolve("log")),
-                new ShuffleService(transport, info, directory.resolve("shuffle"), storage),
+                new FileLogDisk(workerDirectory.getLogDirectory()),
+                new ShuffleService(transport, info, workerDirectory.getShuffleDirectory(), storage),
                 new GraphPreparation(),
                 bufferPool,
                 computeThreads,

@@ -54,16 +54,14 @@ public final class ShuffleService implements ShuffleDisk {
   private final Storage files = new FileStorage();
   private final Map<String, Peer> peersByAddress = new ConcurrentHashMap<>();
 
-  /** Deletes what an earlier process left in {@code directory}, and starts serving. */
-  public ShuffleService(Transport transport, WorkerInfo worker, Path directory, Storage storage)
-      throws IOException {
+  /** Starts serving the files in {@code directory}. */
+  public ShuffleService(Transport transport, WorkerInfo worker, Path directory, Storage storage) {
     this.transport = transport;
     this.directory = directory;
     this.storage = storage;
     ownAddress = worker.getHost() + ":" + worker.getPort();
     reservedDiskBytes =
         RESERVED_DISK_BYTES + worker.getThreadCount() * RESERVED_DISK_BYTES_PER_THREAD;
-    files.deleteRecursively("file:" + directory);
     var executor =
         new ThreadPoolExecutor(
             SERVER_THREAD_COUNT,
