@@ -83,12 +83,12 @@ final class InputOptions {
       names = "--input-option",
       paramLabel = "KEY=VALUE",
       description = "An option of the input's format. Repeatable.")
-  private Map<String, String> formatOptions = new LinkedHashMap<>();
+  private List<String> formatOptions = new ArrayList<>();
 
   /** Sets the input's fields under {@code path}. */
   void addFields(JobRequest request, String path) {
     UsageException.checkChoice("--vertex-order", vertexOrder, VERTEX_ORDERS);
-    Map<String, String> options = new LinkedHashMap<>(formatOptions);
+    Map<String, String> options = parseOptions("--input-option", formatOptions);
     if (format != null) {
       addOption(options, "format", format);
     }
@@ -114,6 +114,22 @@ final class InputOptions {
     if (!options.isEmpty()) {
       request.setField(path + ".options", options);
     }
+  }
+
+  /** Parses the KEY=VALUE {@code arguments} of {@code flag}, and refuses a key with two values. */
+  static Map<String, String> parseOptions(String flag, List<String> arguments) {
+    Map<String, String> options = new LinkedHashMap<>();
+    for (String argument : arguments) {
+      String[] keyAndValue = argument.split("=", 2);
+      UsageException.checkUsage(
+          keyAndValue.length == 2, flag + " must be KEY=VALUE, but is '" + argument + "'");
+      String previous = options.put(keyAndValue[0], keyAndValue[1]);
+      UsageException.checkUsage(
+          previous == null || previous.equals(keyAndValue[1]),
+          "%s sets %s to both '%s' and '%s'; give one value"
+              .formatted(flag, keyAndValue[0], previous, keyAndValue[1]));
+    }
+    return options;
   }
 
   private static void addOption(Map<String, String> options, String name, String value) {

@@ -2,8 +2,8 @@ package org.lorvik.cli;
 
 import static org.lorvik.cli.UsageException.checkUsage;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.JobRequest;
 import picocli.CommandLine.Option;
@@ -26,7 +26,7 @@ final class TableOptions {
       names = "--source-file-option",
       paramLabel = "KEY=VALUE",
       description = "How to read --source-file, such as id_column=url. Repeatable.")
-  private Map<String, String> sourceFileOptions = new LinkedHashMap<>();
+  private List<String> sourceFileOptions = new ArrayList<>();
 
   @Option(
       names = "--vertex-values",
@@ -41,7 +41,7 @@ final class TableOptions {
       names = "--vertex-values-option",
       paramLabel = "KEY=VALUE",
       description = "How to read --vertex-values, such as value_columns=score. Repeatable.")
-  private Map<String, String> vertexValuesOptions = new LinkedHashMap<>();
+  private List<String> vertexValuesOptions = new ArrayList<>();
 
   boolean hasSourceFile() {
     return sourceFile != null;
@@ -59,7 +59,9 @@ final class TableOptions {
     if (sourceFile != null) {
       request
           .setSourceFile(sourceFile, skipsMissingSources)
-          .setField("run.program.source_file.options", sourceFileOptions);
+          .setField(
+              "run.program.source_file.options",
+              InputOptions.parseOptions("--source-file-option", sourceFileOptions));
     } else {
       checkUsage(!skipsMissingSources, "--skip-missing-sources requires --source-file");
       checkUsage(sourceFileOptions.isEmpty(), "--source-file-option requires --source-file");
@@ -67,7 +69,9 @@ final class TableOptions {
     if (vertexValues != null) {
       request
           .setVertexValues(vertexValues)
-          .setField("run.program.vertex_values.options", vertexValuesOptions);
+          .setField(
+              "run.program.vertex_values.options",
+              InputOptions.parseOptions("--vertex-values-option", vertexValuesOptions));
     } else {
       checkUsage(vertexValuesOptions.isEmpty(), "--vertex-values-option requires --vertex-values");
     }

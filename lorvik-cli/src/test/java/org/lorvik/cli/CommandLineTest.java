@@ -37,6 +37,7 @@ final class CommandLineTest {
           run unknown IO                                 | unknown algorithm
           run sssp IO                                    | requires --source
           run wcc IO --source 1                          | --source does not apply to wcc
+          run wcc IO --input-option a=1 --input-option a=2 | sets a to both
           run cdlp IO --tolerance 1e-3                   | --tolerance does not apply to cdlp
           run pagerank IO --tolerance NaN                | --tolerance
           run pagerank IO --iterations -1                | --iterations

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the columns whose names have a word for an edge's source or target, in any format. */
 final class ColumnNames {
@@ -82,16 +83,43 @@ final class ColumnNames {
                     .toList())
             .stream()
             .anyMatch(column -> column.qualifier.isEmpty());
-    List<Candidate> candidates =
+    List<Candidate> eligible =
         all.stream()
             .filter(column -> !hasGraphTerms || !column.isDomainWord())
             .filter(column -> allowsAttributes || !column.isAttribute)
+            .toList();
+    List<Candidate> candidates =
+        eligible.stream()
             .filter(column -> all.stream().noneMatch(id -> describesColumn(column, id, isNumeric)))
             .toList();
     List<Candidate> pairs = retainPairs(candidates);
+    if (pairs.isEmpty()) {
+      // An unpaired name conflicts with a pair, as in source_host,target_host,source.
+      return Stream.of(candidates, retainPairs(eligible), findImplicitPartners(names, candidates))
+          .flatMap(List::stream)
+          .distinct()
+          .toList();
+    }
     long sourceCount = candidates.stream().filter(Candidate::isSource).count();
     boolean hasUniqueRole = sourceCount == 1 || sourceCount == candidates.size() - 1;
     return pairs.size() == 2 && hasUniqueRole ? pairs : candidates;
+  }
+
+  /** Finds url in url,target_url,source: a name that is the qualifier of an unpaired candidate. */
+  private static List<Candidate> findImplicitPartners(
+      List<String> names, List<Candidate> candidates) {
+    List<Candidate> partners = new ArrayList<>();
+    for (int index = 0; candidates.size() == 2 && index < names.size(); index++) {
+      for (Candidate candidate : candidates) {
+        if (!candidate.qualifier.isEmpty()
+            && candidate.qualifier.equals(normalizeName(names.get(index)))) {
+          partners.add(
+              new Candidate(
+                  index, candidate.isSource() ? "target" : "source", candidate.qualifier, false));
+        }
+      }
+    }
+    return partners;
   }
 
   /** Returns whether {@code column} describes {@code id}, as source_name describes source. */

@@ -19,6 +19,8 @@ record Columns(int source, int target, int weight, String weightProblem) {
 
   private static final Pattern WEIGHT_NAME =
       Pattern.compile("(edge)?weights?|w|cost|distance|length|value|count");
+  private static final Pattern PANDAS_INDEX_NAME = Pattern.compile("__index_level_\\d+__");
+  private static final Pattern REFERRER_NAME = Pattern.compile("(http)?referr?(er|ing).*");
   private static final Pattern VERTEX_NAME = Pattern.compile("(node|vertex)(id)?|id");
   private static final Pattern PLAUSIBLE_ID =
       Pattern.compile("from|to|start|end|origin|destination|(node|vertex)[12]?|id[12]");
@@ -32,6 +34,12 @@ record Columns(int source, int target, int weight, String weightProblem) {
 
   /** Returns whether the fields are the customary names of the id columns. */
   static boolean hasKnownNames(List<String> fields, InputOptions options) {
+    if (!fields.isEmpty() && fields.getFirst().contains("://")) {
+      return false; // The other fields may be parts of that URL.
+    }
+    if (options.isJoinedTable()) {
+      return fields.stream().anyMatch(VertexColumns::isIdName);
+    }
     return options.isVertexFile()
         ? !findMatches(fields, VERTEX_NAME).isEmpty()
         : !ColumnNames.findPairs(fields).isEmpty();
@@ -132,6 +140,10 @@ record Columns(int source, int target, int weight, String weightProblem) {
             && (!candidates.getFirst().qualifier().isEmpty()
                 || candidates.getFirst().isDomainWord())
             && !file.options.hasIdColumnOption();
+    boolean takesReferrerAsTarget =
+        candidates.isEmpty()
+            && !file.options.hasIdColumnOption()
+            && findMatches(names, REFERRER_NAME).contains(target);
     List<Integer> properties =
         findMatches(
             names,
@@ -143,6 +155,7 @@ record Columns(int source, int target, int weight, String weightProblem) {
         || target == NONE
         || source == target
         || contradictsOrder
+        || takesReferrerAsTarget
         || takesPropertyAsId) {
       throw file.createError(
           "cannot tell which columns %sare the source and the target%s; set the options source_column and target_column"
@@ -177,11 +190,14 @@ record Columns(int source, int target, int weight, String weightProblem) {
             && !ColumnNames.normalizeName(names.get(weight)).contains("weight"))) {
       weight = NONE;
     }
+    List<Integer> namedWeights = findMatches(names, WEIGHT_NAME);
     for (int index = 0; weight == NONE && index < names.size(); index++) {
       if (index != source
           && index != target
-          && isNumeric.test(index)
-          && !RowCondition.isFilterColumn(names.get(index), file.options)) {
+          && (namedWeights.contains(index)
+              || (isNumeric.test(index)
+                  && !PANDAS_INDEX_NAME.matcher(names.get(index)).matches()
+                  && !RowCondition.isFilterColumn(names.get(index), file.options)))) {
         String problem =
             "%s: column '%s' may hold the weights; set the option weight_column to a column or to none"
                 .formatted(file.location, names.get(index));
@@ -189,6 +205,17 @@ record Columns(int source, int target, int weight, String weightProblem) {
       }
     }
     return new Columns(source, target, weight, "");
+  }
+
+  List<Integer> listIdColumns() {
+    return target == NONE ? List.of(source) : List.of(source, target);
+  }
+
+  /** Returns the columns that have a weight's name, but are not read. */
+  List<Integer> listIgnoredWeights(List<String> names) {
+    return findMatches(names, WEIGHT_NAME).stream()
+        .filter(index -> index != source && index != target && index != weight)
+        .toList();
   }
 
   /** Returns how these columns were selected from {@code names}. */

@@ -13,8 +13,7 @@ import java.util.List;
 record DirectionColumn(int index, List<String> undirectedValues) {
   static DirectionColumn findColumn(List<String> names, Columns columns, InputOptions options) {
     DirectionColumn found = new DirectionColumn(Columns.NONE, List.of());
-    // With the option undirected, the caller adds every reverse edge.
-    if (options.isVertexFile() || options.isTrue("undirected")) {
+    if (options.isVertexFile()) {
       return found;
     }
     for (int index = 0; index < names.size(); index++) {
@@ -31,7 +30,8 @@ record DirectionColumn(int index, List<String> undirectedValues) {
           && index != columns.source()
           && index != columns.target()
           && (found.index == Columns.NONE || !name.endsWith("type"))) {
-        found = new DirectionColumn(index, values);
+        // With the option undirected, the caller adds every reverse edge.
+        found = new DirectionColumn(index, options.isTrue("undirected") ? List.of() : values);
       }
     }
     return found;

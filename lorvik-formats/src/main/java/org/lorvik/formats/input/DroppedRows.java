@@ -74,7 +74,7 @@ public final class DroppedRows {
 
   /** Counts a bad row, or throws its error. {@code position} is called only for the first rows. */
   void addBadRow(InvalidValueException cause, IOSupplier<String> position) throws IOException {
-    if (cause.isUnsignedId || !skipsBadRows()) {
+    if (!cause.isSkippable || !skipsBadRows()) {
       throw cause.addPosition(position.get());
     }
     addCounts(

@@ -3,7 +3,9 @@ package org.lorvik.formats.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the fields of a {@link LineBuffer}'s current line, with the quoting rules of RFC 4180. */
 final class FieldScanner {
@@ -21,14 +23,34 @@ final class FieldScanner {
   private final LineBuffer lines;
   private final char delimiter;
   private final boolean allowsComments;
-  private final boolean rejectsAmbiguousComments;
+  private final boolean hasStringIds;
 
-  /** With {@code hasStringIds}, text such as #tag may be an id or a comment. */
-  FieldScanner(LineBuffer lines, char delimiter, InputOptions options, boolean hasStringIds) {
+  // Many writers of tab- or space-separated text never quote, so a quote may be ordinary text.
+  private final boolean allowsLiteralQuotes;
+  private final boolean allowsQuotedRows;
+
+  private final String quoteAdvice;
+
+  /** The layout of the rows with which a comment can be confused, or null to allow any comment. */
+  private @Nullable TextLayout checkedLayout;
+
+  FieldScanner(LineBuffer lines, char delimiter, InputOptions options) {
     this.lines = lines;
     this.delimiter = delimiter;
     this.allowsComments = options.allowsComments();
-    this.rejectsAmbiguousComments = hasStringIds && !options.hasValue("comments");
+    this.hasStringIds = options.hasStringIds();
+    boolean mayBeUnquoted = delimiter == '\t' || delimiter == WHITESPACE;
+    this.allowsLiteralQuotes = mayBeUnquoted && options.getValue("multiline").equals("false");
+    this.allowsQuotedRows = !mayBeUnquoted || options.isTrue("multiline");
+    this.quoteAdvice =
+        "; if quoted fields hold line breaks, set the option multiline=true"
+            + (mayBeUnquoted ? ", and if the quote is ordinary text, set multiline=false" : "");
+  }
+
+  /** Creates a scanner that refuses a comment that may be a row of {@code layout}. */
+  FieldScanner(LineBuffer lines, TextLayout layout, InputOptions options) {
+    this(lines, layout.delimiter, options);
+    checkedLayout = options.hasValue("comments") ? null : layout;
   }
 
   /** Moves to the next field, which may be empty. Returns false at a comment or the line's end. */
@@ -42,7 +64,7 @@ final class FieldScanner {
       return false;
     }
     start = index;
-    if (first == '"') {
+    if (first == '"' && (!allowsLiteralQuotes || isClosedOnLine(index))) {
       index = readQuotedField();
       bytes = lines.bytes;
     } else {
@@ -69,12 +91,11 @@ final class FieldScanner {
       return false;
     }
     byte next = lines.bytes[index + 1];
-    if (rejectsAmbiguousComments
-        && next != ' '
-        && next != marker
-        && !LineBuffer.isTerminator(next)) {
+    if (checkedLayout != null
+        && ((hasStringIds && next != ' ' && next != marker && !LineBuffer.isTerminator(next))
+            || (isFirst && hasIdsAfterMarker(checkedLayout)))) {
       throw lines.createError(
-          "text that starts with '%c' may be an id or a comment; set the option comments to true or false"
+          "text that starts with '%c' may be data or a comment; set the option comments to true or false"
               .formatted((char) marker));
     }
     // A spreadsheet's error value replaces data, so it must reach the number parser and fail.
@@ -83,19 +104,56 @@ final class FieldScanner {
         || !SPREADSHEET_ERROR.matcher(new String(lines.bytes, index, 8, UTF_8)).lookingAt();
   }
 
+  /** Returns whether the line is a row whose first column, which holds no id, has the marker. */
+  private boolean hasIdsAfterMarker(TextLayout layout) {
+    List<Integer> idColumns = layout.columns.listIdColumns();
+    if (idColumns.contains(0) || layout.edgeTag != 0) {
+      return false;
+    }
+    List<String> fields = Delimiters.splitLine(lines.getLineText(), delimiter);
+    return layout.allowsFieldCount(fields.size())
+        && ColumnNames.findPairs(fields).isEmpty()
+        && ((hasStringIds && delimiter != WHITESPACE)
+            || idColumns.stream().map(fields::get).allMatch(TextSample::isNumber));
+  }
+
+  /**
+   * Returns whether a quote at the end of a field of this line closes that at {@code quoteIndex}.
+   */
+  private boolean isClosedOnLine(int quoteIndex) {
+    byte[] bytes = lines.bytes;
+    int index = quoteIndex + 1;
+    while (bytes[index] != '"' || bytes[++index] == '"') {
+      if (LineBuffer.isTerminator(bytes[index++])) {
+        return false;
+      }
+    }
+    return isFieldEnd(bytes[delimiter == WHITESPACE ? index : skipBlanks(index)]);
+  }
+
   /** Unescapes the field in the buffer, and returns the index of the delimiter after it. */
   private int readQuotedField() throws IOException {
     int index = ByteWords.findCharacterOrControl(lines.bytes, ++start, '"');
     end = index;
+    boolean hasLineBreak = false;
     while (lines.bytes[index] != '"' || lines.bytes[++index] == '"') {
       if (LineBuffer.isTerminator(lines.bytes[index])) {
-        lines.continueQuotedField(index);
+        lines.continueQuotedField(index, quoteAdvice);
+        hasLineBreak = true;
       }
       lines.bytes[end++] = lines.bytes[index++];
     }
     index = delimiter == WHITESPACE ? index : skipBlanks(index);
     if (!isFieldEnd(lines.bytes[index])) {
-      throw lines.createError("a closing quote is followed by text instead of a delimiter");
+      throw lines.createError(
+          "a closing quote is followed by text instead of a delimiter" + quoteAdvice);
+    }
+    if (hasLineBreak
+        && !allowsQuotedRows
+        && getText().chars().anyMatch(value -> value == delimiter || value == '\t')) {
+      throw lines.createError(
+          "a quoted field has line breaks and delimiters, so it may enclose other rows"
+              + quoteAdvice);
     }
     return index;
   }

@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -118,7 +119,14 @@ public final class GraphInput {
   /** Returns the options with which a vertex file's ids are read like those of {@code split}. */
   public static Map<String, String> getIdOptions(InputSplit split) {
     Map<String, String> options = InputOptions.decodeText(split.format()).values();
-    options.keySet().retainAll(List.of("id_type", "binary_ids", InputOptions.ID_TYPE_DETECTED));
+    options
+        .keySet()
+        .retainAll(
+            List.of(
+                "id_type",
+                "binary_ids",
+                InputOptions.ID_TYPE_DETECTED,
+                InputOptions.BINARY_IDS_DETECTED));
     return options;
   }
 
@@ -175,9 +183,29 @@ public final class GraphInput {
         output.droppedRows);
   }
 
-  /** Refuses the options of a vertex file if the input has none. */
-  public static void checkVertexOptions(Map<String, String> options, boolean hasVertexFile) {
-    for (String name : List.of("vertex_column", "vertex_header")) {
+  /**
+   * Returns {@code userOptions} with those that tell readers whether the job {@code isUndirected}.
+   */
+  public static Map<String, String> addDirectionOptions(
+      Map<String, String> userOptions, boolean isUndirected) {
+    Map<String, String> options = new HashMap<>(userOptions);
+    if (isUndirected) {
+      options.put("undirected", "true");
+    } else if (options.containsKey("undirected")) {
+      options.put(InputOptions.DIRECTED_JOB, "true");
+    }
+    return options;
+  }
+
+  /** Refuses the options that are invalid for any file. */
+  public static void checkOptions(
+      Map<String, String> options, boolean hasVertexFile, boolean isUndirected) {
+    var _ = RowCondition.parseFilter(InputOptions.create(options, false));
+    if (isUndirected && "false".equals(options.get("undirected"))) {
+      throw new InvalidInputException(
+          "the option undirected=false contradicts --undirected; remove one of them");
+    }
+    for (String name : List.of("vertex_column", "vertex_header", "vertex_delimiter")) {
       if (!hasVertexFile && options.containsKey(name)) {
         throw new InvalidInputException(
             "the option " + name + " does not apply without a vertex file; remove it");

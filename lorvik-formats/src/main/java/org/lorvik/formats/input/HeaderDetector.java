@@ -51,6 +51,9 @@ final class HeaderDetector {
     if (recursAsId) {
       return false;
     }
+    if (first.size() == 3 && !hasNumber && TextSample.isWeight(first.getLast())) {
+      return false; // A weight such as NA or inf is no column name.
+    }
     if (!areNames(first) && !areUnlikeIds(first, laterRows)) {
       checkNumbersAboveText(first, laterRows);
       return false;
@@ -132,7 +135,7 @@ final class HeaderDetector {
     if (options.isTrue("header") && !areNames(first)) {
       throw file.createError(
           "the header '%s' is a comment, and the row below it is data; remove the option %s"
-              .formatted(comment, options.getHeaderOptionName()));
+              .formatted(comment, options.getUserOptionName("header")));
     }
     if (!options.isVertexFile()
         && !options.hasValue("header")
@@ -214,7 +217,7 @@ final class HeaderDetector {
         "the first row %s may be a header, a title or data; set the option %s to true if every file starts with column names, or to false if none does; for a title, %s"
             .formatted(
                 first.subList(0, Math.min(first.size(), 8)),
-                options.getHeaderOptionName(),
+                options.getUserOptionName("header"),
                 options.describeSkipping(firstLineNumber)));
   }
 }

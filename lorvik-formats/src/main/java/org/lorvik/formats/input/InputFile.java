@@ -18,6 +18,10 @@ final class InputFile {
   final Storage storage;
   final String location;
   final InputOptions options;
+
+  /** Ends each error about a text file whose guessed delimiter may be the cause. */
+  String delimiterAdvice = "";
+
   private final byte[] head;
   private final Compression compression;
   private final String contentMagic;
@@ -69,7 +73,8 @@ final class InputFile {
       if (options.hasValue(name) && !options.getValue(name).matches("none|false")) {
         throw createError(
             "the option %s does not apply to the format %s; remove it"
-                .formatted(name.equals("header") ? options.getHeaderOptionName() : name, format));
+                .formatted(
+                    name.equals("header") ? options.getUserOptionName("header") : name, format));
       }
     }
   }
@@ -131,7 +136,7 @@ final class InputFile {
   }
 
   InvalidInputException createError(String cause) {
-    return new InvalidInputException(location + ": " + cause);
+    return new InvalidInputException(location + ": " + cause + delimiterAdvice);
   }
 
   /** Serves the head from memory, so that detection costs no further storage request. */

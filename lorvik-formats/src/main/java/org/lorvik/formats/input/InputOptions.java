@@ -17,6 +17,15 @@ record InputOptions(Map<String, String> values) {
   /** An internal option, which is true unless the user has set id_type. */
   static final String ID_TYPE_DETECTED = "is_id_type_detected";
 
+  /** An internal option, which is true if the job adds no reverse edges despite undirected=true. */
+  static final String DIRECTED_JOB = "is_directed_job";
+
+  /** An internal option, which is true if binary_ids was detected. */
+  static final String BINARY_IDS_DETECTED = "is_binary_ids_detected";
+
+  /** An internal option, which is true for a {@link VertexTableInput}. */
+  static final String JOINED_TABLE = "is_joined_table";
+
   private static final String BOOLEAN = "true|false";
   private static final String ANY_TEXT = ".+";
   private static final Map<String, String> VALUE_PATTERNS =
@@ -31,6 +40,7 @@ record InputOptions(Map<String, String> values) {
           Map.entry("header", BOOLEAN),
           Map.entry("vertex_header", BOOLEAN),
           Map.entry("delimiter", "whitespace|tab|[,;|:]"),
+          Map.entry("vertex_delimiter", "whitespace|tab|[,;|:]"),
           Map.entry("decimal_separator", "[.,]"),
           Map.entry("encoding", "[A-Za-z0-9][-A-Za-z0-9_]*"),
           Map.entry("skip_lines", "[0-9]{1,9}"),
@@ -45,35 +55,37 @@ record InputOptions(Map<String, String> values) {
           Map.entry("duplicate_weight", "min|max|sum"),
           Map.entry("undirected", BOOLEAN));
 
-  /** Maps each option that applies to a vertex file to the name under which readers find it. */
+  /** Maps each option for only the vertex file to the name under which readers find it. */
   private static final Map<String, String> VERTEX_FILE_NAMES =
       Map.of(
-          "id_type",
-          "id_type",
-          "binary_ids",
-          "binary_ids",
-          "encoding",
-          "encoding",
-          "comments",
-          "comments",
-          "trim",
-          "trim",
-          ID_TYPE_DETECTED,
-          ID_TYPE_DETECTED,
-          "multiline",
-          "multiline",
-          "max_bad_rows",
-          "max_bad_rows",
           "vertex_column",
           "source_column",
           "vertex_header",
-          "header");
+          "header",
+          "vertex_delimiter",
+          "delimiter");
+
+  /** The options that apply to both the edges and the vertex file. */
+  private static final List<String> SHARED_NAMES =
+      List.of(
+          "id_type",
+          "binary_ids",
+          "encoding",
+          "comments",
+          "trim",
+          "multiline",
+          "max_bad_rows",
+          ID_TYPE_DETECTED,
+          BINARY_IDS_DETECTED);
 
   static InputOptions create(Map<String, String> userValues, boolean isVertexFile) {
     Map<String, String> values = new HashMap<>();
     userValues.forEach(
         (name, value) -> {
-          String pattern = name.equals(ID_TYPE_DETECTED) ? BOOLEAN : VALUE_PATTERNS.get(name);
+          String pattern =
+              List.of(ID_TYPE_DETECTED, BINARY_IDS_DETECTED, DIRECTED_JOB).contains(name)
+                  ? BOOLEAN
+                  : VALUE_PATTERNS.get(name);
           if (pattern == null) {
             throw new InvalidInputException(
                 "unknown input option '%s'; the options are %s"
@@ -83,7 +95,8 @@ record InputOptions(Map<String, String> values) {
             throw new InvalidInputException(
                 "input option %s must match %s, but is '%s'".formatted(name, pattern, value));
           }
-          String readerName = isVertexFile ? VERTEX_FILE_NAMES.get(name) : name;
+          String readerName =
+              isVertexFile && !SHARED_NAMES.contains(name) ? VERTEX_FILE_NAMES.get(name) : name;
           if (readerName != null) {
             values.put(readerName, value);
           }
@@ -142,6 +155,10 @@ record InputOptions(Map<String, String> values) {
     return isTrue("is_vertex_file");
   }
 
+  boolean isJoinedTable() {
+    return isTrue(JOINED_TABLE);
+  }
+
   boolean hasStringIds() {
     return getValue("id_type").equals("string");
   }
@@ -168,14 +185,14 @@ record InputOptions(Map<String, String> values) {
         .anyMatch(Columns::isColumnName);
   }
 
-  /** Returns the name under which the user sets this file's option {@code header}. */
-  String getHeaderOptionName() {
-    return isVertexFile() ? "vertex_header" : "header";
+  /** Returns the name under which the user sets this file's option header or delimiter. */
+  String getUserOptionName(String name) {
+    return isVertexFile() && !isJoinedTable() ? "vertex_" + name : name;
   }
 
   /** Returns the advice that omits the first {@code lineCount} lines of this file. */
   String describeSkipping(long lineCount) {
-    return isVertexFile()
+    return isVertexFile() && !isJoinedTable()
         ? "remove the lines above line " + (lineCount + 1)
         : "set the option skip_lines=" + lineCount;
   }

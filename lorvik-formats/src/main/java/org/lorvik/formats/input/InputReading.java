@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param summary the file's entries of the job's summary
  */
-public record InputReading(String location, Selection selection, Map<String, String> summary) {
+public record InputReading(
+    String location, Selection selection, Map<String, String> summary, ReadingEvidence evidence) {
   static final String ADJACENCY_COLUMNS = "a vertex and its out-neighbours, weight = none";
   private static final int MAX_VALUE_LENGTH = 200;
 
@@ -45,10 +46,38 @@ public record InputReading(String location, Selection selection, Map<String, Str
                         + (names.isEmpty() && columns.weight() != Columns.NONE
                             ? " if present"
                             : ""));
-    return create(file, columns.getSelection(file, names), format, names, description, direction);
+    Map<String, String> values = new HashMap<>();
+    if (!file.options.hasValue("weight_column")
+        && !file.options.isVertexFile()
+        && !names.isEmpty()) {
+      List<String> normalized = names.stream().map(ColumnNames::normalizeName).toList();
+      values.put(
+          ReadingEvidence.WEIGHT_NAME,
+          columns.weight() == Columns.NONE ? "" : normalized.get(columns.weight()));
+      values.put(
+          ReadingEvidence.IGNORED_WEIGHT_NAMES,
+          String.join(
+              ",", columns.listIgnoredWeights(names).stream().map(normalized::get).toList()));
+    }
+    return create(file, columns.getSelection(file, names), format, names, description, direction)
+        .addEvidence(new ReadingEvidence(values, 0, 0));
   }
 
-  private static InputReading create(
+  /** Returns a copy with the values of {@code other}, and with the sums of the counts. */
+  InputReading addEvidence(ReadingEvidence other) {
+    Map<String, String> values = new HashMap<>(evidence.values());
+    values.putAll(other.values());
+    return new InputReading(
+        location,
+        selection,
+        summary,
+        new ReadingEvidence(
+            values,
+            evidence.integerRowCount() + other.integerRowCount(),
+            evidence.textRowCount() + other.textRowCount()));
+  }
+
+  static InputReading create(
       InputFile file,
       Selection selection,
       String format,
@@ -66,9 +95,32 @@ public record InputReading(String location, Selection selection, Map<String, Str
       summary.put(prefix + "ignored_keys", truncateValue(String.join(", ", ignoredKeys)));
     }
     if (!file.options.isVertexFile()) {
-      summary.put("input_direction", file.options.isTrue("undirected") ? "undirected" : direction);
+      summary.put("input_direction", describeDirection(file, direction));
     }
-    return new InputReading(file.location, selection, summary);
+    return new InputReading(
+        file.location,
+        selection,
+        summary,
+        new ReadingEvidence(
+            Map.of(ReadingEvidence.DELIMITER_OPTION, file.options.getUserOptionName("delimiter")),
+            0,
+            0));
+  }
+
+  /** Applies the option undirected to the direction that the file declares. */
+  private static String describeDirection(InputFile file, String declaredDirection) {
+    if (!file.options.isTrue("undirected")) {
+      return declaredDirection;
+    }
+    if (!file.options.isTrue(InputOptions.DIRECTED_JOB)) {
+      return "undirected";
+    }
+    if (declaredDirection.equals("directed")) {
+      throw file.createError(
+          "the option undirected=true does not apply, since the file declares no undirected edges;"
+              + " to add reverse edges, pass --undirected instead");
+    }
+    return "directed";
   }
 
   private static String describeColumn(List<String> names, int index) {

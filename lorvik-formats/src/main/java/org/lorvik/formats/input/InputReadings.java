@@ -17,16 +17,32 @@ public final class InputReadings {
 
   /** Throws {@link InvalidInputException} if {@code reading} conflicts with an earlier one. */
   public void addReading(InputReading reading) {
-    for (InputReading other : readings) {
-      if (other.selection() == reading.selection() && other.summary().equals(reading.summary())) {
+    for (int index = 0; index < readings.size(); index++) {
+      InputReading other = readings.get(index);
+      if (other.selection() == reading.selection()
+          && other.summary().equals(reading.summary())
+          && other.evidence().values().equals(reading.evidence().values())) {
+        readings.set(index, other.addEvidence(reading.evidence()));
         return;
       }
-      for (String prefix : List.of("input_", "vertex_file_")) {
-        checkAgreement(reading, other, prefix);
-        checkAgreement(other, reading, prefix);
+      if (getPrefix(other).equals(getPrefix(reading))) {
+        checkAgreement(reading, other);
+        checkAgreement(other, reading);
       }
     }
     readings.add(reading);
+  }
+
+  /** After the last file, throws {@link InvalidInputException} if a guess remains in doubt. */
+  public void checkGuesses() {
+    readings.stream()
+        .collect(Collectors.groupingBy(InputReadings::getPrefix, TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(group -> group.forEach(part -> ReadingEvidence.checkConfirmation(part, group)));
+  }
+
+  private static String getPrefix(InputReading reading) {
+    return reading.summary().containsKey("input_header") ? "input_" : "vertex_file_";
   }
 
   public List<InputReading> getReadings() {
@@ -53,12 +69,11 @@ public final class InputReadings {
   }
 
   /** Refuses a {@code part} read by position if the header of {@code reference} contradicts it. */
-  private static void checkAgreement(InputReading part, InputReading reference, String prefix) {
-    String header = part.summary().get(prefix + "header");
-    String referenceHeader = reference.summary().get(prefix + "header");
-    if (header == null || referenceHeader == null) {
-      return;
-    }
+  private static void checkAgreement(InputReading part, InputReading reference) {
+    ReadingEvidence.checkAgreement(part, reference);
+    String prefix = getPrefix(part);
+    String header = part.summary().getOrDefault(prefix + "header", "");
+    String referenceHeader = reference.summary().getOrDefault(prefix + "header", "");
     if (part.selection() == Selection.NO_HEADER && reference.selection() == Selection.REORDERED) {
       throw new InvalidInputException(
           "%s: the file has no header, but the header of %s selects %s; add a header to every file, or set the column options to numbers if all files have these columns"

@@ -48,15 +48,18 @@ public final class IntegerIds {
   /** Returns {@code bits}, a signed or an unsigned number, if it is in the input's id range. */
   long checkRange(long bits, boolean isUnsigned) {
     if (!isInRange(bits, isUnsigned)) {
-      throw createRangeError(bits, isUnsigned);
+      InvalidValueException exception = createRangeError(bits, isUnsigned);
+      exception.outOfRangeId = bits;
+      throw exception;
     }
     return bits;
   }
 
   private InvalidValueException createRangeError(long bits, boolean isUnsigned) {
     return isUnsigned
-        ? new InvalidValueException("id " + Long.toUnsignedString(bits) + " is at least 2^63", true)
-        : new InvalidValueException(
+        ? InvalidValueException.createUnsignedIdError(
+            "id " + Long.toUnsignedString(bits) + " is at least 2^63")
+        : InvalidValueException.createAmbiguityError(
             "id %d is negative, but the input also has unsigned ids (%s); write all ids as signed or all as unsigned 64-bit integers"
                 .formatted(bits, unsignedIdMessage));
   }
@@ -89,7 +92,8 @@ public final class IntegerIds {
   long parseString(String text) {
     long id = parseText(text);
     if (PADDED_NUMBER.matcher(text).lookingAt()) {
-      throw createError(text, "has a leading zero or plus sign" + STRING_ADVICE);
+      throw InvalidValueException.createAmbiguityError(
+          "id '" + text + "' has a leading zero or plus sign" + STRING_ADVICE);
     }
     return id;
   }

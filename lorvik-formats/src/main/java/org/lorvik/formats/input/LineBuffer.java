@@ -27,9 +27,6 @@ final class LineBuffer implements Closeable {
   /** The index of the next byte to parse. */
   int position;
 
-  /** Whether the reader catches the {@link InvalidValueException} of {@link #createRowError}. */
-  boolean skipsBadRows;
-
   private final InputFile file;
   private final InputStream input;
   private final long startOffset;
@@ -99,19 +96,27 @@ final class LineBuffer implements Closeable {
     return new String(bytes, lineStart, end - lineStart, UTF_8);
   }
 
+  /** Returns the current line up to its first terminator. */
+  String getLineText() {
+    int end = lineStart;
+    while (!isTerminator(bytes[end])) {
+      end++;
+    }
+    return getLineText(end);
+  }
+
   /** Returns the offset of {@code position} in the file's text. */
   long getOffset() {
     return bufferOffset + position;
   }
 
   /** Continues a quoted field after the terminator at {@code index}. Indexes stay valid. */
-  void continueQuotedField(int index) throws IOException {
+  void continueQuotedField(int index, String advice) throws IOException {
     if (index - lineStart > maxLineBytes || (index + 1 == completeEnd && !appendLine())) {
-      throw createError("a quoted field has no closing quote");
+      throw createError("a quoted field has no closing quote" + advice);
     }
     if (bufferOffset + index + 1 >= endOffset) {
-      throw createError(
-          "a quoted field contains a line break; close the quote or set the option multiline=true");
+      throw createError("a quoted field contains a line break" + advice);
     }
   }
 
@@ -174,12 +179,7 @@ final class LineBuffer implements Closeable {
   }
 
   InvalidInputException createError(String cause) throws IOException {
-    return new InvalidInputException(describeLine() + ": " + cause);
-  }
-
-  /** Returns an error that concerns only the current row, which max_bad_rows can skip. */
-  RuntimeException createRowError(String cause) throws IOException {
-    return skipsBadRows ? new InvalidValueException(cause) : createError(cause);
+    return new InvalidInputException(describeLine() + ": " + cause + file.delimiterAdvice);
   }
 
   /** Describes the line in bounded time, and in the same way for every division into splits. */
@@ -194,7 +194,7 @@ final class LineBuffer implements Closeable {
   }
 
   /** Returns the file and the current line's number. Reads the file again up to that line. */
-  private String describeLine() throws IOException {
+  String describeLine() throws IOException {
     long lineNumber = 1;
     byte previous = 0;
     byte[] block = new byte[BLOCK_BYTES];

@@ -15,6 +15,7 @@ final class NumberParser {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
   private static final long ZERO_DIGITS = 0x3030303030303030L;
+  private static final Pattern COMMA_NUMBER = Pattern.compile("[-+]?\\d*,\\d+([eE][-+]?\\d+)?");
   private static final Pattern GROUPED_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
 
   /**
@@ -138,20 +139,12 @@ final class NumberParser {
     return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
   }
 
-  /** Parses an id as {@link IntegerIds#parseText} does. */
-  long parseId(int start, int end) throws IOException {
-    try {
-      return convertId(lines.bytes, start, end);
-    } catch (InvalidValueException exception) {
-      // Every split of an input with unsigned ids reports one.
-      throw exception.isUnsignedId
-          ? exception.addPosition(lines.describeLineOrOffset())
-          : lines.createRowError(String.valueOf(exception.getMessage()));
-    }
-  }
-
-  /** Allocates nothing for a 64-bit integer, which may end in ".0", as data frames write it. */
-  private long convertId(byte[] bytes, int start, int end) {
+  /**
+   * Parses an id as {@link IntegerIds#parseText} does. Allocates nothing for a 64-bit integer,
+   * which may end in ".0", as data frames write it.
+   */
+  long parseId(int start, int end) {
+    byte[] bytes = lines.bytes;
     boolean isNegative = bytes[start] == '-';
     int index = isNegative || bytes[start] == '+' ? start + 1 : start;
     int digitsEnd =
@@ -183,7 +176,7 @@ final class NumberParser {
       throw new InvalidValueException(TextIds.describeNull(text));
     }
     if (!hasDecimalPoint && GROUPED_NUMBER.matcher(text).matches()) {
-      throw new InvalidValueException(
+      throw InvalidValueException.createAmbiguityError(
           "id '%s' is not a plain integer, and its point may mark decimals or thousands; set the option decimal_separator=. or remove the thousands separators"
               .formatted(text));
     }
@@ -217,14 +210,14 @@ final class NumberParser {
     }
   }
 
-  private double parseSpecialWeight(int start, int end) throws IOException {
+  private double parseSpecialWeight(int start, int end) {
     String text = getExcerpt(start, end);
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "nan", "-nan" -> Double.NaN;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default ->
-          throw lines.createRowError(
+          throw InvalidValueException.createError(
               "weight '%s' is not a number; %s"
                   .formatted(
                       text,
@@ -233,7 +226,8 @@ final class NumberParser {
                               + " the option decimal_separator=,"
                           : "if the column holds ids, set the options source_column and"
                               + " target_column; if it holds neither ids nor weights, set the"
-                              + " option weight_column=none"));
+                              + " option weight_column=none"),
+              hasDecimalPoint || !COMMA_NUMBER.matcher(text).matches());
     };
   }
 

@@ -27,6 +27,7 @@ final class ParquetColumn implements ColumnValues {
   private final boolean isUnsigned;
   private final boolean isInteger;
   private final boolean isText;
+  private final boolean isTextDetected;
   private final IntegerIds integerIds;
   private final StringId stringId = new StringId();
   private Validity validity = Validity.NO_NULLS;
@@ -41,6 +42,8 @@ final class ParquetColumn implements ColumnValues {
   ParquetColumn(ColumnReader reader, InputOptions options) {
     this.integerIds = new IntegerIds(options);
     this.reader = reader;
+    this.isTextDetected =
+        !options.hasValue("binary_ids") || options.isTrue(InputOptions.BINARY_IDS_DETECTED);
     this.schema = reader.getColumnSchema();
     this.type = schema.type();
     this.isInteger = isInteger(schema);
@@ -155,10 +158,12 @@ final class ParquetColumn implements ColumnValues {
       defect = stringId.setRange(text, 0, text.length);
     }
     if (!defect.isEmpty()) {
-      throw new InvalidValueException(
-          isBinary(schema) && stringId.getLength() > 0
-              ? "a binary id is not valid text; set the option binary_ids=hex"
-              : defect.replace(StringId.ENCODING_ADVICE, ""));
+      throw isBinary(schema) && stringId.getLength() > 0
+          ? InvalidValueException.createError(
+              "a binary id is not valid text; set the option binary_ids=hex, or binary_ids=text if"
+                  + " the row is malformed",
+              !isTextDetected)
+          : new InvalidValueException(defect.replace(StringId.ENCODING_ADVICE, ""));
     }
     return stringId;
   }

@@ -10,6 +10,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
 import org.lorvik.storage.FileStatus;
@@ -17,6 +20,11 @@ import org.lorvik.storage.Storage;
 
 /** Reads the row groups of a Parquet file that belong to a byte range. */
 final class ParquetReader implements Closeable {
+  private static final Pattern PANDAS_INDEX =
+      Pattern.compile(
+          "\"index_columns\": \\[(?:\\{\"kind\": \"range\", \"name\":"
+              + " )?\"(?!__index_level_)([^\"]+)\"");
+
   private final InputFile file;
   private final ParquetSource source;
   private final ParquetFileReader reader;
@@ -48,7 +56,9 @@ final class ParquetReader implements Closeable {
           break;
         }
         if (parquet.reader.getFileMetaData().numRows() > 0) {
-          return options.withValue("binary_ids", parquet.hasBinaryIds(table) ? "hex" : "text");
+          return options
+              .withValue("binary_ids", parquet.hasBinaryIds(table) ? "hex" : "text")
+              .withValue(InputOptions.BINARY_IDS_DETECTED, "true");
         }
       }
     }
@@ -78,9 +88,7 @@ final class ParquetReader implements Closeable {
   void readRange(long startOffset, long endOffset, SplitOutput output) throws IOException {
     ParquetTable table = resolveTable();
     output.invalidWeightMessage = table.columns.weightProblem();
-    output.reading =
-        InputReading.describeTable(
-            file, "parquet", table.names, table.columns, table.direction.describeDirection());
+    output.reading = describeReading(table);
     long previousRowCount = countRowsBefore(startOffset);
     if (table.filter.rejectsFile()) {
       output.droppedRows.addFilteredRows(countRowsBefore(endOffset) - previousRowCount);
@@ -96,6 +104,37 @@ final class ParquetReader implements Closeable {
           }
           return rows;
         });
+  }
+
+  private InputReading describeReading(ParquetTable table) {
+    InputReading reading =
+        InputReading.describeTable(
+            file, "parquet", table.names, table.columns, table.direction.describeDirection());
+    if (reading.selection() == InputReading.Selection.POSITION
+        && !file.options.hasIdColumnOption()) {
+      checkPandasIndex(
+          file.options.isVertexFile()
+              ? "the option vertex_column"
+              : "the options source_column and target_column");
+    }
+    return file.options.isTrue(InputOptions.ID_TYPE_DETECTED)
+            && !file.options.isVertexFile()
+            && reader.getFileMetaData().numRows() > 0
+        ? reading.addEvidence(
+            new ReadingEvidence(Map.of(ReadingEvidence.ID_TYPE, table.getIdType().getName()), 0, 0))
+        : reading;
+  }
+
+  /** Refuses a named index of pandas, which stores it last or, if it is a range, as no column. */
+  void checkPandasIndex(String optionNames) {
+    Matcher index =
+        PANDAS_INDEX.matcher(
+            reader.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""));
+    if (index.find()) {
+      throw file.createError(
+          "the pandas index '%s' may hold ids, so the columns cannot be selected by position; call reset_index() before writing the file, or set %s"
+              .formatted(index.group(1), optionNames));
+    }
   }
 
   /** Counts the row groups by their midpoints, as {@link RowGroupPredicate#byteRange} does. */

@@ -153,14 +153,24 @@ final class ParquetRows {
 
   private void addEdge(int sourceIndex, int targetIndex, double weight, boolean isUndirected) {
     if (hasStringIds) {
-      StringId firstId = sources.getStringId(sourceIndex);
+      StringId firstId;
+      try {
+        firstId = sources.getStringId(sourceIndex);
+      } catch (InvalidValueException exception) {
+        throw exception.preferSkippableError(() -> targets.getStringId(targetIndex));
+      }
       StringId secondId = targets.getStringId(targetIndex);
       output.getStringSink().addEdge(firstId, secondId, weight);
       if (isUndirected && !firstId.hasSameBytes(secondId)) {
         output.getStringSink().addEdge(secondId, firstId, weight);
       }
     } else {
-      long firstId = sources.getId(sourceIndex);
+      long firstId;
+      try {
+        firstId = sources.getId(sourceIndex);
+      } catch (InvalidValueException exception) {
+        throw exception.preferSkippableError(() -> targets.getId(targetIndex));
+      }
       long secondId = targets.getId(targetIndex);
       output.getSink().addEdge(firstId, secondId, weight);
       if (isUndirected && firstId != secondId) {

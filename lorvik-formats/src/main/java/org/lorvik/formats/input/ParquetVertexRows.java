@@ -1,40 +1,27 @@
 package org.lorvik.formats.input;
 
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Reads one split of a Parquet file of a {@link VertexTableInput}. */
 final class ParquetVertexRows {
   private final VertexTableInput table;
-  private final ParquetColumn ids;
-  private final List<ParquetColumn> values;
+  private final ColumnValues ids;
+  private final List<ColumnValues> values;
   private final long[] valueBits;
   private long rowNumber = 1;
 
   /** {@code columns} are the id column and then the value columns. */
-  private ParquetVertexRows(
-      VertexTableInput table,
-      InputOptions options,
-      List<ColumnSchema> columns,
-      ColumnReaders readers) {
-    List<ColumnReader> columnReaders =
-        columns.stream()
-            .map(column -> readers.getColumnReader(column.fieldPath().toString()))
-            .toList();
+  private ParquetVertexRows(VertexTableInput table, List<ColumnValues> columns) {
     this.table = table;
-    ids = new ParquetColumn(columnReaders.getFirst(), options);
-    // Values are signed, whatever the ids are.
-    values =
-        columnReaders.stream()
-            .skip(1)
-            .map(reader -> new ParquetColumn(reader, new InputOptions(Map.of())))
-            .toList();
+    ids = columns.getFirst();
+    values = columns.subList(1, columns.size());
     valueBits = new long[values.size()];
   }
 
@@ -46,27 +33,53 @@ final class ParquetVertexRows {
       VertexTableInput.RowSink sink)
       throws IOException {
     try (ParquetReader reader = new ParquetReader(file)) {
-      List<ColumnSchema> columns = selectColumns(table, file, reader.getColumns());
+      List<ColumnSchema> stored = reader.getColumns();
+      List<String> names =
+          new ArrayList<>(stored.stream().map(column -> column.fieldPath().toString()).toList());
+      names.addAll(VertexColumns.selectPartitionKeys(table, file, names));
+      if (!file.options.hasValue("id_column")
+          && names.stream().noneMatch(VertexColumns::isIdName)) {
+        reader.checkPandasIndex("the option id_column");
+      }
+      List<Integer> indexes = selectColumns(table, file, names, stored);
+      List<ColumnSchema> projection =
+          indexes.stream()
+              .filter(index -> index < stored.size())
+              .distinct()
+              .map(stored::get)
+              .toList();
       reader.readBatches(
-          columns.stream().distinct().toList(),
+          projection.isEmpty() ? stored.subList(0, 1) : projection,
           RowGroupPredicate.byteRange(startOffset, endOffset),
           batches -> {
-            ParquetVertexRows rows = new ParquetVertexRows(table, file.options, columns, batches);
+            List<ColumnValues> columns = new ArrayList<>();
+            for (int index : indexes) {
+              // Values are signed, whatever the ids are.
+              InputOptions options = columns.isEmpty() ? file.options : new InputOptions(Map.of());
+              String name = names.get(index);
+              columns.add(
+                  index < stored.size()
+                      ? new ParquetColumn(batches.getColumnReader(name), options)
+                      : new PartitionColumn(
+                          name,
+                          Objects.requireNonNull(HivePartitions.findValue(file, name)),
+                          new IntegerIds(options)));
+            }
+            ParquetVertexRows rows = new ParquetVertexRows(table, columns);
             try {
               while (reader.callLibrary(batches::nextBatch)) {
                 rows.readBatch(batches.getRecordCount(), sink);
               }
             } catch (InvalidValueException exception) {
               throw new InvalidInputException(
-                  "%s, row %d%s: %s%s"
+                  "%s, row %d%s: %s"
                       .formatted(
                           file.location,
                           rows.rowNumber,
                           startOffset == 0 ? "" : " of the split at byte offset " + startOffset,
                           String.valueOf(exception.getMessage())
                               .replace(
-                                  IntegerIds.STRING_ADVICE, ", but the graph's ids are integers"),
-                          exception.isUnsignedId ? ", but the graph's ids are signed" : ""),
+                                  IntegerIds.STRING_ADVICE, ", but the graph's ids are integers")),
                   exception);
             }
             return rows;
@@ -74,15 +87,16 @@ final class ParquetVertexRows {
     }
   }
 
-  private static List<ColumnSchema> selectColumns(
-      VertexTableInput table, InputFile file, List<ColumnSchema> stored) {
-    VertexColumns indexes =
-        VertexColumns.resolve(
-            table, file, stored.stream().map(column -> column.fieldPath().toString()).toList());
-    List<ColumnSchema> columns =
-        Stream.concat(Stream.of(indexes.id()), indexes.values().stream()).map(stored::get).toList();
+  private static List<Integer> selectColumns(
+      VertexTableInput table, InputFile file, List<String> names, List<ColumnSchema> stored) {
+    VertexColumns indexes = VertexColumns.resolve(table, file, names);
+    List<Integer> columns =
+        Stream.concat(Stream.of(indexes.id()), indexes.values().stream()).toList();
     for (int index = 0; index < columns.size(); index++) {
-      ColumnSchema column = columns.get(index);
+      if (columns.get(index) >= stored.size()) {
+        continue;
+      }
+      ColumnSchema column = stored.get(columns.get(index));
       if (column.maxRepetitionLevel() > 0
           || !(index == 0 ? ParquetColumn.isId(column) : ParquetColumn.isNumber(column))) {
         throw file.createError(
@@ -99,7 +113,7 @@ final class ParquetVertexRows {
 
   private void readBatch(int rowCount, VertexTableInput.RowSink sink) throws IOException {
     ids.loadBatch();
-    values.forEach(ParquetColumn::loadBatch);
+    values.forEach(ColumnValues::loadBatch);
     for (int row = 0; row < rowCount; row++, rowNumber++) {
       for (int column = 0; column < valueBits.length; column++) {
         valueBits[column] = table.checkValue(column, readValue(column, row));
@@ -107,14 +121,25 @@ final class ParquetVertexRows {
       if (table.idType() == IdType.STRING) {
         sink.addRow(ids.getStringId(row), valueBits);
       } else {
-        sink.addRow(table.convertId(ids.getId(row)), valueBits);
+        addIntegerRow(row, sink);
       }
+    }
+  }
+
+  private void addIntegerRow(int row, VertexTableInput.RowSink sink) throws IOException {
+    try {
+      sink.addRow(table.convertId(ids.getId(row)), valueBits);
+    } catch (InvalidValueException exception) {
+      if (exception.outOfRangeId == null) {
+        throw exception;
+      }
+      sink.addOutOfRangeRow(exception.outOfRangeId);
     }
   }
 
   private long readValue(int index, int row) {
     VertexTableInput.ValueColumn column = table.valueColumns().get(index);
-    ParquetColumn batch = values.get(index);
+    ColumnValues batch = values.get(index);
     if (batch.isNull(row)) {
       throw new InvalidValueException("the value of '" + column.name() + "' is null");
     }

@@ -94,6 +94,7 @@ final class Preamble {
     }
     if (file.options.isTrue("undirected") && layout.reverseWeightFactor == 1) {
       layout.reverseWeightFactor = 0;
+      layout.omitsReverseEdges = true;
     }
   }
 

@@ -6,10 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One condition of the option filter, such as {@code nofollow!=true}. It tests a value's text, so
@@ -22,20 +24,30 @@ final class RowCondition {
       Pattern.compile(
           "\\s*(%1$s)\\s*(!?[=~]|[<>]=?)\\s*((?:%1$s)(?:\\s*,\\s*(?:%1$s))*+)(?:\\s+(?i:and)\\s+(?=\\S)|\\s*\\z)"
               .formatted(LITERAL));
-  private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d{1,8})?");
+
+  private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
 
   final String columnName;
   private final boolean isNegated;
+  private final String decimalSeparator;
   private final List<Predicate<String>> alternatives = new ArrayList<>();
   private final Map<String, Boolean> resultsByValue = new HashMap<>();
 
-  private RowCondition(String columnName, String operator, String literals) {
+  private RowCondition(String columnName, String operator, String literals, InputOptions options) {
+    decimalSeparator = options.getValue("decimal_separator");
     this.columnName = columnName;
     isNegated = operator.startsWith("!");
     for (Matcher literal = LITERAL.matcher(literals); literal.find(); ) {
       alternatives.add(createPredicate(operator.substring(isNegated ? 1 : 0), literal.group()));
+    }
+    if (alternatives.size() > 1 && operator.matches("[<>]=?")) {
+      throw new InvalidInputException(
+          "the filter compares column '%s' with the list %s, but %s requires one value; write decimals with a point"
+              .formatted(columnName, literals, operator));
     }
   }
 
@@ -51,7 +63,8 @@ final class RowCondition {
                 .formatted(filter.substring(start)));
       }
       conditions.add(
-          new RowCondition(removeQuotes(matcher.group(1)), matcher.group(2), matcher.group(3)));
+          new RowCondition(
+              removeQuotes(matcher.group(1)), matcher.group(2), matcher.group(3), options));
     }
     return conditions;
   }
@@ -82,6 +95,9 @@ final class RowCondition {
       return value -> value.contains(text);
     }
     boolean isEquality = operator.equals("=");
+    if (isEquality && literal.matches("(?i)yes|no|[tfyn]")) {
+      return value -> matchesBooleanWord(value, literal);
+    }
     if (literal.matches("(?i)null|true|false")) {
       if (!isEquality) {
         throw new InvalidInputException(
@@ -90,7 +106,7 @@ final class RowCondition {
       }
       return literal.equalsIgnoreCase("null")
           ? RowCondition::isNull
-          : value -> !isNull(value) && parseBoolean(value) == Boolean.parseBoolean(literal);
+          : value -> !isNull(value) && requireBoolean(value) == Boolean.parseBoolean(literal);
     }
     IntPredicate acceptsOrder =
         order -> operator.contains(order == 0 ? "=" : order < 0 ? "<" : ">");
@@ -98,30 +114,86 @@ final class RowCondition {
       BigDecimal number = new BigDecimal(literal);
       return value -> !isNull(value) && acceptsOrder.test(compareNumber(value, number));
     }
-    return value -> (isEquality || !value.isEmpty()) && acceptsOrder.test(value.compareTo(text));
+    if (!isEquality && TextSample.INFINITY.matcher(literal).matches()) {
+      return value -> !isNull(value) && acceptsOrder.test(compareInfinity(value, literal));
+    }
+    if (isEquality) {
+      return TextSample.INFINITY.matcher(literal).matches()
+          ? value -> getInfinitySign(value) == getInfinitySign(literal)
+          : text::equals;
+    }
+    boolean resemblesNumber = NUMERIC_PREFIX.matcher(literal).lookingAt();
+    return value -> {
+      if (resemblesNumber && NUMBER.matcher(value).matches()) {
+        throw createQuotingError(value, literal, "a plain number");
+      }
+      return !isNull(value) && acceptsOrder.test(value.compareTo(text));
+    };
+  }
+
+  /** A {@code literal} such as no or f is also a code, so the column may hold any text. */
+  private boolean matchesBooleanWord(String value, String literal) {
+    boolean isEqual = Objects.equals(parseBoolean(value), parseBoolean(literal));
+    if (isEqual
+        && !value.equalsIgnoreCase(literal)
+        && literal.length() == 1
+        && value.matches("\\p{L}")) {
+      throw createQuotingError(value, literal, "true or false");
+    }
+    return isEqual;
+  }
+
+  private InvalidValueException createQuotingError(String value, String literal, String spelling) {
+    return InvalidValueException.createAmbiguityError(
+        "the filter compares '%s' in column '%s' with %s; write %s, or '%3$s' in single quotes to compare text"
+            .formatted(InputReading.truncateValue(value), columnName, literal, spelling));
   }
 
   private static boolean isNull(String value) {
     return value.isEmpty() || TextIds.isNullMarker(value);
   }
 
-  private boolean parseBoolean(String value) {
+  private boolean requireBoolean(String value) {
+    Boolean result = parseBoolean(value);
+    if (result == null) {
+      throw createError(value, "true or false");
+    }
+    return result;
+  }
+
+  private static @Nullable Boolean parseBoolean(String value) {
     return switch (value.toLowerCase(Locale.ROOT)) {
       case "true", "t", "yes", "y", "1", "1.0" -> true;
       case "false", "f", "no", "n", "0", "0.0" -> false;
-      default -> throw createError(value, "true or false");
+      default -> null;
     };
   }
 
   private int compareNumber(String value, BigDecimal number) {
     try {
-      return new BigDecimal(value).compareTo(number);
+      return new BigDecimal(decimalSeparator.equals(",") ? value.replace(',', '.') : value)
+          .compareTo(number);
     } catch (NumberFormatException _) {
-      if (!value.matches("(?i)[-+]?inf(inity)?")) {
+      if (decimalSeparator.isEmpty() && NUMBER.matcher(value.replace(',', '.')).matches()) {
+        throw InvalidValueException.createAmbiguityError(
+            "the comma in '%s' in the filter's column '%s' may mark decimals; set the option decimal_separator"
+                .formatted(InputReading.truncateValue(value), columnName));
+      }
+      if (getInfinitySign(value) == 0) {
         throw createError(value, "a number");
       }
-      return value.startsWith("-") ? -1 : 1;
+      return getInfinitySign(value);
     }
+  }
+
+  private int compareInfinity(String value, String literal) {
+    var _ = compareNumber(value, BigDecimal.ZERO); // Throws unless value is a number.
+    return getInfinitySign(value) - getInfinitySign(literal);
+  }
+
+  /** Returns 0 unless {@code text} spells an infinity. */
+  private static int getInfinitySign(String text) {
+    return !TextSample.INFINITY.matcher(text).matches() ? 0 : text.startsWith("-") ? -1 : 1;
   }
 
   private InvalidValueException createError(String value, String expectedType) {

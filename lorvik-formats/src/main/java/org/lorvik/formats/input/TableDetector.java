@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lorvik.formats.input.TextSample.Line;
 
@@ -19,11 +18,14 @@ final class TableDetector {
       Pattern.compile("[-+]?+(?![1-9]\\d{0,2},\\d{3}$)\\d+,\\d+([eE][-+]?\\d+)?");
 
   private static final Pattern PADDED_ID = Pattern.compile("[+0]\\d+");
-  private static final Pattern NUMERIC_ID =
-      Pattern.compile("[-+]?\\d++(\\.\\d++)?([eE][-+]?\\d+)?");
-  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*+\"");
-  private static final Pattern STARTS_WITH_IDS =
-      Pattern.compile("[-+]?\\d++(\\s++([-+]?\\d++(\\s|$)|#)|$)");
+
+  /** Matches a list as DuckDB, pandas or Spark spell it, but no IPv6 address. */
+  private static final Pattern LIST =
+      Pattern.compile("\\[(?![\\p{XDigit}.]*+:[\\p{XDigit}:.]*+]).*]");
+
+  /** Matches a line of md5sum, sha256sum and similar tools. */
+  private static final Pattern CHECKSUM_LINE =
+      Pattern.compile("\\p{XDigit}{32,128} [ *](?!\\p{XDigit}++(\\s|$)).+");
 
   /** Matches tab-separated fields of a line such as {@code 1: 2 3} or {@code (1, 2)}. */
   private static final Pattern PUNCTUATED_ROW =
@@ -33,7 +35,9 @@ final class TableDetector {
   private final InputOptions options;
   private final TextLayout layout;
   private final TextSample sample;
-  private final List<List<String>> rows;
+
+  /** The sampled rows below any header. */
+  private List<List<String>> rows;
 
   TableDetector(InputFile file, TextLayout layout) throws IOException {
     this.file = file;
@@ -46,11 +50,8 @@ final class TableDetector {
   /** Sets the layout's data offset and delimiter, and returns the lines below any title. */
   TextSample detectTitleAndDelimiter() {
     skipTitle();
-    layout.delimiter =
-        detectDelimiter(
-            sample.lines.stream()
-                .map(line -> QUOTED_TEXT.matcher(line.text().strip()).replaceAll("q"))
-                .toList());
+    Delimiters.selectDelimiter(options, sample.lines.stream().map(Line::text).toList(), layout);
+    file.delimiterAdvice = Delimiters.createAdvice(options, layout);
     return sample;
   }
 
@@ -60,6 +61,9 @@ final class TableDetector {
     sample.readRows(layout);
     layout.sampledIdType = Optional.empty();
     if (rows.isEmpty() || sample.lines.isEmpty()) {
+      if (options.hasIdColumnOption() && !options.hasColumnNameOption()) {
+        layout.columns = Columns.resolve(file, List.of(), this::isNumericColumn);
+      }
       setFieldCounts();
       return;
     }
@@ -71,12 +75,19 @@ final class TableDetector {
       headerDetector.checkCommentedHeader(sample.lastComment, rows.getFirst());
     }
     if (hasFixedColumns ? options.isTrue("header") : headerDetector.detectHeader(rows)) {
-      layout.header = rows.removeFirst();
+      layout.header = rows.getFirst();
+      rows = rows.subList(1, rows.size());
       layout.dataOffset = sample.firstRowEndOffset;
-      sample.fieldStyles.removeFirst();
+    }
+    // Lines that the sample took for comments may be rows.
+    if (!hasFixedColumns
+        && (!rows.isEmpty()
+            || options.hasIdColumnOption()
+            || Columns.hasKnownNames(layout.header, options))) {
+      layout.columns = Columns.resolve(file, layout.header, this::isNumericColumn);
     }
     if (!hasFixedColumns && !rows.isEmpty()) {
-      layout.columns = Columns.resolve(file, layout.header, this::isNumericColumn);
+      layout.textWeightColumn = findTextWeightColumn();
       headerDetector.checkHeaderWidth(rows);
       headerDetector.checkHeaderUnderline(rows.getFirst());
     }
@@ -88,7 +99,29 @@ final class TableDetector {
     if (!rows.isEmpty()) {
       layout.sampledIdType = Optional.of(detectIdType(ids));
       detectSpellings();
+      checkSingleColumn(file, layout, "vertex_column");
     }
+  }
+
+  /** Refuses a guessed delimiter that may be part of the string ids of a one-column file. */
+  static void checkSingleColumn(InputFile file, TextLayout layout, String columnOption) {
+    if (file.options.hasStringIds()
+        && layout.maxFieldCount == 1
+        && layout.header.isEmpty()
+        && layout.delimiter != '\t'
+        && !layout.delimiterSample.isEmpty()) {
+      throw file.createError(
+          "'%c' may be a delimiter or part of the ids; set the option %s=tab if each line is one id, and otherwise the option %s"
+              .formatted(
+                  layout.delimiter, file.options.getUserOptionName("delimiter"), columnOption));
+    }
+  }
+
+  private int findTextWeightColumn() {
+    List<Integer> ignored = layout.columns.listIgnoredWeights(layout.header);
+    return !layout.columns.weightProblem().isEmpty() && ignored.size() == 1
+        ? ignored.getFirst()
+        : Columns.NONE;
   }
 
   private void skipTitle() {
@@ -106,6 +139,12 @@ final class TableDetector {
   }
 
   private void detectFormat() {
+    if (!layout.delimiterSample.isEmpty()
+        && layout.delimiterSample.stream().allMatch(CHECKSUM_LINE.asMatchPredicate())) {
+      throw file.createError(
+          "the file seems to list checksums; start its name with '_' to exclude it, or set the option %s if it is data"
+              .formatted(options.getUserOptionName("delimiter")));
+    }
     Matcher networkx =
         NETWORKX_LINE.matcher(sample.lines.isEmpty() ? "" : sample.lines.getFirst().text());
     if (file.isAdjacency()) {
@@ -146,16 +185,13 @@ final class TableDetector {
 
   /** Records how the first rows write ids and weights, with which every later row must agree. */
   private void detectSpellings() {
-    layout.fieldStyles =
-        sample.fieldStyles.get(
-            IntStream.range(0, rows.size())
-                .filter(row -> !options.hasValue("max_bad_rows") || hasIds(row))
-                .findFirst()
-                .orElse(0));
+    layout.idStyles = IdStyle.detectStyles(options, sample, layout);
     int firstDelimiter = sample.lines.getFirst().text().indexOf(layout.delimiter);
     // Values of different lengths end at one position only if a writer has padded them.
     layout.isAligned =
         firstDelimiter >= 0
+            && sample.fieldStyles.stream()
+                .anyMatch(styles -> (styles.getFirst() & ~TextIds.QUOTED) != 0)
             && rows.stream().map(row -> row.getFirst().length()).distinct().count() > 1
             && sample.lines.stream()
                 .allMatch(line -> line.text().indexOf(layout.delimiter) == firstDelimiter);
@@ -164,28 +200,17 @@ final class TableDetector {
             && (layout.delimiter == ';' || !layout.header.isEmpty())
             && TextSample.getValues(rows, layout.columns.weight()).stream()
                 .anyMatch(DECIMAL_COMMA.asMatchPredicate());
+    int headerRowCount = sample.rows.size() - rows.size();
     for (int row = 0; row < rows.size(); row++) {
       for (int column : new int[] {layout.columns.source(), layout.columns.target()}) {
         if (column >= 0
             && column < rows.get(row).size()
-            && sample.fieldStyles.get(row).get(column) == TextIds.QUOTED
+            && (sample.fieldStyles.get(row + headerRowCount).get(column) & TextIds.QUOTED) != 0
             && PADDED_ID.matcher(rows.get(row).get(column)).matches()) {
           layout.paddedIdLength = rows.get(row).get(column).length();
         }
       }
     }
-  }
-
-  /** Returns whether no id of a sampled row is empty or may be a null. */
-  private boolean hasIds(int row) {
-    List<String> fields = rows.get(row);
-    return IntStream.of(layout.columns.source(), layout.columns.target())
-        .filter(column -> column != Columns.NONE)
-        .allMatch(
-            column ->
-                column < fields.size()
-                    && !fields.get(column).isEmpty()
-                    && !TextIds.isNullMarker(fields.get(column)));
   }
 
   private void setFieldCounts() {
@@ -197,7 +222,18 @@ final class TableDetector {
       throw file.createError("the first rows have no column " + options.getValue("weight_column"));
     }
     layout.minFieldCount = Math.max(columns.source(), columns.target()) + 1;
-    if (!layout.header.isEmpty()) {
+    if (!rows.isEmpty()
+        && layout.header.size() == 1
+        && layout.minFieldCount > 1
+        && !file.isAdjacency()) {
+      throw file.createError(
+          "the header %s has one column; set the option delimiter, or skip_lines if it is a title"
+              .formatted(layout.header));
+    }
+    if (file.isAdjacency()) {
+      layout.minFieldCount = 1;
+      layout.maxFieldCount = Integer.MAX_VALUE;
+    } else if (!layout.header.isEmpty()) {
       layout.maxFieldCount = layout.header.size();
     } else if (options.hasColumnOption()) {
       layout.maxFieldCount = Integer.MAX_VALUE;
@@ -221,48 +257,30 @@ final class TableDetector {
           "the colon or bracket in '%s' may not be part of the id; remove it from every line, or set the option id_type=string to keep it"
               .formatted(rows.getFirst().getFirst()));
     }
-    long numericCount = ids.stream().filter(NUMERIC_ID.asMatchPredicate()).count();
+    if (!options.hasValue("id_type")
+        && isListColumn(layout.columns.source()) != isListColumn(layout.columns.target())) {
+      throw file.createError(
+          "the brackets in %s may enclose a list of ids; write one edge per row or use Parquet, or set the option id_type=string if each field is one id"
+              .formatted(rows.getFirst()));
+    }
+    long numericCount = ids.stream().filter(TextSample::isNumericId).count();
     long nullCount = numericCount == 0 ? 0 : ids.stream().filter(TextIds::isNullMarker).count();
     return 2 * numericCount >= ids.size() - nullCount ? IdType.INTEGER : IdType.STRING;
   }
 
-  /** {@code lines} are without their quoted text. */
-  private char detectDelimiter(List<String> lines) {
-    String delimiter = options.getValue("delimiter");
-    String format = options.getValue("format");
-    if (delimiter.equals("tab") || (delimiter.isEmpty() && format.equals("tsv"))) {
-      return '\t';
-    }
-    if (!delimiter.isEmpty()) {
-      return delimiter.equals("whitespace") ? FieldScanner.WHITESPACE : delimiter.charAt(0);
-    }
-    if (lines.isEmpty() || format.equals("edges") || format.equals("snap")) {
-      return FieldScanner.WHITESPACE;
-    }
-    String first = lines.getFirst();
-    if (STARTS_WITH_IDS.matcher(first).lookingAt()
-        && !(options.hasColumnOption() && first.contains("\t") && !first.contains(" "))) {
-      if (!first.contains(" ") && !first.contains("\t\t")) {
-        layout.tabSeparatedFieldCount = (int) first.chars().filter(c -> c == '\t').count() + 1;
-      }
-      return FieldScanner.WHITESPACE;
-    }
-    for (char candidate : new char[] {'\t', ';', ',', '|'}) {
-      long lineCount = lines.stream().filter(line -> line.indexOf(candidate) >= 0).count();
-      // A one-column vertex file may hold ids with punctuation, so its header must agree.
-      boolean isInFirst = first.indexOf(candidate) >= 0;
-      if (2 * lineCount > lines.size()
-          ? isInFirst || !options.isVertexFile()
-          : 2 * lineCount == lines.size() && isInFirst) {
-        return candidate;
-      }
-    }
-    // Tabs never occur in ids, so this keeps the spaces in a one-column file's ids.
-    return options.isVertexFile() ? '\t' : FieldScanner.WHITESPACE;
+  private boolean isListColumn(int index) {
+    List<String> values = getNonNullValues(index);
+    return !values.isEmpty() && values.stream().allMatch(LIST.asMatchPredicate());
   }
 
   private boolean isNumericColumn(int index) {
-    List<String> values = TextSample.getValues(rows, index);
-    return values.isEmpty() || values.stream().anyMatch(TextSample::isNumber);
+    List<String> values = getNonNullValues(index);
+    return values.isEmpty() || values.stream().anyMatch(TextSample::isWeight);
+  }
+
+  private List<String> getNonNullValues(int index) {
+    return TextSample.getValues(rows, index).stream()
+        .filter(value -> !TextIds.isNullMarker(value))
+        .toList();
   }
 }

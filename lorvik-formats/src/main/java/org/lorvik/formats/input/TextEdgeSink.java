@@ -11,6 +11,10 @@ final class TextEdgeSink {
   /** An id with more bytes cannot equal a column name. */
   private final int maxNameLength;
 
+  // The rows by the id type that they need. String ids are counted only with max_bad_rows.
+  long integerRowCount;
+  long textRowCount;
+
   TextEdgeSink(TextLayout layout, LineBuffer lines, SplitOutput output) {
     this.layout = layout;
     this.lines = lines;
@@ -26,6 +30,7 @@ final class TextEdgeSink {
   }
 
   void addEdge(long source, long target, double weight) throws IOException {
+    integerRowCount++;
     if (layout.declaredEdgeCount >= 0) {
       output.edgeLineCount++;
       checkDeclaredRange(source, layout.declaredSourceCount);
@@ -49,7 +54,27 @@ final class TextEdgeSink {
     if (Math.min(source.getLength(), target.getLength()) <= maxNameLength) {
       checkNotHeader(source, target);
     }
+    if (output.droppedRows.skipsBadRows()) {
+      if (isText(source) || isText(target)) {
+        textRowCount++;
+      } else {
+        integerRowCount++;
+      }
+    }
     output.getStringSink().addEdge(source, target, weight);
+  }
+
+  private static boolean isText(StringId id) {
+    int start = id.getOffset();
+    int end = start + id.getLength();
+    byte[] bytes = id.getBytes();
+    int index = bytes[start] == '-' && id.getLength() > 1 ? start + 1 : start;
+    while (index < end && bytes[index] >= '0' && bytes[index] <= '9') {
+      index++;
+    }
+    return index < end
+        && !TextIds.isNullMarker(bytes, start, end)
+        && (".+eE".indexOf(bytes[index]) < 0 || !TextSample.isNumericId(id.toString()));
   }
 
   private long negateTarget(long source, long target) throws IOException {

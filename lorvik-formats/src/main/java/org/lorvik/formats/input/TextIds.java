@@ -2,14 +2,16 @@ package org.lorvik.formats.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
 import java.util.List;
+import org.lorvik.formats.input.IdStyle.Quoting;
 
 /** Converts one column's fields to ids, and refuses nulls and spellings that may merge two ids. */
 final class TextIds {
-  private static final int LEADING_SPACE = 1;
-  private static final int TRAILING_SPACE = 2;
+  static final int LEADING_SPACE = 1;
+  static final int TRAILING_SPACE = 2;
   static final int QUOTED = 4;
+
+  private static final int MAX_NULL_MARKER_LENGTH = 4;
 
   private static final String DATABASE_NULL = "\\N";
   private static final List<String> NULL_MARKERS =
@@ -17,26 +19,32 @@ final class TextIds {
 
   private final LineBuffer lines;
   private final NumberParser numbers;
-  private final int expectedStyle;
+  private final IdStyle expectedStyle;
+  private final boolean hasEncoding;
   private final boolean checksSpaces;
   private final boolean keepsSpaces;
   private final boolean checksLeadingZeros;
   private final int paddedIdLength;
 
-  /** The style of the string ids that need no further check, or -1. */
+  /** The style of the string ids that need no further check. */
   private final int plainStyle;
+
+  // In a column of quoted strings, these two together refute that only nulls are unquoted.
+  private boolean hasUnquotedNull;
+  private boolean hasUnquotedString;
 
   TextIds(
       InputOptions options, TextLayout layout, LineBuffer lines, NumberParser numbers, int column) {
     this.lines = lines;
     this.numbers = numbers;
-    List<Integer> styles = layout.fieldStyles;
-    boolean hasStyle = column >= 0 && column < styles.size();
+
     boolean isDelimited = layout.delimiter != FieldScanner.WHITESPACE;
-    expectedStyle = hasStyle ? styles.get(column) : 0;
-    checksSpaces = hasStyle && isDelimited && !layout.isAligned && !options.hasValue("trim");
+    expectedStyle = layout.idStyles.getOrDefault(column, IdStyle.PLAIN);
+    checksSpaces = layout.idStyles.containsKey(column) && layout.checksSpaces(options);
+    hasEncoding = options.hasValue("encoding");
     keepsSpaces = isDelimited && options.getValue("trim").equals("false");
-    plainStyle = keepsSpaces ? -1 : expectedStyle;
+    plainStyle =
+        keepsSpaces || expectedStyle.quoting() != Quoting.MINIMAL ? QUOTED : expectedStyle.spaces();
     checksLeadingZeros = options.isTrue(InputOptions.ID_TYPE_DETECTED);
     paddedIdLength = layout.paddedIdLength;
   }
@@ -53,11 +61,17 @@ final class TextIds {
     return NULL_MARKERS.contains(field);
   }
 
+  static boolean isNullMarker(byte[] bytes, int start, int end) {
+    return end - start <= MAX_NULL_MARKER_LENGTH
+        && bytes[start] > '9'
+        && isNullMarker(new String(bytes, start, end - start, UTF_8));
+  }
+
   static String describeNull(String field) {
     return "id '" + field + "' stands for a missing value; remove the rows that have no id";
   }
 
-  long parseInteger(int start, int end) throws IOException {
+  long parseInteger(int start, int end) {
     int length = end - start;
     byte[] bytes = lines.bytes;
     if (bytes[start] > '0'
@@ -71,7 +85,7 @@ final class TextIds {
   }
 
   /** Quotes make 007 text, which may differ from 7 unless all ids are padded to one length. */
-  private void checkLeadingZeros(int start, int end) throws IOException {
+  private void checkLeadingZeros(int start, int end) {
     byte[] bytes = lines.bytes;
     int length = end - start;
     boolean isPadded = bytes[start] <= '0' && length > 1 && bytes[start] != '-';
@@ -79,50 +93,50 @@ final class TextIds {
         && (isPadded
             ? length != paddedIdLength && getStyle(bytes, start, end) == QUOTED
             : length < paddedIdLength)) {
-      throw lines.createError(
+      throw InvalidValueException.createAmbiguityError(
           "quoted ids have leading zeros or plus signs, so id '%s' may differ from another spelling of its number; set the option id_type=string to keep the spellings apart, or id_type=integer to merge them"
               .formatted(new String(bytes, start, length, UTF_8)));
     }
   }
 
-  void setString(StringId id, int start, int end) throws IOException {
+  void setString(StringId id, int start, int end) {
     setRange(id, start, end);
     checkStyle(id, start, end);
   }
 
   /** Like {@link #setString}, for a range that is known to be a valid id. */
-  void setValidString(StringId id, int start, int end) throws IOException {
+  void setValidString(StringId id, int start, int end) {
     id.setValidRange(lines.bytes, start, end);
     checkStyle(id, start, end);
   }
 
-  private void checkStyle(StringId id, int start, int end) throws IOException {
+  private void checkStyle(StringId id, int start, int end) {
     if (getStyle(lines.bytes, start, end) != plainStyle || lines.bytes[start] == '\\') {
       applyStyle(id, start, end);
     }
   }
 
-  private void setRange(StringId id, int start, int end) throws IOException {
+  private void setRange(StringId id, int start, int end) {
     String defect = id.setRange(lines.bytes, start, end);
     if (!defect.isEmpty()) {
-      throw lines.createRowError(defect);
+      boolean isSettled = hasEncoding || !defect.endsWith(StringId.ENCODING_ADVICE);
+      throw InvalidValueException.createError(
+          isSettled ? defect : defect + ", or to utf-8 if the row is malformed", isSettled);
     }
   }
 
-  private void applyStyle(StringId id, int start, int end) throws IOException {
+  private void applyStyle(StringId id, int start, int end) {
     int style = getStyle(lines.bytes, start, end);
     if (style == QUOTED) {
       return;
     }
-    // A writer that quotes every string leaves only nulls unquoted.
-    if (id.hasText(DATABASE_NULL)
-        || (expectedStyle == QUOTED && end - start <= 4 && isNullMarker(id.toString()))) {
-      throw lines.createRowError(describeNull(id.toString()) + ", or quote it if it is an id");
-    }
-    if (checksSpaces && style != expectedStyle && expectedStyle != QUOTED) {
-      throw lines.createError(
-          "the spaces around id '%s' differ from those in the first row, so spaces may be part of the ids; set the option trim=false to keep them, or trim=true to remove them"
-              .formatted(id));
+    checkNull(id, isNullMarker(lines.bytes, start, end));
+    if (checksSpaces && style != expectedStyle.spaces()) {
+      throw InvalidValueException.createAmbiguityError(
+          "the spaces around id '"
+              + id
+              + "' differ from those in other rows"
+              + IdStyle.TRIM_ADVICE);
     }
     if (keepsSpaces) {
       int paddedStart = start;
@@ -134,6 +148,24 @@ final class TextIds {
         paddedEnd++;
       }
       setRange(id, paddedStart, paddedEnd);
+    }
+  }
+
+  private void checkNull(StringId id, boolean isNullMarker) {
+    boolean isNull = id.hasText(DATABASE_NULL);
+    if (!isNull && expectedStyle.quoting() == Quoting.ALL_STRINGS) {
+      isNull = isNullMarker;
+      hasUnquotedNull |= isNull;
+      hasUnquotedString = hasUnquotedString || (!isNull && !TextSample.isNumber(id.toString()));
+    }
+    if ((hasUnquotedNull && hasUnquotedString)
+        || (!isNull && isNullMarker && expectedStyle.quoting() == Quoting.UNKNOWN)) {
+      throw InvalidValueException.createAmbiguityError(
+          "id '%s' is unquoted, and the other rows do not show whether words such as NA are ids or missing values; quote those that are ids, and drop the other rows with a filter such as COLUMN!=null"
+              .formatted(id));
+    }
+    if (isNull) {
+      throw new InvalidValueException(describeNull(id.toString()) + ", or quote it if it is an id");
     }
   }
 }

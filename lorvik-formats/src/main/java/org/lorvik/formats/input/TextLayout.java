@@ -1,6 +1,8 @@
 package org.lorvik.formats.input;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -23,8 +25,14 @@ final class TextLayout {
 
   boolean hasDecimalComma;
 
-  /** The {@link TextIds#getStyle} of each field of the first data row. */
-  List<Integer> fieldStyles = List.of();
+  /** The style of each id column, by its index. */
+  Map<Integer, IdStyle> idStyles = Map.of();
+
+  /** The lines from which the delimiter was guessed. Empty if an option or the format sets it. */
+  List<String> delimiterSample = List.of();
+
+  /** The column with a weight's name whose sampled values are text, or {@link Columns#NONE}. */
+  int textWeightColumn = Columns.NONE;
 
   /** Whether spaces pad the fields to a fixed width. */
   boolean isAligned;
@@ -35,7 +43,7 @@ final class TextLayout {
   int minFieldCount = 2;
   int maxFieldCount = 3;
 
-  /** The field count of the first row, if single tabs separate its fields, and otherwise 0. */
+  /** The largest field count of a sampled row whose numbers single tabs separate, or 0. */
   int tabSeparatedFieldCount;
 
   /** The first field of every DIMACS edge line, or 0 for another format. */
@@ -43,6 +51,9 @@ final class TextLayout {
 
   /** 1 or -1 if each edge stands also for its reverse, with the weight times this, otherwise 0. */
   int reverseWeightFactor;
+
+  /** Whether the option undirected reads a symmetric file's edges in one direction. */
+  boolean omitsReverseEdges;
 
   boolean negatesTargets;
 
@@ -54,6 +65,32 @@ final class TextLayout {
 
   /** Empty if the file has no rows. */
   Optional<IdType> sampledIdType = Optional.of(IdType.INTEGER);
+
+  boolean allowsFieldCount(int fieldCount) {
+    return fieldCount >= minFieldCount && fieldCount <= maxFieldCount;
+  }
+
+  /** Returns whether all unquoted ids of a column must have the same surrounding spaces. */
+  boolean checksSpaces(InputOptions options) {
+    return options.hasStringIds()
+        && delimiter != FieldScanner.WHITESPACE
+        && !isAligned
+        && !options.hasValue("trim");
+  }
+
+  /** Returns the values of a {@link ReadingEvidence} for the delimiter and the spaces. */
+  Map<String, String> collectEvidence(InputOptions options, DelimiterCheck delimiterCheck) {
+    Map<String, String> values = new HashMap<>();
+    delimiterCheck.addEvidence(values);
+    if (checksSpaces(options) && !idStyles.isEmpty()) {
+      int spaces =
+          idStyles.values().stream()
+              .mapToInt(IdStyle::spaces)
+              .reduce(0, (first, second) -> first | second);
+      values.put(ReadingEvidence.SPACES, Integer.toString(spaces));
+    }
+    return values;
+  }
 
   /** Returns the error for a row of {@code fieldCount} fields, with the options that can apply. */
   String describeFieldCountError(int fieldCount, InputOptions options) {

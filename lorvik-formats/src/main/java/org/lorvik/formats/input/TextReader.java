@@ -1,7 +1,11 @@
 package org.lorvik.formats.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the lines of one split of any text format, as its {@link TextLayout} describes them. */
@@ -11,6 +15,7 @@ final class TextReader {
   private final LineBuffer lines;
   private final FieldScanner fields;
   private final NumberParser numbers;
+  private final DelimiterCheck delimiterCheck;
   private final SplitOutput output;
   private final TextEdgeSink edges;
   private final TextIds sourceIds;
@@ -18,6 +23,7 @@ final class TextReader {
   private final AttributeDictionary attributes;
   private final DirectionColumn direction;
   private final @Nullable TextRowFilter filter;
+  private final boolean rejectsFile;
   private final boolean hasStringIds;
   private final StringId sourceId = new StringId();
   private final StringId targetId = new StringId();
@@ -35,7 +41,8 @@ final class TextReader {
     this.output = output;
     this.edges = new TextEdgeSink(layout, lines, output);
     this.hasStringIds = file.options.hasStringIds();
-    this.fields = new FieldScanner(lines, layout.delimiter, file.options, hasStringIds);
+    this.fields = new FieldScanner(lines, layout, file.options);
+    this.delimiterCheck = new DelimiterCheck(file, layout);
     InputOptions options =
         layout.hasDecimalComma ? file.options.withValue("decimal_separator", ",") : file.options;
     this.numbers = new NumberParser(lines, options, layout.delimiter);
@@ -48,12 +55,15 @@ final class TextReader {
             ? RowFilter.resolveColumns(file, layout.header)
             : RowFilter.NONE;
     this.filter = rowFilter.isEnabled() ? new TextRowFilter(rowFilter) : null;
-    lines.skipsBadRows = output.droppedRows.skipsBadRows();
+    this.rejectsFile = rowFilter.rejectsFile();
   }
 
   /** {@code endOffset} is {@link Long#MAX_VALUE} if the split is the whole file. */
   static void readRange(InputFile file, long startOffset, long endOffset, SplitOutput output)
       throws IOException {
+    if (file.options.isVertexFile()) {
+      JobOutputFiles.presetOptions(file);
+    }
     TextLayout layout = Preamble.detectLayout(file);
     HivePartitions.checkTextFile(file, layout.header);
     output.invalidWeightMessage = layout.columns.weightProblem();
@@ -64,16 +74,31 @@ final class TextReader {
       if (reader.endsWithTotalLabel) {
         TotalRow.checkLastRow(file, layout);
       }
-      output.reading = layout.sampledIdType.isPresent() ? reader.describeReading() : null;
+      output.reading =
+          layout.sampledIdType.isPresent()
+              ? reader.describeReading().addEvidence(reader.collectEvidence())
+              : null;
       if (startOffset == 0 && layout.declaredEdgeCount >= 0) {
         reader.edges.applyDeclaredCounts(file.location, endOffset == Long.MAX_VALUE);
       }
     }
   }
 
+  private ReadingEvidence collectEvidence() {
+    Map<String, String> values =
+        rejectsFile ? new HashMap<>() : layout.collectEvidence(file.options, delimiterCheck);
+    if (file.options.isTrue(InputOptions.ID_TYPE_DETECTED) && !file.options.isVertexFile()) {
+      values.put(ReadingEvidence.ID_TYPE, file.options.getValue("id_type"));
+      if (output.droppedRows.skipsBadRows()) {
+        values.put(ReadingEvidence.MAX_BAD_ROWS, file.options.getValue("max_bad_rows"));
+      }
+    }
+    return new ReadingEvidence(values, edges.integerRowCount, edges.textRowCount);
+  }
+
   private InputReading describeReading() {
     String directionText =
-        layout.reverseWeightFactor == 0
+        layout.reverseWeightFactor == 0 && !layout.omitsReverseEdges
             ? direction.describeDirection()
             : "undirected, as the file declares";
     String weightName =
@@ -126,8 +151,13 @@ final class TextReader {
             && (columns.weight() == Columns.NONE || columns.weight() > 1)
             && layout.minFieldCount <= 2
             && layout.tabSeparatedFieldCount <= 2;
+    boolean checksDelimiter = !rejectsFile && delimiterCheck.needsLines();
     while (lines.startLine()) {
       try {
+        if (checksDelimiter) {
+          delimiterCheck.checkLine(lines.getLineText());
+          checksDelimiter = delimiterCheck.needsLines();
+        }
         if (isAdjacency) {
           readAdjacencyList();
         } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
@@ -140,10 +170,27 @@ final class TextReader {
           readRow();
         }
       } catch (InvalidValueException exception) {
-        output.droppedRows.addBadRow(exception, lines::describeBadRow);
+        addBadRow(exception);
       }
       lines.skipLine();
     }
+  }
+
+  private void addBadRow(InvalidValueException cause) throws IOException {
+    if (cause.isUnsignedId) {
+      // Every split of an input with unsigned ids reports one.
+      throw cause.addPosition(lines.describeLineOrOffset());
+    }
+    if (cause.isSkippable) {
+      delimiterCheck.checkBadLine(lines);
+      if (!hasStringIds && delimiterCheck.hasTextIds(lines.getLineText())) {
+        edges.textRowCount++;
+      }
+    }
+    if (!cause.isSkippable || !output.droppedRows.skipsBadRows()) {
+      throw lines.createError(String.valueOf(cause.getMessage()));
+    }
+    output.droppedRows.addBadRow(cause, lines::describeBadRow);
   }
 
   /**
@@ -261,6 +308,9 @@ final class TextReader {
         weightStart = fields.start;
         weightEnd = fields.end;
       }
+      if (column == layout.textWeightColumn) {
+        checkNotWeight();
+      }
       if (filter != null) {
         filter.addField(column, fields);
       }
@@ -270,14 +320,17 @@ final class TextReader {
       return;
     }
     // With too many fields, the filter could test another column's value.
-    if (filter != null && fieldCount <= layout.maxFieldCount && !filter.acceptsRow(fieldCount)) {
+    if (rejectsFile
+        || (filter != null
+            && fieldCount <= layout.maxFieldCount
+            && !filter.acceptsRow(fieldCount))) {
       output.droppedRows.addFilteredRows(1);
       return;
     }
     checkFieldCount(fieldCount);
     if (sourceStart == sourceEnd
         || (columns.target() != Columns.NONE && targetStart == targetEnd)) {
-      throw lines.createRowError("an id is empty");
+      throw new InvalidValueException("an id is empty");
     }
     if (columns.target() == Columns.NONE) {
       addVertex(sourceStart, sourceEnd);
@@ -293,6 +346,15 @@ final class TextReader {
     }
   }
 
+  /** If the first rows had numbers in this column, max_bad_rows would drop the rows with text. */
+  private void checkNotWeight() throws IOException {
+    if (output.droppedRows.skipsBadRows() && TextSample.isNumber(fields.getText())) {
+      throw lines.createError(
+          "column '%s' holds text in the first rows, but a number here; set the option weight_column to a column or to none"
+              .formatted(layout.header.get(layout.textWeightColumn)));
+    }
+  }
+
   private void readAttributeRow() throws IOException {
     if (!fields.findField(true)) {
       return;
@@ -300,7 +362,7 @@ final class TextReader {
     int sourceStart = fields.start;
     int sourceEnd = fields.end;
     if (sourceStart == sourceEnd || !fields.findField(false) || fields.start == fields.end) {
-      throw lines.createRowError("an id is empty");
+      throw new InvalidValueException("an id is empty");
     }
     attributes.findWeight();
     addEdge(
@@ -321,14 +383,24 @@ final class TextReader {
       boolean isUndirected)
       throws IOException {
     if (hasStringIds) {
-      sourceIds.setString(sourceId, sourceStart, sourceEnd);
+      try {
+        sourceIds.setString(sourceId, sourceStart, sourceEnd);
+      } catch (InvalidValueException exception) {
+        throw exception.preferSkippableError(
+            () -> targetIds.setString(targetId, targetStart, targetEnd));
+      }
       targetIds.setString(targetId, targetStart, targetEnd);
       edges.addEdge(sourceId, targetId, weight);
       if (isUndirected) {
         edges.addReverseEdge(sourceId, targetId, weight);
       }
     } else {
-      long source = sourceIds.parseInteger(sourceStart, sourceEnd);
+      long source;
+      try {
+        source = sourceIds.parseInteger(sourceStart, sourceEnd);
+      } catch (InvalidValueException exception) {
+        throw exception.preferSkippableError(() -> targetIds.parseInteger(targetStart, targetEnd));
+      }
       long target = targetIds.parseInteger(targetStart, targetEnd);
       edges.addEdge(source, target, weight);
       if (isUndirected) {
@@ -347,14 +419,14 @@ final class TextReader {
     return tag != 'c';
   }
 
-  private void checkFieldCount(int fieldCount) throws IOException {
-    if (fieldCount < layout.minFieldCount || fieldCount > layout.maxFieldCount) {
-      throw lines.createRowError(layout.describeFieldCountError(fieldCount, file.options));
+  private void checkFieldCount(int fieldCount) {
+    if (!layout.allowsFieldCount(fieldCount)) {
+      throw new InvalidValueException(layout.describeFieldCountError(fieldCount, file.options));
     }
     if (fieldCount < layout.tabSeparatedFieldCount) {
       String line = lines.getLineText(lines.position).stripTrailing();
       if (line.startsWith("\t") || line.contains("\t\t")) {
-        throw lines.createRowError(
+        throw new InvalidValueException(
             "the tabs may enclose an empty id; if they are padding, set the option"
                 + " delimiter=whitespace");
       }
@@ -383,7 +455,7 @@ final class TextReader {
   }
 
   /** Returns an integer id, or leaves a string id in {@code sourceId}. */
-  private long addVertex(int start, int end) throws IOException {
+  private long addVertex(int start, int end) {
     if (hasStringIds) {
       sourceIds.setString(sourceId, start, end);
       output.getStringSink().addVertex(sourceId);
@@ -395,6 +467,11 @@ final class TextReader {
   }
 
   private double readWeight(int start, int end) throws IOException {
-    return start == end ? 1 : numbers.parseWeight(start, end);
+    // NaN is a null marker for ids, but a value for weights.
+    boolean isNull =
+        start == end
+            || (TextIds.isNullMarker(lines.bytes, start, end)
+                && !new String(lines.bytes, start, end - start, UTF_8).equalsIgnoreCase("nan"));
+    return isNull ? 1 : numbers.parseWeight(start, end);
   }
 }

@@ -26,6 +26,6 @@ final class TextRowFilter {
         return false;
       }
     }
-    return !filter.rejectsFile();
+    return true;
   }
 }

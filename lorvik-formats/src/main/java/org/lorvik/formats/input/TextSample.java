@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The first lines of a text table, which are all the evidence for its layout. */
+/** The first lines of a text table, from which its layout is detected. */
 final class TextSample {
   private static final Pattern NUMBER = Pattern.compile("[-+]?[.,]?\\d[\\d.,]*+([eE][-+]?\\d+)?");
+  private static final Pattern NUMERIC_ID =
+      Pattern.compile("[-+]?\\d++(\\.\\d++)?([eE][-+]?\\d+)?");
+  static final Pattern INFINITY = Pattern.compile("(?i)[-+]?inf(inity)?");
   private static final int MAX_ROW_COUNT = 64;
   private static final int MAX_FIELD_COUNT = 4096;
   private static final long MAX_CHARACTER_COUNT = 1 << 16;
@@ -62,7 +65,7 @@ final class TextSample {
   void readRows(TextLayout layout) throws IOException {
     int maxFieldCount = layout.hasAttributeDictionary ? 2 : MAX_FIELD_COUNT;
     try (LineBuffer buffer = new LineBuffer(file, 0, Long.MAX_VALUE)) {
-      FieldScanner fields = new FieldScanner(buffer, layout.delimiter, file.options, false);
+      FieldScanner fields = new FieldScanner(buffer, layout.delimiter, file.options);
       while (rows.size() < MAX_ROW_COUNT
           && (rows.size() < 2 || buffer.getOffset() < firstRowEndOffset + MAX_CHARACTER_COUNT)
           && buffer.startLine()) {
@@ -72,7 +75,12 @@ final class TextSample {
           for (boolean isFirst = true; fields.findField(isFirst); isFirst = false) {
             if (row.size() < maxFieldCount) {
               row.add(fields.getText());
-              styles.add(TextIds.getStyle(buffer.bytes, fields.start, fields.end));
+              int style = TextIds.getStyle(buffer.bytes, fields.start, fields.end);
+              boolean hasSpaceBeforeQuote =
+                  style == TextIds.QUOTED
+                      && fields.start > 1
+                      && buffer.bytes[fields.start - 2] == ' ';
+              styles.add(hasSpaceBeforeQuote ? style | TextIds.LEADING_SPACE : style);
             } else if (layout.hasAttributeDictionary) {
               break;
             }
@@ -101,5 +109,13 @@ final class TextSample {
 
   static boolean isNumber(String field) {
     return NUMBER.matcher(field).matches();
+  }
+
+  static boolean isNumericId(String field) {
+    return NUMERIC_ID.matcher(field).matches();
+  }
+
+  static boolean isWeight(String field) {
+    return isNumber(field) || TextIds.isNullMarker(field) || INFINITY.matcher(field).matches();
   }
 }

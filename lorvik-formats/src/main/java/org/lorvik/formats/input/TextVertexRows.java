@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one split of a text file of a {@link VertexTableInput}. */
 final class TextVertexRows {
@@ -21,6 +22,7 @@ final class TextVertexRows {
   private final TextIds ids;
   private final IntegerIds integers = new IntegerIds(new InputOptions(Map.of()));
   private final StringId stringId = new StringId();
+  private final DelimiterCheck delimiterCheck;
   private final int maxFieldCount;
   private final int[] fieldStarts;
   private final int[] fieldEnds;
@@ -32,44 +34,66 @@ final class TextVertexRows {
     this.table = table;
     this.lines = lines;
     columns = VertexColumns.resolve(table, file, layout.header);
-    fields = new FieldScanner(lines, layout.delimiter, options, options.hasStringIds());
+    fields = new FieldScanner(lines, layout, options);
+    delimiterCheck = new DelimiterCheck(file, layout);
     numbers = new NumberParser(lines, options, layout.delimiter);
     ids = new TextIds(options, layout, lines, numbers, columns.id());
     fieldStarts = new int[columns.getMaxIndex() + 1];
     fieldEnds = new int[fieldStarts.length];
     valueBits = new long[columns.values().size()];
-    if (!layout.header.isEmpty()) {
-      maxFieldCount = layout.header.size();
-    } else {
-      maxFieldCount =
-          options.hasValue(valueBits.length == 0 ? "id_column" : "value_columns")
-              ? Integer.MAX_VALUE
-              : 1 + valueBits.length;
-    }
+    maxFieldCount = layout.maxFieldCount;
   }
 
-  static void readRange(
+  /** Returns null if the range has no rows. */
+  static @Nullable InputReading readRange(
       VertexTableInput table,
       InputFile file,
       long startOffset,
       long endOffset,
       VertexTableInput.RowSink sink)
       throws IOException {
+    JobOutputFiles.presetOptions(file);
     TextLayout layout = detectLayout(table, file);
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextVertexRows rows = new TextVertexRows(table, file, layout, lines);
-      boolean isFirstRow = startOffset == 0 && layout.header.isEmpty();
-      try {
-        for (; lines.startLine(); lines.skipLine()) {
-          if (lines.getOffset() >= layout.dataOffset && rows.findFields()) {
-            rows.readRow(sink);
-            isFirstRow = false;
-          }
-        }
-      } catch (InvalidValueException exception) {
-        throw lines.createError(exception.getMessage() + (isFirstRow ? FIRST_ROW_ADVICE : ""));
+      if (!rows.readRows(layout, startOffset == 0 && layout.header.isEmpty(), sink)) {
+        return null;
       }
+      if (table.idType() == IdType.STRING && TotalRow.isLabel(rows.stringId)) {
+        TotalRow.checkLastRow(file, layout);
+      }
+      return rows.columns
+          .describeReading(table, file, layout.header)
+          .addEvidence(
+              new ReadingEvidence(layout.collectEvidence(file.options, rows.delimiterCheck), 0, 0));
     }
+  }
+
+  /** Returns whether the range has a row. */
+  private boolean readRows(
+      TextLayout layout, boolean mayStartWithHeader, VertexTableInput.RowSink sink)
+      throws IOException {
+    boolean hasRows = false;
+    try {
+      for (; lines.startLine(); lines.skipLine()) {
+        if (lines.getOffset() < layout.dataOffset) {
+          continue;
+        }
+        if (delimiterCheck.needsLines()) {
+          delimiterCheck.checkLine(lines.getLineText());
+        }
+        if (findFields()) {
+          readRow(sink);
+          hasRows = true;
+        }
+      }
+    } catch (InvalidValueException exception) {
+      delimiterCheck.checkBadLine(lines);
+      throw lines.createError(
+          exception.getMessage()
+              + (mayStartWithHeader && !hasRows && exception.isSkippable ? FIRST_ROW_ADVICE : ""));
+    }
+    return hasRows;
   }
 
   private static TextLayout detectLayout(VertexTableInput table, InputFile file)
@@ -90,9 +114,28 @@ final class TextVertexRows {
     if (!sample.rows.isEmpty() && hasHeader(table, file, sample.rows)) {
       layout.header = sample.rows.getFirst();
       layout.dataOffset = sample.firstRowEndOffset;
-      sample.fieldStyles.removeFirst();
     }
-    layout.fieldStyles = sample.fieldStyles.stream().findFirst().orElse(List.of());
+    if (!VertexColumns.selectPartitionKeys(table, file, layout.header).isEmpty()) {
+      throw file.createError(
+          "a column option names the key of a partition directory, which is supported only for"
+              + " Parquet");
+    }
+    VertexColumns columns = VertexColumns.resolve(table, file, layout.header);
+    List<Integer> values = columns.values();
+    layout.columns =
+        new Columns(
+            columns.id(), Columns.NONE, values.isEmpty() ? Columns.NONE : values.getFirst(), "");
+    layout.minFieldCount = columns.getMaxIndex() + 1;
+    if (!layout.header.isEmpty()) {
+      layout.maxFieldCount = layout.header.size();
+    } else {
+      layout.maxFieldCount =
+          file.options.hasValue(values.isEmpty() ? "id_column" : "value_columns")
+              ? Integer.MAX_VALUE
+              : 1 + values.size();
+    }
+    TableDetector.checkSingleColumn(file, layout, "id_column");
+    layout.idStyles = IdStyle.detectStyles(file.options, sample, layout);
     return layout;
   }
 
@@ -104,7 +147,7 @@ final class TextVertexRows {
       return file.options.isTrue("header");
     } else if (VertexColumns.hasNameOption(file.options)) {
       return true;
-    } else if (first.stream().anyMatch(TextSample::isNumber)) {
+    } else if (first.getFirst().contains("://") || first.stream().anyMatch(TextSample::isWeight)) {
       return false;
     }
     boolean hasKnownName =
@@ -162,14 +205,21 @@ final class TextVertexRows {
       ids.setString(stringId, fieldStarts[id], fieldEnds[id]);
       sink.addRow(stringId, valueBits);
     } else {
-      sink.addRow(parseIntegerId(id), valueBits);
+      addIntegerRow(id, sink);
     }
   }
 
-  private long parseIntegerId(int field) throws IOException {
+  private void addIntegerRow(int field, VertexTableInput.RowSink sink) throws IOException {
     try {
-      return table.convertId(ids.parseInteger(fieldStarts[field], fieldEnds[field]));
-    } catch (InvalidInputException _) {
+      sink.addRow(
+          table.convertId(ids.parseInteger(fieldStarts[field], fieldEnds[field])), valueBits);
+    } catch (InvalidValueException exception) {
+      if (exception.outOfRangeId != null) {
+        sink.addOutOfRangeRow(exception.outOfRangeId);
+        return;
+      } else if (!exception.isSkippable) {
+        throw exception;
+      }
       // Its advice is for an input whose id type can still be chosen.
       throw new InvalidValueException(
           "id '%s' is not an exact %s 64-bit integer, as the graph's ids are"

@@ -17,6 +17,9 @@ final class TitleLines {
 
   /** Returns how many of {@code lines} are a title, and refuses lines that may be data too. */
   static int countLines(InputFile file, List<Line> lines) {
+    if (!file.options.hasValue("header") && !lines.isEmpty()) {
+      checkNotFence(file, lines.getFirst());
+    }
     if (file.options.hasValue("skip_lines") || file.options.getValue("header").equals("false")) {
       return 0;
     }
@@ -40,6 +43,12 @@ final class TitleLines {
     return 0;
   }
 
+  private static void checkNotFence(InputFile file, Line line) {
+    if (line.text().startsWith("```")) {
+      throw file.createError("the table is inside a Markdown code fence; remove both fence lines");
+    }
+  }
+
   private static String getPrefix(Line line) {
     return line.text().substring(0, Math.min(line.text().length(), 60)).strip();
   }
@@ -54,17 +63,17 @@ final class TitleLines {
 
   private static boolean hasTitle(
       InputFile file, List<Line> lines, int headerIndex, Pattern delimiter) {
-    if (lines.get(headerIndex - 1).text().startsWith("```")) {
-      throw file.createError("the table is inside a Markdown code fence; remove both fence lines");
-    }
+    checkNotFence(file, lines.get(headerIndex - 1));
     List<List<String>> rows = lines.stream().map(line -> splitLine(line, delimiter)).toList();
     List<String> names = rows.get(headerIndex);
     List<List<String>> dataRows = rows.subList(headerIndex + 1, rows.size());
-    if (IntStream.range(0, headerIndex)
-        .noneMatch(
-            index ->
-                NUMERIC_ROW.matcher(getPrefix(lines.get(index))).matches()
-                    || hasFormOfRows(rows.get(index), names.size(), dataRows))) {
+    // Any line is a valid row of one column of string ids.
+    if (!(names.size() == 1 && file.options.hasStringIds())
+        && IntStream.range(0, headerIndex)
+            .noneMatch(
+                index ->
+                    NUMERIC_ROW.matcher(getPrefix(lines.get(index))).matches()
+                        || hasFormOfRows(rows.get(index), names.size(), dataRows))) {
       return true;
     }
     if (!Columns.hasReservedNames(names, file.options) || file.options.isTrue("header")) {
@@ -77,7 +86,7 @@ final class TitleLines {
                 lineNumber,
                 names,
                 file.options.describeSkipping(lineNumber - 1),
-                file.options.getHeaderOptionName()));
+                file.options.getUserOptionName("header")));
   }
 
   /** Compares the first two fields of {@code row} with those of {@code dataRows}. */

@@ -8,12 +8,16 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Refuses a spreadsheet's row of totals at the end of a vertex file with string ids. */
+/** Refuses a spreadsheet's row of totals at the end of a table of vertices with string ids. */
 final class TotalRow {
   private static final int MAX_LABEL_BYTES = 32;
   private static final Pattern LABEL =
       Pattern.compile("(?i)(?:grand )?totals?(?::(?: *(\\d{1,18}))?)?");
   private static final Pattern NUMBER = Pattern.compile("-?\\d++(\\.\\d++)?([eE][-+]?\\d++)?");
+
+  /** Matches a host name, URL or email address. */
+  private static final Pattern ADDRESS = Pattern.compile("[^\\s.]++\\.\\S++");
+
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
   private TotalRow() {}
@@ -29,11 +33,15 @@ final class TotalRow {
    * Reads the whole file again, since "Total" is a valid id unless its row aggregates the others.
    */
   static void checkLastRow(InputFile file, TextLayout layout) throws IOException {
+    if (file.options.isTrue(JobOutputFiles.OPTION)) {
+      return;
+    }
     Map<Integer, Double> sumsByColumn = new HashMap<>();
     List<String> lastRow = List.of();
     long precedingRowCount = -1;
+    boolean hasOnlyAddresses = true;
     try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
-      FieldScanner fields = new FieldScanner(lines, layout.delimiter, file.options, false);
+      FieldScanner fields = new FieldScanner(lines, layout.delimiter, file.options);
       for (; lines.startLine(); lines.skipLine()) {
         List<String> row = new ArrayList<>();
         boolean isData = lines.getOffset() >= layout.dataOffset;
@@ -43,20 +51,32 @@ final class TotalRow {
         if (row.size() > layout.columns.source() && !row.get(layout.columns.source()).isEmpty()) {
           parseNumbers(lastRow)
               .forEach((column, value) -> sumsByColumn.merge(column, value, Double::sum));
+          hasOnlyAddresses &=
+              lastRow.isEmpty() || ADDRESS.matcher(lastRow.get(layout.columns.source())).matches();
           lastRow = row;
           precedingRowCount++;
         }
       }
+    }
+    if (precedingRowCount >= 2
+        && hasOnlyAddresses
+        && LABEL.matcher(lastRow.get(layout.columns.source())).matches()) {
+      throw createError(file, lastRow.get(layout.columns.source()), "may label", precedingRowCount);
     }
     Matcher label =
         LABEL.matcher(precedingRowCount < 2 ? "" : lastRow.get(layout.columns.source()));
     if (label.matches()
         && (Long.toString(precedingRowCount).equals(label.group(1))
             || hasAggregate(lastRow, sumsByColumn, precedingRowCount))) {
-      throw file.createError(
-          "the last row, '%s', holds the sum or count of the %d rows above it; remove the row, or move it up if it is a vertex"
-              .formatted(label.group(), precedingRowCount));
+      throw createError(file, label.group(), "holds", precedingRowCount);
     }
+  }
+
+  private static InvalidInputException createError(
+      InputFile file, String id, String verb, long rowCount) {
+    return file.createError(
+        "the last row, '%s', %s the sum or count of the %d rows above it; remove the row, or move it up if it is a vertex"
+            .formatted(id, verb, rowCount));
   }
 
   /** Returns whether a field is the nonzero sum of a numeric column, or another column's count. */

@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lorvik.formats.input.InputReading.Selection;
 
 /** The indexes of the id column and the value columns of a {@link VertexTableInput}'s file. */
 record VertexColumns(int id, List<Integer> values) {
@@ -23,9 +24,12 @@ record VertexColumns(int id, List<Integer> values) {
 
   /** Returns whether an option selects a column by its name. */
   static boolean hasNameOption(InputOptions options) {
+    return listColumnOptions(options).anyMatch(Columns::isColumnName);
+  }
+
+  private static Stream<String> listColumnOptions(InputOptions options) {
     return Stream.concat(
-            Stream.of(options.getValue("id_column")), listValueOptions(options).stream())
-        .anyMatch(Columns::isColumnName);
+        Stream.of(options.getValue("id_column")), listValueOptions(options).stream());
   }
 
   /** Selects the columns. {@code names} is empty if the file has no header. */
@@ -48,6 +52,43 @@ record VertexColumns(int id, List<Integer> values) {
             .limit(valueCount)
             .boxed()
             .toList());
+  }
+
+  /**
+   * Returns the partition keys that the column options name. Refuses another key that has the name
+   * of an id or value column which the file's own {@code names} lack.
+   */
+  static List<String> selectPartitionKeys(
+      VertexTableInput table, InputFile file, List<String> names) {
+    InputOptions options = file.options;
+    for (String key : HivePartitions.listIgnoredKeys(file, names)) {
+      boolean mayBeId =
+          !options.hasValue("id_column")
+              && isIdName(key)
+              && names.stream().noneMatch(VertexColumns::isIdName);
+      boolean mayBeValue = !options.hasValue("value_columns") && isValueName(table, key);
+      if (mayBeId || mayBeValue) {
+        throw file.createError(
+            "the partition key '%s' may be a column to read; set the option %s to that key or to a column of the file"
+                .formatted(key, mayBeId ? "id_column" : "value_columns"));
+      }
+    }
+    return listColumnOptions(options)
+        .filter(name -> !names.contains(name) && HivePartitions.findValue(file, name) != null)
+        .distinct()
+        .toList();
+  }
+
+  /** Describes a text file, whose {@code header} may be empty. */
+  InputReading describeReading(VertexTableInput table, InputFile file, List<String> header) {
+    Selection selection = Selection.NO_HEADER;
+    if (!header.isEmpty()) {
+      selection =
+          hasNameOption(file.options) || equals(resolve(table, file, List.of()))
+              ? Selection.NAME
+              : Selection.REORDERED;
+    }
+    return InputReading.create(file, selection, "text", header, "id = column " + (id + 1), "");
   }
 
   int getMaxIndex() {

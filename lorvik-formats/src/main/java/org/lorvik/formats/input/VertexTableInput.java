@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.Storage;
 
 /**
@@ -41,6 +42,9 @@ public record VertexTableInput(
     void addRow(long id, long[] valueBits) throws IOException;
 
     void addRow(StringId id, long[] valueBits) throws IOException;
+
+    /** Adds a row whose id is unsigned while the graph's ids are signed, or vice versa. */
+    void addOutOfRangeRow(long idBits) throws IOException;
   }
 
   /** Returns splits of about {@code targetBytes}. docs/vertex-values.md lists the options. */
@@ -59,22 +63,28 @@ public record VertexTableInput(
         storage, InputLister.listFiles(storage, location), options, targetBytes);
   }
 
-  /** Passes the rows of {@code split} to {@code sink}, in file order. */
-  public void readSplit(Storage storage, InputSplit split, RowSink sink) throws IOException {
+  /**
+   * Passes the rows of {@code split} to {@code sink}, in file order. Returns how a text file with
+   * rows was read, and otherwise null.
+   */
+  public @Nullable InputReading readSplit(Storage storage, InputSplit split, RowSink sink)
+      throws IOException {
     InputOptions options = InputOptions.decodeText(split.format());
-    if (!valueColumns.isEmpty() && split.location().matches(".*/part-\\d{5,}(\\.csv)?")) {
-      // The output of a job may not quote an id that starts with a comment marker or a space.
-      options.values().putIfAbsent("comments", "false");
-      options.values().putIfAbsent("trim", "false");
-    }
+
     InputFile file = new InputFile(storage, split.location(), options);
     long endOffset =
         options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
     if (file.isParquet()) {
+      file.checkOptions("parquet");
       ParquetVertexRows.readRange(this, file, split.offset(), endOffset, sink);
-    } else {
-      TextVertexRows.readRange(this, file, split.offset(), endOffset, sink);
+      return null;
     }
+    return TextVertexRows.readRange(this, file, split.offset(), endOffset, sink);
+  }
+
+  /** Throws {@link InvalidInputException} for an unknown option or an invalid value. */
+  public static void checkOptions(Map<String, String> userOptions) {
+    var _ = parseOptions(userOptions);
   }
 
   long convertId(long bits) {
@@ -120,6 +130,7 @@ public record VertexTableInput(
       }
     }
     values.put("is_vertex_file", "true");
+    values.put(InputOptions.JOINED_TABLE, "true");
     return new InputOptions(values);
   }
 }

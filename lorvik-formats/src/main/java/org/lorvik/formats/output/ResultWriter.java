@@ -72,11 +72,19 @@ public final class ResultWriter {
     }
   }
 
-  /** TSV has no standard quoting, but readers take a field's first quote for an opening one. */
+  /** TSV has no standard quoting, so it quotes only what readers would take for a quote or null. */
   private static byte[] quoteIfNeeded(byte[] field, OutputFormat format) {
-    boolean needsQuotes = field.length > 0 && field[0] == '"';
+    int firstIndex = 0;
+    while (firstIndex < field.length - 1 && field[firstIndex] == ' ') {
+      firstIndex++;
+    }
+    boolean needsQuotes =
+        field.length > 0
+            && (field[firstIndex] == '"'
+                || field[firstIndex] == ' '
+                || isDatabaseNull(field, firstIndex));
     if (format == OutputFormat.CSV && field.length > 0) {
-      needsQuotes = field[0] == ' ' || field[0] == '#' || field[field.length - 1] == ' ';
+      needsQuotes |= field[0] == ' ' || field[0] == '#' || field[field.length - 1] == ' ';
       for (byte character : field) {
         needsQuotes |= character == '"' || character == ',';
       }
@@ -84,5 +92,9 @@ public final class ResultWriter {
     return needsQuotes
         ? ('"' + new String(field, UTF_8).replace("\"", "\"\"") + '"').getBytes(UTF_8)
         : field;
+  }
+
+  private static boolean isDatabaseNull(byte[] field, int firstIndex) {
+    return field[firstIndex] == '\\' && new String(field, UTF_8).trim().equals("\\N");
   }
 }

@@ -4,6 +4,7 @@ import static dev.hardwood.metadata.PhysicalType.BOOLEAN;
 import static dev.hardwood.metadata.PhysicalType.INT64;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,7 +49,19 @@ class DroppedRowsTest {
           c=NA             | NA                | true
           c=200, 301       | 301.0             | true
           c!=200,301       | 301               | false
-          c=007            | 7                 | false
+          c=007            | 7                 | true
+          c='007'          | 7                 | false
+          c>=1e-3          | 0.2               | true
+          c>.5             | 0.0001            | false
+          c>=08            | 7                 | false
+          c<+1             | 0.5               | true
+          c=1.             | 1                 | true
+          c<inf            | Infinity          | false
+          c!=inf           | Infinity          | false
+          c!=yes           | true              | false
+          c=n              | 0                 | true
+          c=no             | de                | false
+          c>=2026-01-15    | \\N               | false
           c=9007199254740993 | 9007199254740992 | false
           c>=200 AND c<300 | 200               | true
           c>=200 and c<300 | 1000              | false
@@ -86,7 +99,8 @@ class DroppedRowsTest {
         "c=1|2",
         "c=1 and ",
         "c='a",
-        "c<true"
+        "c<true",
+        "c>0,5"
       })
   void rejectsInvalidFilters(String filter) {
     assertThatThrownBy(() -> parseFilter(filter)).isInstanceOf(InvalidInputException.class);
@@ -124,6 +138,32 @@ class DroppedRowsTest {
     RecordedGraph graph =
         readText("source,target\nNULL,\"a\"\n\"a\",\"b\"\n\"b\",\\N\n", "max_bad_rows=2", 1000);
     assertThat(graph.edges).containsExactly("a>b");
+  }
+
+  @Test
+  void badRowDoesNotMakeIdsUnsigned() throws IOException {
+    RecordedGraph graph = readText("1,2\n-2,3\n9999999999999999999,x\n", "max_bad_rows=1", 99);
+    assertThat(graph.edges).containsExactly("1>2", "-2>3");
+  }
+
+  @Test
+  void skipsInvalidUtf8OnlyIfTheEncodingIsSet() throws IOException {
+    byte[] content = "src,dst\né,b\na,b\n".getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> RecordedGraph.readBytes(content, "max_bad_rows=1", 99))
+        .hasMessageContaining("option encoding");
+    assertThat(RecordedGraph.readBytes(content, "max_bad_rows=1 encoding=utf-8", 99).edges)
+        .containsExactly("a>b");
+  }
+
+  @Test
+  void refusesFilesWithDifferentIdTypes() throws IOException {
+    Storage storage = new InMemoryStorage();
+    storage.writeFile("file:/t/a", "a.org b.org".getBytes(UTF_8));
+    storage.writeFile("file:/t/b", ParquetFiles.writeRow("source,target", 1, 2));
+    assertThatThrownBy(() -> RecordedGraph.readInput(storage, "file:/t", "", 9999))
+        .hasMessageContaining("option id_type");
+    assertThat(RecordedGraph.readInput(storage, "file:/t", "id_type=string", 9999).edges)
+        .containsExactly("a.org>b.org", "1>2");
   }
 
   @Test

@@ -61,6 +61,7 @@ public final class RecordedGraph implements EdgeSink, StringEdgeSink {
         graph.invalidWeightMessage = summary.invalidWeightMessage();
       }
     }
+    graph.readings.checkGuesses();
     return graph;
   }
 

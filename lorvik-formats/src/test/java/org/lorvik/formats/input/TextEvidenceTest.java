@@ -93,6 +93,19 @@ class TextEvidenceTest {
           a b {'x': {'weight': 9}, 'y': "it's, }", 'weight': np.float64(2.0)} ! a>b:2.0
           1,2,{'weight': 3, 'color': 'red'} ! 1>2:3.0
           source,target / 1,2 ++ 3,4 ! 1>2 3>4
+          source_url,target_url / http://a;s=1,http://b ! http://a;s=1>http://b
+          source target / http://a/1,2 http://b ! http://a/1,2>http://b
+          http://a/x|y,http://b ++ http://b,http://c ! http://a/x|y>http://b http://b>http://c
+          a.csv=>J. Lee,Paris ++ b.tsv=>a.org\tb.org ! J. Lee>Paris a.org>b.org
+          a;b;0,5 ! a>b:0.5
+          a.org, b.org ! a.org>b.org
+          Moon\t1969 / Moon\tSun ++ 1969\t1970 / 1970\tApollo 13 ! Moon>1969 Moon>Sun 1969>1970 1970>Apollo 13
+          source,target / a,"b,c" / a,null ! a>b,c a>null
+          source,target / a, "b,c" / a, d ! a>b,c a>d
+          source,target,weight / 1,2,\\N / 2,3,NaN ! 1>2 2>3:NaN
+          source,target,cost / 1,2,NA ++ source,target,cost / 2,3,5 ! 1>2 2>3:5.0
+          a,b,NA / c,d,2 ! a>b c>d:2.0
+          anchor,source,target / # a, b, c / x,1,2 ! 1>2
           source,target / 1,2 ++ target,source / 4,3 ! 1>2 3>4
           """)
   void usesEvidenceForOneReading(String text, String expected) throws IOException {
@@ -130,6 +143,20 @@ class TextEvidenceTest {
           real.mtx=>2 2 1 / 1 2 5 ! skip_lines=1 ! skip_lines=1 ! 1>2:5.0
           3 2 / 1 2 5 / 2 3 6 ! skip_lines=1 ! skip_lines=1 ! 1>2:5.0 2>3:6.0
           1;2;1,250 ! decimal_separator=, ! decimal_separator=, ! 1>2:1.25
+          http://a/1,2 http://b ! option delimiter ! delimiter=whitespace ! http://a/1,2>http://b
+          e.csv=>http://a;s=1,http://b ! option delimiter ! delimiter=, ! http://a;s=1>http://b
+          a.org b.org ++ a.org/x, b.org ! option delimiter ! delimiter=whitespace ! a.org>b.org a.org/x,>b.org
+          1\t2\t3 ++ 4\t\t6 ! option delimiter ! delimiter=tab max_bad_rows=1 ! 1>2:3.0
+          source,target / a,"b,c" / a,d  / a,d ! trim=false ! trim=false ! a>b,c a>d  a>d
+          src,dst / a,b ++ src,dst / a ,b ! trim=false ! trim=false ! a>b a >b
+          src,dst,count,weight / 1,2,7,9 ++ src,dst,count / 2,3,7 ! weight_column ! weight_column=none ! 1>2 2>3
+          source_host,target_host,source / a,b,html ! source_column ! source_column=1 target_column=2 ! a>b
+          url,target_url,source / a,b,7 ! source_column ! source_column=url target_column=2 ! a>b
+          page_id,referrer_id / 2,1 ! source_column ! source_column=2 target_column=1 ! 1>2
+          anchor,source,target / #1 seller,2,3 ! option comments ! comments=false ! 2>3
+          anchor,source,target / x,a,b / # 1,b,c ! option comments ! comments=false ! a>b b>c
+          src\tdst\tanchor / 1\t2\t"Best / 2\t3\t27" ! multiline=false ! multiline=false ! 1>2 2>3
+          source,targets / a.org,"[b.org, c.org]" ! id_type=string ! id_type=string ! a.org>[b.org, c.org]
           """)
   void refusesConflictWithAdviceThatGivesTheGraph(
       String text, String advice, String options, String expected) throws IOException {
@@ -168,6 +195,19 @@ class TextEvidenceTest {
           id,city / ann,Oslo / bob,Rome / TOTAL,2 ! vertices ! sum or count
           id / ann / bob / Total: 2 ! vertices ! sum or count
           0 0 ! bipartite=negate ! targets from 1
+          a.org,b.org ++ MD5SUMS=>d41d8cd98f00b204e9800998ecf8427e  part-0 ! `` ! checksums
+          edges / a,b ! header=true ! has one column
+          a.org/x, ! vertices ! vertex_delimiter=tab
+          id / a.org / b.org / Total ! vertices ! sum or count
+          1 2 ! undirected=true is_directed_job=true ! pass --undirected
+          1,2 / 7.000,3 ! max_bad_rows=9 ! decimal_separator=.
+          1;2;3 / 2;3;1,125 ! max_bad_rows=9 ! decimal_separator=,
+          src;dst;c / 1;2;0,7 ! max_bad_rows=9 filter=c>0.5 ! decimal_separator
+          src,dst,c / 1,2,7 ! max_bad_rows=9 filter=c>1_000 ! a plain number
+          src,dst,c / 1,2,N ! max_bad_rows=9 filter=c=F ! single quotes
+          7 / 1,2 / 2,3 ! max_bad_rows=9 header=false id_type=integer ! option delimiter
+          1,2 ++ a.org,b.org / b.org,c.org ! max_bad_rows=9 ! id_type=string
+          a.org,b.org ++ 1,2 / 2,3 ! max_bad_rows=9 ! id_type=integer
           1 2 3 ! format=adjacency weight_column=3 ! weight_column does not apply
           % sym unweighted / 1 2 ! bipartite=negate ! does not apply to a symmetric file
           % asym unweighted / 1 2 ! header=true ! header does not apply
@@ -197,6 +237,16 @@ class TextEvidenceTest {
     Collections.shuffle(values, random);
     String header = String.join(",", values.stream().map(namesByValue::get).toList());
     assertEdges(header + " / " + String.join(",", values), "", "1>2:3.0");
+  }
+
+  @Test
+  void reportsTextInNamedWeightColumnAsWeightProblem() throws IOException {
+    assertThat(readFiles("src,dst,cost / 1,2,$1.00", "", 99).invalidWeightMessage)
+        .contains("'cost'");
+    assertThat(readFiles("src,dst,__index_level_0__ / 1,2,7", "", 99).invalidWeightMessage)
+        .isEmpty();
+    assertError(
+        "src,dst,cost / " + "1,2,x / ".repeat(70) + "2,3,5", "max_bad_rows=99", "weight_column");
   }
 
   @Test

@@ -25,6 +25,10 @@ import org.lorvik.formats.output.ResultWriter;
 import org.lorvik.storage.InMemoryStorage;
 
 class VertexTableInputTest {
+  private static final List<String> ID_PARTS =
+      List.of(
+          "#!%!\"! ! !,!;!|!é!\u3000!\\N!NA!null!id!url!score!Total!+1 555 0100!7!```!sep=!https://a.example/"
+              .split("!", -1));
   private static final VertexTableInput SEEDS =
       new VertexTableInput(IdType.STRING, List.of(), false);
   private static final VertexTableInput RANKS =
@@ -35,14 +39,18 @@ class VertexTableInputTest {
           List.of(new ValueColumn("score", true), new ValueColumn("count", false)),
           false);
 
-  @Property(tries = 60, seed = "1")
+  @Property(tries = 900, seed = "1")
   void readsEveryOutputBack(@ForAll long seed, @ForAll OutputFormat format) throws IOException {
     Random random = new Random(seed);
-    int rowCount = 1 + random.nextInt(200);
-    List<String> prefixes = List.of("", "# ", "%", "\"", " ", "a,b ", "é;|");
+    int rowCount = 1 + random.nextInt(1 << random.nextInt(9));
     List<String> ids =
-        IntStream.range(0, rowCount)
-            .mapToObj(row -> prefixes.get(random.nextInt(prefixes.size())) + "p" + row)
+        Stream.generate(
+                () ->
+                    random
+                        .ints(random.nextInt(1, 4), 0, ID_PARTS.size())
+                        .mapToObj(ID_PARTS::get)
+                        .collect(Collectors.joining()))
+            .limit(rowCount)
             .toList();
     long[] scores =
         random
@@ -99,6 +107,36 @@ class VertexTableInputTest {
   }
 
   @Test
+  void refusesTotalsTitlesAndFences() {
+    assertFails(PAIRS, "url,score,count\na,1,1\nb,2,1\nTotal,3,2\n", "sum or count");
+    assertFails(SEEDS, "Trusted pages\n\nurl\na.org\n", "skip_lines=2");
+    assertFails(SEEDS, "```\na.org\n```\n", "fence");
+  }
+
+  @Test
+  void refusesPunctuationThatMayBePartOfAnId() {
+    assertFails(SEEDS, "https://a.org/x;\n", "delimiter=tab");
+    assertFails(SEEDS, "https://a.org/x;page\n", "delimiter=tab");
+    assertFails(PAIRS, "https://a.org/1,2 0.5 3\n", "option delimiter");
+  }
+
+  @Test
+  void passesOnUnsignedIdOfSignedGraph() throws IOException {
+    assertThat(readText(RANKS, "9223372036854775808 1\n")).containsExactly("out of range");
+  }
+
+  @Test
+  void readsPartitionKeyOnlyIfAnOptionNamesIt() throws IOException {
+    byte[] content = ParquetFiles.writeRow("tier", 2);
+    assertThatThrownBy(() -> readRows(SEEDS, "id=4/part", content, Map.of(), 9999))
+        .hasMessageContaining("id_column");
+    assertThat(readRows(SEEDS, "id=4/part", content, Map.of("id_column", "id"), 9999))
+        .containsExactly("4");
+    assertThatThrownBy(() -> readRows(SEEDS, "part", content, Map.of("skip_lines", "1"), 9999))
+        .hasMessageContaining("does not apply");
+  }
+
+  @Test
   void namesTheCauseOfAnError() {
     assertFails(
         RANKS, "1\t0.5\n2\tabc\n", "line 2: the value of 'rank' must be a number, but is 'abc'");
@@ -147,6 +185,11 @@ class VertexTableInputTest {
     List<String> rows = new ArrayList<>();
     VertexTableInput.RowSink sink =
         new VertexTableInput.RowSink() {
+          @Override
+          public void addOutOfRangeRow(long idBits) {
+            rows.add("out of range");
+          }
+
           @Override
           public void addRow(long id, long[] valueBits) {
             rows.add(id + formatValues(table, valueBits));

@@ -2,7 +2,6 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +22,7 @@ import org.lorvik.formats.input.InputReading;
 import org.lorvik.formats.input.InputReadings;
 import org.lorvik.formats.input.InputSnapshot;
 import org.lorvik.formats.input.InputSplit;
+import org.lorvik.formats.input.ReadingEvidence;
 import org.lorvik.formats.input.SharedOptions;
 import org.lorvik.formats.input.SplitSummary;
 import org.lorvik.storage.Storage;
@@ -87,11 +87,10 @@ final class InputSplits {
 
   private static List<InputSplit> planSplits(Storage storage, InputSpec input, long splitBytes)
       throws IOException {
-    Map<String, String> options = new HashMap<>(input.getOptionsMap());
-    GraphInput.checkVertexOptions(options, !input.getVertexFileLocation().isEmpty());
-    if (input.getUndirected()) {
-      options.put("undirected", "true");
-    }
+    GraphInput.checkOptions(
+        input.getOptionsMap(), !input.getVertexFileLocation().isEmpty(), input.getUndirected());
+    Map<String, String> options =
+        GraphInput.addDirectionOptions(input.getOptionsMap(), input.getUndirected());
     List<InputSplit> splits =
         new ArrayList<>(
             GraphInput.planSplits(storage, input.getLocation(), false, options, splitBytes));
@@ -139,12 +138,19 @@ final class InputSplits {
             .setBadRowCount(dropped.getBadCount())
             .addAllBadRowExamples(dropped.getBadExamples())
             .build());
+    addReadings(result, readings);
+  }
+
+  static void addReadings(PreparationResult.Builder result, InputReadings readings) {
     for (InputReading reading : readings.getReadings()) {
       result
           .addFileReadingsBuilder()
           .setLocation(reading.location())
           .setSelection(reading.selection().name())
-          .putAllSummary(new TreeMap<>(reading.summary()));
+          .putAllSummary(new TreeMap<>(reading.summary()))
+          .putAllEvidence(new TreeMap<>(reading.evidence().values()))
+          .setIntegerRowCount(reading.evidence().integerRowCount())
+          .setTextRowCount(reading.evidence().textRowCount());
     }
   }
 
@@ -167,8 +173,13 @@ final class InputSplits {
           new InputReading(
               reading.getLocation(),
               InputReading.Selection.valueOf(reading.getSelection()),
-              reading.getSummaryMap()));
+              reading.getSummaryMap(),
+              new ReadingEvidence(
+                  reading.getEvidenceMap(),
+                  reading.getIntegerRowCount(),
+                  reading.getTextRowCount())));
     }
+    readings.checkGuesses();
     return readings.createSummary();
   }
 

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
@@ -24,6 +25,9 @@ import org.lorvik.formats.input.VertexTableInput;
  * that only this job uses, with one section of columns per partition. See journal/vertex-values.md.
  */
 record JoinedTable(TaskContext context, boolean isSourceFile) {
+  /** Marks the record of a row whose id is outside the range of the graph's id type. */
+  static final int OUT_OF_RANGE_COLUMN = 1 << 16;
+
   private static final int MAX_EXAMPLE_COUNT = 10;
   private static final int MAX_EXAMPLE_LENGTH = 200;
 
@@ -84,16 +88,23 @@ record JoinedTable(TaskContext context, boolean isSourceFile) {
     return (int) (weightBits - RecordSink.UNIT_WEIGHT);
   }
 
-  /** Collects the count and the smallest ids of a task's unmatched rows. */
+  /** Collects the count and the smallest ids of a task's unmatched rows, which ascend. */
   static final class UnmatchedIds<T> {
     private final NavigableSet<T> smallestIds;
+    private final boolean countsDistinctIds;
+    private @Nullable T previousId;
     private long rowCount;
 
-    UnmatchedIds(Comparator<T> order) {
+    UnmatchedIds(JoinedTable table, Comparator<T> order) {
+      countsDistinctIds = table.isSourceFile;
       smallestIds = new TreeSet<>(order);
     }
 
     void addRow(T id) {
+      if (countsDistinctIds && id.equals(previousId)) {
+        return;
+      }
+      previousId = id;
       rowCount++;
       if (smallestIds.add(id) && smallestIds.size() > MAX_EXAMPLE_COUNT) {
         smallestIds.pollLast();
@@ -109,13 +120,16 @@ record JoinedTable(TaskContext context, boolean isSourceFile) {
     }
   }
 
-  /** Merges the results of tasks whose ids ascend. */
-  static UnmatchedRows mergeUnmatchedRows(List<UnmatchedRows> parts) {
+  /**
+   * Merges the results of tasks. Examples that tie in {@code order} keep the order of the tasks.
+   */
+  static UnmatchedRows mergeUnmatchedRows(List<UnmatchedRows> parts, Comparator<String> order) {
     return UnmatchedRows.newBuilder()
         .setRowCount(parts.stream().mapToLong(UnmatchedRows::getRowCount).sum())
         .addAllExampleIds(
             parts.stream()
                 .flatMap(part -> part.getExampleIdsList().stream())
+                .sorted(order)
                 .limit(MAX_EXAMPLE_COUNT)
                 .toList())
         .build();

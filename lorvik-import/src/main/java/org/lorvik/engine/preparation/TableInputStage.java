@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.GraphDescriptor;
@@ -10,6 +11,7 @@ import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.TableSpec;
+import org.lorvik.formats.input.InputReadings;
 import org.lorvik.formats.input.InputSnapshot;
 import org.lorvik.formats.input.InputSplit;
 import org.lorvik.formats.input.VertexTableInput;
@@ -51,6 +53,7 @@ final class TableInputStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     VertexTableInput input = JoinedTable.forTask(task).createInput(task.openGraph());
+    InputReadings readings = new InputReadings();
     try (TableRowSink sink = new TableRowSink(task)) {
       task.forEachItem(
           index ->
@@ -58,16 +61,20 @@ final class TableInputStage implements PreparationStage {
                   task.getStorage(),
                   task.getState().getSplits(index),
                   (storage, split) -> {
-                    input.readSplit(storage, split, sink);
+                    Optional.ofNullable(input.readSplit(storage, split, sink))
+                        .ifPresent(readings::addReading);
                     return sink;
                   }));
-      return sink.finishRuns();
+      PreparationResult.Builder result = sink.finishRuns().toBuilder();
+      InputSplits.addReadings(result, readings);
+      return result.build();
     }
   }
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
+    var _ = InputSplits.summarizeReadings(results);
     return results.getTableRunsCount() > 0
         ? TableMatchStage.planStage(planner, results)
         : TableJoinStage.planStage(planner, results);

@@ -1,8 +1,10 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.Comparator;
 import org.lorvik.engine.graph.IdMap;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
@@ -13,6 +15,7 @@ import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.formats.input.IdType;
 
 /**
  * Finds the vertex of each row of a {@link JoinedTable}, one id range at a time. In id order it
@@ -24,7 +27,8 @@ final class TableJoinStage implements PreparationStage {
         planner
             .createNextState(PreparationPhase.JOIN_TABLE, results.getEdgeRunsList())
             .clearTableRuns()
-            .setUnmatchedRows(JoinedTable.mergeUnmatchedRows(results.getUnmatchedRowsList()));
+            .setUnmatchedRows(
+                JoinedTable.mergeUnmatchedRows(results.getUnmatchedRowsList(), (_, _) -> 0));
     return TaskBounds.assignTasks(
         planner.getContext(), state, planner.openGraph().getPartitionCount(), _ -> 1);
   }
@@ -47,6 +51,12 @@ final class TableJoinStage implements PreparationStage {
       return result
           .addMatchedVertexCounts(join.matchedCount)
           .addUnmatchedRows(join.unmatched.describeRows(graph::formatIntegerId))
+          .addUnmatchedRows(
+              join.outOfRange.describeRows(
+                  id ->
+                      graph.getIdType() == IdType.UNSIGNED
+                          ? Long.toString(id)
+                          : Long.toUnsignedString(id)))
           .build();
     }
   }
@@ -64,7 +74,8 @@ final class TableJoinStage implements PreparationStage {
             graph.getVertexCount(),
             graph.getDictionary() != null
                 ? state.getUnmatchedRows()
-                : JoinedTable.mergeUnmatchedRows(results.getUnmatchedRowsList()));
+                : JoinedTable.mergeUnmatchedRows(
+                    results.getUnmatchedRowsList(), Comparator.comparing(BigInteger::new)));
     return graph.getIdMap().isClustered()
         ? new NextStep.RunStage(state)
         : Manifests.publishManifest(
@@ -78,14 +89,16 @@ final class TableJoinStage implements PreparationStage {
     private final JoinedTable table;
     private final StoredGraph graph;
     private final ShuffleReader rows;
-    private final JoinedTable.UnmatchedIds<Long> unmatched =
-        new JoinedTable.UnmatchedIds<>(Long::compare);
+    private final JoinedTable.UnmatchedIds<Long> unmatched;
+    private final JoinedTable.UnmatchedIds<Long> outOfRange;
     private long matchedCount;
 
     RangeJoin(JoinedTable table, StoredGraph graph, ShuffleReader rows) {
       this.table = table;
       this.graph = graph;
       this.rows = rows;
+      unmatched = new JoinedTable.UnmatchedIds<>(table, Long::compare);
+      outOfRange = new JoinedTable.UnmatchedIds<>(table, Long::compare);
     }
 
     /** Passes the records of the next range to {@code sink}, with vertex indexes as keys. */
@@ -95,6 +108,10 @@ final class TableJoinStage implements PreparationStage {
         rows.readRecords(
             range,
             (id, bits, weightBits) -> {
+              if (JoinedTable.getColumn(weightBits) == JoinedTable.OUT_OF_RANGE_COLUMN) {
+                outOfRange.addRow(id);
+                return;
+              }
               int position = ids.findPosition(id);
               if (JoinedTable.getColumn(weightBits) == 0) {
                 countRow(id, position, matched);

@@ -58,7 +58,8 @@ final class TableMatchStage implements PreparationStage {
             Objects.requireNonNull(graph.getDictionary()),
             task.getState().getFirstRangeIndexes(range),
             task.getState().getFirstRangeIndexes(range + 1));
-    var unmatched = new JoinedTable.UnmatchedIds<>(StringCursor.STRING_ORDER);
+    var unmatched =
+        new JoinedTable.UnmatchedIds<>(JoinedTable.forTask(task), StringCursor.STRING_ORDER);
     List<StringFile> files =
         task.getState().getTableRunsList().stream()
             .filter(run -> run.getFirstRange() <= range && range <= run.getLastRange())

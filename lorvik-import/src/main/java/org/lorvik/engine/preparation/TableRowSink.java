@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.lorvik.engine.graph.StringCursor;
 import org.lorvik.engine.graph.StringFileWriter;
+import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.formats.input.StringId;
@@ -88,6 +89,11 @@ final class TableRowSink implements VertexTableInput.RowSink, AutoCloseable {
         writeStrings();
       }
     }
+  }
+
+  @Override
+  public void addOutOfRangeRow(long idBits) throws IOException {
+    records.addRecord(idBits, 0, RecordSink.UNIT_WEIGHT + JoinedTable.OUT_OF_RANGE_COLUMN);
   }
 
   PreparationResult finishRuns() throws IOException {

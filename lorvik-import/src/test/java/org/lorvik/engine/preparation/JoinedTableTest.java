@@ -153,6 +153,16 @@ class JoinedTableTest {
   }
 
   @Test
+  void countsEachMissingSourceOnceInAnyIdRange() {
+    assertThatThrownBy(() -> joinTable("1 2\n", "9223372036854775808\n9\n2\n".repeat(3), true))
+        .hasMessageContaining("lacks 2, including '9', '9223372036854775808';");
+    assertThatThrownBy(() -> joinTable("1 18446744073709551615\n", "-1\n1\n", true))
+        .hasMessageContaining("lacks 1, including '-1';");
+    assertThatThrownBy(() -> joinTable("a.org b.org\n", "c.org\na.org\nc.org\n", true))
+        .hasMessageContaining("lacks 1, including 'c.org';");
+  }
+
+  @Test
   void refusesATableWithoutAVertex() {
     assertThatThrownBy(() -> joinTable("a.org b.org\n", "1 2 3\n", false))
         .hasMessageContaining("none of the 1 ids");

@@ -16,6 +16,9 @@ import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.VertexOrder;
+import org.lorvik.formats.input.GraphInput;
+import org.lorvik.formats.input.InvalidInputException;
+import org.lorvik.formats.input.VertexTableInput;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.storage.Locations;
 
@@ -78,6 +81,8 @@ final class JobSpecParser {
   }
 
   private static void normalizeTables(ProgramSpec.Builder program) {
+    checkOptions(() -> VertexTableInput.checkOptions(program.getSourceFile().getOptionsMap()));
+    checkOptions(() -> VertexTableInput.checkOptions(program.getVertexValues().getOptionsMap()));
     if (program.hasSourceFile()) {
       program
           .getSourceFileBuilder()
@@ -107,6 +112,20 @@ final class JobSpecParser {
     }
     checkNonNegative("partition_count", input.getPartitionCount());
     checkCondition(input.getVertexOrder() != VertexOrder.UNRECOGNIZED, "vertex_order is unknown");
+    checkOptions(
+        () ->
+            GraphInput.checkOptions(
+                input.getOptionsMap(),
+                !input.getVertexFileLocation().isEmpty(),
+                input.getUndirected()));
+  }
+
+  private static void checkOptions(Runnable check) {
+    try {
+      check.run();
+    } catch (InvalidInputException exception) {
+      throw new IllegalArgumentException("invalid job: " + exception.getMessage(), exception);
+    }
   }
 
   /** Refuses a relative path, which would depend on the leader's working directory. */

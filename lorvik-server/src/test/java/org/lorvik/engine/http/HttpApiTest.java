@@ -111,6 +111,8 @@ final class HttpApiTest {
           {'submission_key':'k','output_location':'/o'}                      | one of run
           {'submission_key':'k','output_location':'/o','run':{}}             | location
           {'submission_key':'k','output_location':'/o','import_graph':{'location':'/i','partition_count':-1}} | partition_count
+          {'submission_key':'k','output_location':'/o','import_graph':{'location':'/i','options':{'filter':'c==1'}}} | the filter is invalid
+          {'submission_key':'k','output_location':'/o','import_graph':{'location':'/i','undirected':true,'options':{'undirected':'false'}}} | contradicts
           """)
   void refusesInvalidJob(String body, String expectedMessage) throws Exception {
     HttpResponse<String> response =

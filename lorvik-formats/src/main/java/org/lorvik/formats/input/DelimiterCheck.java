@@ -1,0 +1,183 @@
+package org.lorvik.formats.input;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Tests a delimiter that was guessed without a header against the lines of a split, by tracking the
+ * other delimiters that read every line too. In most files, the first line leaves none.
+ */
+final class DelimiterCheck {
+  private static final int MAX_LINE_COUNT = 1 << 14;
+
+  /** Numbers, URLs, and host names or email addresses. */
+  private static final List<Pattern> ID_FORMS =
+      Stream.of("-?\\d++", "\\w++://.*", "[-\\w@]++\\.[-\\w@.]++").map(Pattern::compile).toList();
+
+  private final InputOptions options;
+  private final TextLayout layout;
+  private final List<Integer> idColumns;
+  private final boolean isCsv;
+  private final boolean isEnabled;
+  private String otherDelimiters = "";
+  private int validLineCount;
+
+  /** Whether every valid line has one of the other delimiters inside an id. */
+  private boolean isTied = true;
+
+  /** The tab-separated field count of the last valid line, while tab is another delimiter. */
+  private int tabFieldCount;
+
+  DelimiterCheck(InputFile file, TextLayout layout) {
+    this.options = file.options;
+    this.layout = layout;
+    idColumns = layout.columns.listIdColumns();
+    isCsv = options.getValue("format").equals("csv") || file.hasExtension("csv");
+    isEnabled =
+        !layout.delimiterSample.isEmpty()
+            && layout.header.isEmpty()
+            && !layout.hasAttributeDictionary
+            && !file.isAdjacency();
+    if (isEnabled && layout.delimiter != '\t') {
+      otherDelimiters = Delimiters.CANDIDATES.replace(String.valueOf(layout.delimiter), "");
+      layout.delimiterSample.forEach(this::eliminateDelimiters);
+    }
+  }
+
+  boolean needsLines() {
+    return !otherDelimiters.isEmpty() && validLineCount < MAX_LINE_COUNT;
+  }
+
+  /** Throws an ambiguity error if {@code line} is evidence for one of the other delimiters. */
+  void checkLine(String line) {
+    if (options.allowsComments() && line.matches("(?s)\\s*+[#%].*")) {
+      return;
+    }
+    List<String> guessedFields = Delimiters.splitLine(line, layout.delimiter);
+    boolean isValid = isRow(guessedFields);
+    for (int index = 0; index < otherDelimiters.length(); index++) {
+      char other = otherDelimiters.charAt(index);
+      List<String> fields = Delimiters.splitLine(line, other);
+      boolean fillsEmptyFields = other == '\t' && fields.size() == tabFieldCount;
+      // If the guess reads no line, it may have caused a wrong id type too.
+      boolean allowsText = validLineCount == 0 && layout.delimiter != FieldScanner.WHITESPACE;
+      if ((allowsText ? isStringRow(fields) : isRow(fields))
+          && (fillsEmptyFields || (!isValid && (isTied || guessedFields.size() == 1)))) {
+        throw createError(other);
+      }
+    }
+    eliminateDelimiters(line);
+  }
+
+  /** Refuses the current line, which seems malformed, if another delimiter may apply to it. */
+  void checkBadLine(LineBuffer lines) throws IOException {
+    try {
+      if (isEnabled) {
+        checkLine(lines.getLineText());
+        checkIdForms(lines.getLineText());
+      }
+    } catch (InvalidValueException exception) {
+      throw exception.addPosition(lines.describeLine());
+    }
+  }
+
+  /**
+   * A line that another delimiter splits into ids of one form is a row, whatever the other lines
+   * are.
+   */
+  private void checkIdForms(String line) {
+    for (int index = 0; index < Delimiters.CANDIDATES.length(); index++) {
+      char other = Delimiters.CANDIDATES.charAt(index);
+      List<String> fields = Delimiters.splitLine(line, other);
+      if (line.indexOf(layout.delimiter) < 0
+          && other != layout.delimiter
+          && isRow(fields)
+          && !fields.equals(Delimiters.splitLine(line, layout.delimiter))
+          && ID_FORMS.stream().anyMatch(form -> getIds(fields).allMatch(form.asMatchPredicate()))) {
+        throw createError(other);
+      }
+    }
+  }
+
+  /** Returns whether {@code line} would be a valid row if the input's ids were strings. */
+  boolean hasTextIds(String line) {
+    List<String> fields = Delimiters.splitLine(line, line.contains("\t") ? '\t' : layout.delimiter);
+    return isStringRow(fields)
+        && !getIds(fields).allMatch(id -> TextSample.isNumericId(id) || TextIds.isNullMarker(id));
+  }
+
+  void addEvidence(Map<String, String> evidence) {
+    if (validLineCount == 0 && !otherDelimiters.isEmpty()) {
+      return;
+    }
+    evidence.put(
+        ReadingEvidence.DELIMITER,
+        String.valueOf(layout.tabSeparatedFieldCount > 2 ? '\t' : layout.delimiter));
+    if (!otherDelimiters.isEmpty()) {
+      evidence.put(ReadingEvidence.OTHER_DELIMITERS, otherDelimiters);
+      evidence.put(ReadingEvidence.IS_DELIMITER_TIED, Boolean.toString(isTied));
+    }
+  }
+
+  private void eliminateDelimiters(String line) {
+    List<String> guessedFields = Delimiters.splitLine(line, layout.delimiter);
+    if (otherDelimiters.isEmpty() || !isRow(guessedFields)) {
+      return;
+    }
+    StringBuilder remaining = new StringBuilder();
+    boolean isLineTied = false;
+    for (int index = 0; index < otherDelimiters.length(); index++) {
+      char other = otherDelimiters.charAt(index);
+      List<String> fields = Delimiters.splitLine(line, other);
+      boolean hasEmptyId = hasFieldCount(fields) && getIds(fields).anyMatch(String::isEmpty);
+      // Tabs between two ids give the same fields as whitespace.
+      if (hasEmptyId || (other != '\t' && isRow(fields))) {
+        remaining.append(other);
+        tabFieldCount = other == '\t' ? fields.size() : tabFieldCount;
+        isLineTied |= getIds(guessedFields).anyMatch(id -> mayBeSplit(id, other));
+      }
+    }
+    otherDelimiters = remaining.toString();
+    isTied &= isLineTied;
+    validLineCount++;
+  }
+
+  /** In a file that is called CSV, only a comma or the start of a URL casts doubt on an id. */
+  private boolean mayBeSplit(String id, char delimiter) {
+    return id.contains(isCsv && delimiter != ',' ? delimiter + "http" : String.valueOf(delimiter));
+  }
+
+  private boolean isRow(List<String> fields) {
+    return isStringRow(fields)
+        && (options.hasStringIds() || getIds(fields).allMatch(TextSample::isNumericId));
+  }
+
+  private boolean isStringRow(List<String> fields) {
+    int column = layout.columns.weight();
+    String weight = column >= 0 && column < fields.size() ? fields.get(column) : "";
+    return hasFieldCount(fields)
+        && getIds(fields).noneMatch(String::isEmpty)
+        && (weight.isEmpty() || TextSample.isWeight(weight));
+  }
+
+  private boolean hasFieldCount(List<String> fields) {
+    return fields.size() >= Math.max(2, layout.minFieldCount)
+        && fields.stream().skip(layout.maxFieldCount).allMatch(String::isEmpty);
+  }
+
+  private Stream<String> getIds(List<String> fields) {
+    return idColumns.stream().map(fields::get);
+  }
+
+  private InvalidValueException createError(char other) {
+    return InvalidValueException.createAmbiguityError(
+        "the line's delimiter seems to be '%s', but that of the first lines '%s'; set the option %s to the one that all lines use"
+            .formatted(
+                Delimiters.getName(other),
+                Delimiters.getName(layout.delimiter),
+                options.getUserOptionName("delimiter")));
+  }
+}

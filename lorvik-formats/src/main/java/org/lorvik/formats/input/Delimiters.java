@@ -1,0 +1,146 @@
+package org.lorvik.formats.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Selects the delimiter of a text table. {@link DelimiterCheck} verifies a guessed one. */
+final class Delimiters {
+  /** The delimiters that can be detected, in the order of preference. */
+  static final String CANDIDATES = "\t;,|" + FieldScanner.WHITESPACE;
+
+  private static final Pattern QUOTED_FIELD =
+      Pattern.compile("(?<![^\\s,;|:])\"([^\"]*+(?:\"\"[^\"]*+)*+)\"");
+  private static final Pattern CANDIDATE = Pattern.compile("[" + CANDIDATES + "]");
+  private static final Pattern STARTS_WITH_IDS =
+      Pattern.compile("[-+]?\\d++(\\s++([-+]?\\d++(\\s|$)|#)|$)");
+
+  private Delimiters() {}
+
+  /** Returns the value of the option delimiter that selects {@code delimiter}. */
+  static String getName(char delimiter) {
+    return switch (delimiter) {
+      case '\t' -> "tab";
+      case FieldScanner.WHITESPACE -> "whitespace";
+      default -> String.valueOf(delimiter);
+    };
+  }
+
+  /** Splits any text without failing. Within quotes, "_" replaces each candidate delimiter. */
+  static List<String> splitLine(String line, char delimiter) {
+    boolean isWhitespace = delimiter == FieldScanner.WHITESPACE;
+    String text = maskQuotedFields(isWhitespace ? line.replace('\t', ' ') : line) + delimiter;
+    List<String> fields = new ArrayList<>();
+    for (int start = 0; start < text.length(); ) {
+      int end = text.indexOf(delimiter, start);
+      if (!isWhitespace || end > start) {
+        fields.add(text.substring(start, end).trim());
+      }
+      start = end + 1;
+    }
+    return fields;
+  }
+
+  private static String maskQuotedFields(String line) {
+    return line.indexOf('"') < 0
+        ? line
+        : QUOTED_FIELD
+            .matcher(line)
+            .replaceAll(
+                field ->
+                    Matcher.quoteReplacement(CANDIDATE.matcher(field.group(1)).replaceAll("_")));
+  }
+
+  /**
+   * Sets the delimiter of {@code layout} from the options, or else from the first {@code lines}.
+   */
+  static void selectDelimiter(InputOptions options, List<String> lines, TextLayout layout) {
+    String delimiter = options.getValue("delimiter");
+    String format = options.getValue("format");
+    if (delimiter.equals("tab") || (delimiter.isEmpty() && format.equals("tsv"))) {
+      layout.delimiter = '\t';
+    } else if (!delimiter.isEmpty()) {
+      layout.delimiter =
+          delimiter.equals("whitespace") ? FieldScanner.WHITESPACE : delimiter.charAt(0);
+    } else if (!lines.isEmpty() && !format.equals("edges") && !format.equals("snap")) {
+      layout.delimiterSample = lines;
+      String first = lines.getFirst().trim();
+      if (!options.hasStringIds()
+          && STARTS_WITH_IDS.matcher(first).lookingAt()
+          && !(options.hasColumnOption()
+              && first.contains("\t")
+              && !first.matches("[^\t]* .*|[^\t]*\t[^\t]* .*"))) {
+        layout.tabSeparatedFieldCount = countTabSeparatedFields(lines);
+      } else {
+        layout.delimiter =
+            guessDelimiter(options, lines.stream().map(Delimiters::maskQuotedFields).toList());
+      }
+    }
+  }
+
+  /** Returns the advice for a guessed delimiter if every sampled line has another one too. */
+  static String createAdvice(InputOptions options, TextLayout layout) {
+    List<String> lines = layout.delimiterSample;
+    boolean isDoubtful =
+        !lines.isEmpty()
+            && !Character.isWhitespace(layout.delimiter)
+            && CANDIDATES
+                .chars()
+                .anyMatch(
+                    other ->
+                        other != layout.delimiter
+                            && lines.stream().allMatch(line -> line.indexOf(other) >= 0));
+    return isDoubtful
+        ? "; but if the delimiter is not '%c', set the option %s"
+            .formatted(layout.delimiter, options.getUserOptionName("delimiter"))
+        : "";
+  }
+
+  private static int countTabSeparatedFields(List<String> lines) {
+    return lines.stream()
+        .map(String::trim)
+        .filter(line -> !line.contains(" ") && !line.contains("\t\t"))
+        .mapToInt(line -> (int) line.chars().filter(character -> character == '\t').count() + 1)
+        .max()
+        .orElse(0);
+  }
+
+  private static char guessDelimiter(InputOptions options, List<String> rawLines) {
+    List<String> trimmedLines = rawLines.stream().map(String::trim).toList();
+    // A tab at either end of a line is padding if another delimiter separates all lines' fields.
+    boolean areTabsPadding =
+        trimmedLines.stream()
+            .allMatch(
+                line ->
+                    !line.contains("\t")
+                        && (line.contains("://")
+                            ? line.contains(" ")
+                            : CANDIDATE.matcher(line).find()));
+    List<String> lines = areTabsPadding ? trimmedLines : rawLines;
+    // Punctuation that a header lacks is part of the values. So it may be in a one-column file.
+    boolean requiresFirstLine = options.isVertexFile() || isHeader(options, lines.getFirst());
+    for (int index = 0; index < CANDIDATES.length() - 1; index++) {
+      char candidate = CANDIDATES.charAt(index);
+      long lineCount = lines.stream().filter(line -> line.indexOf(candidate) >= 0).count();
+      boolean isInFirst = lines.getFirst().indexOf(candidate) >= 0;
+      if (2 * lineCount > lines.size()
+          ? isInFirst || !requiresFirstLine
+          : 2 * lineCount == lines.size() && isInFirst) {
+        return candidate;
+      }
+    }
+    // Tabs never occur in ids, so this keeps the spaces in a one-column file's ids.
+    return options.isVertexFile() ? '\t' : FieldScanner.WHITESPACE;
+  }
+
+  private static boolean isHeader(InputOptions options, String line) {
+    return options.hasValue("header")
+        ? options.isTrue("header")
+        : options.hasColumnNameOption()
+            || CANDIDATES
+                .chars()
+                .anyMatch(
+                    candidate -> Columns.hasKnownNames(splitLine(line, (char) candidate), options));
+  }
+}

@@ -1,0 +1,95 @@
+package org.lorvik.formats.input;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * How all sampled rows write one column's string ids.
+ *
+ * @param spaces the bits of {@link TextIds#getStyle} for the spaces that surround every id
+ */
+record IdStyle(int spaces, Quoting quoting) {
+  static final IdStyle PLAIN = new IdStyle(0, Quoting.MINIMAL);
+  static final String TRIM_ADVICE =
+      ", so spaces may be part of the ids; set the option trim=false to keep them, or trim=true to"
+          + " remove them";
+
+  /** Decides what an unquoted word such as NA is. */
+  enum Quoting {
+    /** Other strings are unquoted too, so the word is an id. */
+    MINIMAL,
+    /** Strings have quotes that they do not need, so the word is a null. */
+    ALL_STRINGS,
+    /** Every sampled string needs its quotes, so the word is ambiguous. */
+    UNKNOWN
+  }
+
+  private record Field(int column, String text, int style) {
+    boolean isUnquotedString() {
+      return (style & TextIds.QUOTED) == 0
+          && !TextIds.isNullMarker(text)
+          && !TextSample.isNumber(text);
+    }
+
+    boolean hasNeedlessQuotes(char delimiter) {
+      return (style & TextIds.QUOTED) != 0
+          && text.indexOf(delimiter) < 0
+          && !text.matches("(?s)[ #%].*|.*[\"\\r\\n].*|.* ")
+          && !TextIds.isNullMarker(text);
+    }
+  }
+
+  /** Returns the style of each id column. The sample's rows start with the layout's header. */
+  static Map<Integer, IdStyle> detectStyles(
+      InputOptions options, TextSample sample, TextLayout layout) {
+    List<Integer> idColumns = layout.columns.listIdColumns();
+    List<Field> ids = new ArrayList<>();
+    boolean hasNeedlessQuotes = false;
+    for (int row = 0; row < sample.rows.size(); row++) {
+      boolean isData =
+          (row > 0 || layout.header.isEmpty())
+              && layout.allowsFieldCount(sample.rows.get(row).size());
+      for (Field field : listFields(sample, row)) {
+        hasNeedlessQuotes |= field.hasNeedlessQuotes(layout.delimiter);
+        if (isData && idColumns.contains(field.column)) {
+          ids.add(field);
+        }
+      }
+    }
+    Quoting fileQuoting =
+        ids.stream().anyMatch(Field::isUnquotedString)
+                || (!hasNeedlessQuotes
+                    && (!layout.header.isEmpty() || options.isTrue(JobOutputFiles.OPTION)))
+            ? Quoting.MINIMAL
+            : hasNeedlessQuotes ? Quoting.ALL_STRINGS : Quoting.UNKNOWN;
+    Map<Integer, IdStyle> styles = new HashMap<>();
+    for (int column : idColumns) {
+      List<Field> fields = ids.stream().filter(field -> field.column == column).toList();
+      boolean quotesColumn =
+          fields.stream().noneMatch(Field::isUnquotedString)
+              && fields.stream().anyMatch(field -> field.hasNeedlessQuotes(layout.delimiter));
+      int commonBits =
+          fields.stream()
+              .mapToInt(Field::style)
+              .reduce((first, second) -> first & second)
+              .orElse(0);
+      styles.put(
+          column,
+          new IdStyle(
+              commonBits & ~TextIds.QUOTED, quotesColumn ? Quoting.ALL_STRINGS : fileQuoting));
+    }
+    return styles;
+  }
+
+  private static List<Field> listFields(TextSample sample, int row) {
+    List<String> texts = sample.rows.get(row);
+    return IntStream.range(0, texts.size())
+        .filter(column -> !texts.get(column).isEmpty())
+        .mapToObj(
+            column -> new Field(column, texts.get(column), sample.fieldStyles.get(row).get(column)))
+        .toList();
+  }
+}
