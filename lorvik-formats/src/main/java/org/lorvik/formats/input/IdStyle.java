@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +18,8 @@ record IdStyle(int spaces, Quoting quoting) {
       ", so spaces may be part of the ids; set the option trim=false to keep them, or trim=true to"
           + " remove them";
 
+  private static final Pattern NEEDS_QUOTES = Pattern.compile("(?s)[ #%].*|.*[\"\\r\\n].*|.* ");
+
   /** Decides what an unquoted word such as NA is. */
   enum Quoting {
     /** Other strings are unquoted too, so the word is an id. */
@@ -28,16 +31,18 @@ record IdStyle(int spaces, Quoting quoting) {
   }
 
   private record Field(int column, String text, int style) {
+    boolean isQuoted() {
+      return (style & TextIds.QUOTED) != 0;
+    }
+
     boolean isUnquotedString() {
-      return (style & TextIds.QUOTED) == 0
-          && !TextIds.isNullMarker(text)
-          && !TextSample.isNumber(text);
+      return !isQuoted() && !TextIds.isNullMarker(text) && !TextSample.isNumber(text);
     }
 
     boolean hasNeedlessQuotes(char delimiter) {
-      return (style & TextIds.QUOTED) != 0
+      return isQuoted()
           && text.indexOf(delimiter) < 0
-          && !text.matches("(?s)[ #%].*|.*[\"\\r\\n].*|.* ")
+          && !NEEDS_QUOTES.matcher(text).matches()
           && !TextIds.isNullMarker(text);
     }
   }
@@ -71,11 +76,15 @@ record IdStyle(int spaces, Quoting quoting) {
       boolean quotesColumn =
           fields.stream().noneMatch(Field::isUnquotedString)
               && fields.stream().anyMatch(field -> field.hasNeedlessQuotes(layout.delimiter));
+      // A writer that puts a space after each delimiter, as its header shows, may omit it before a
+      // quote.
+      int headerBits =
+          column >= layout.header.size() ? 0 : sample.fieldStyles.getFirst().get(column);
       int commonBits =
           fields.stream()
-              .mapToInt(Field::style)
+              .mapToInt(field -> field.isQuoted() ? field.style | headerBits : field.style)
               .reduce((first, second) -> first & second)
-              .orElse(0);
+              .orElse(headerBits);
       styles.put(
           column,
           new IdStyle(

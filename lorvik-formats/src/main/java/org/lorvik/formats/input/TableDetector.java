@@ -23,6 +23,9 @@ final class TableDetector {
   private static final Pattern LIST =
       Pattern.compile("\\[(?![\\p{XDigit}.]*+:[\\p{XDigit}:.]*+]).*]");
 
+  /** Matches the seconds or milliseconds since 1970 of the years 2001 to 2033. */
+  private static final Pattern UNIX_TIME = Pattern.compile("1\\d{9}(\\d{3}|\\.\\d+)?");
+
   /** Matches a line of md5sum, sha256sum and similar tools. */
   private static final Pattern CHECKSUM_LINE =
       Pattern.compile("\\p{XDigit}{32,128} [ *](?!\\p{XDigit}++(\\s|$)).+");
@@ -88,6 +91,7 @@ final class TableDetector {
     }
     if (!hasFixedColumns && !rows.isEmpty()) {
       layout.textWeightColumn = findTextWeightColumn();
+      checkTimestampWeights();
       headerDetector.checkHeaderWidth(rows);
       headerDetector.checkHeaderUnderline(rows.getFirst());
     }
@@ -114,6 +118,25 @@ final class TableDetector {
           "'%c' may be a delimiter or part of the ids; set the option %s=tab if each line is one id, and otherwise the option %s"
               .formatted(
                   layout.delimiter, file.options.getUserOptionName("delimiter"), columnOption));
+    }
+  }
+
+  /** Records a weight problem if every sampled value of an unnamed third field is a Unix time. */
+  private void checkTimestampWeights() {
+    Columns columns = layout.columns;
+    List<String> weights = getNonNullValues(columns.weight());
+    if (layout.header.isEmpty()
+        && !options.hasValue("weight_column")
+        && weights.size() > 1
+        && weights.stream().allMatch(UNIX_TIME.asMatchPredicate())) {
+      layout.columns =
+          new Columns(
+              columns.source(),
+              columns.target(),
+              columns.weight(),
+              file.location
+                  + ": column 3 may hold timestamps or weights; set the option weight_column to"
+                  + " none or to 3");
     }
   }
 

@@ -62,12 +62,19 @@ record VertexColumns(int id, List<Integer> values) {
       VertexTableInput table, InputFile file, List<String> names) {
     InputOptions options = file.options;
     for (String key : HivePartitions.listIgnoredKeys(file, names)) {
+      // Above text without a header, a key such as seed or domain describes the whole table.
       boolean mayBeId =
           !options.hasValue("id_column")
               && isIdName(key)
-              && names.stream().noneMatch(VertexColumns::isIdName);
-      boolean mayBeValue = !options.hasValue("value_columns") && isValueName(table, key);
-      if (mayBeId || mayBeValue) {
+              && (names.isEmpty()
+                  ? key.matches("(?i).*(id|url)")
+                  : names.stream().noneMatch(VertexColumns::isIdName));
+      boolean mayBeValue =
+          !options.hasValue("value_columns")
+              && isValueName(table, key)
+              && names.stream().filter(name -> isValueName(table, name)).count()
+                  < table.valueColumns().size();
+      if ((mayBeId || mayBeValue) && !options.isTrue(JobOutputFiles.OPTION)) {
         throw file.createError(
             "the partition key '%s' may be a column to read; set the option %s to that key or to a column of the file"
                 .formatted(key, mayBeId ? "id_column" : "value_columns"));

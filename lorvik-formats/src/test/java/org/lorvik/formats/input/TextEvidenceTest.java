@@ -102,6 +102,7 @@ class TextEvidenceTest {
           Moon\t1969 / Moon\tSun ++ 1969\t1970 / 1970\tApollo 13 ! Moon>1969 Moon>Sun 1969>1970 1970>Apollo 13
           source,target / a,"b,c" / a,null ! a>b,c a>null
           source,target / a, "b,c" / a, d ! a>b,c a>d
+          source, target / a, d / a,"b,c" ! a>d a>b,c
           source,target,weight / 1,2,\\N / 2,3,NaN ! 1>2 2>3:NaN
           source,target,cost / 1,2,NA ++ source,target,cost / 2,3,5 ! 1>2 2>3:5.0
           a,b,NA / c,d,2 ! a>b c>d:2.0
@@ -247,6 +248,13 @@ class TextEvidenceTest {
         .isEmpty();
     assertError(
         "src,dst,cost / " + "1,2,x / ".repeat(70) + "2,3,5", "max_bad_rows=99", "weight_column");
+  }
+
+  @Test
+  void reportsTimestampsAsWeightProblem() throws IOException {
+    String text = "1 2 1767225600 / 2 3 1767225660";
+    assertThat(readFiles(text, "", 99).invalidWeightMessage).contains("weight_column");
+    assertThat(readFiles(text, "weight_column=3", 99).invalidWeightMessage).isEmpty();
   }
 
   @Test

@@ -76,7 +76,7 @@ class VertexTableInputTest {
     assertThat(
             readRows(
                 PAIRS,
-                "part-00000" + format.getFileExtension(),
+                "seed=1/part-00000" + format.getFileExtension(),
                 output.toByteArray(),
                 Map.of(),
                 200 + random.nextInt(9000)))
