@@ -47,6 +47,7 @@ record InputOptions(Map<String, String> values) {
           Map.entry("comments", BOOLEAN),
           Map.entry("trim", BOOLEAN),
           Map.entry("multiline", BOOLEAN),
+          Map.entry("null_partitions", BOOLEAN),
           Map.entry("bipartite", "negate|merge"),
           Map.entry("filter", "(?s).+"),
           Map.entry("max_bad_rows", "[0-9]{1,18}"),
@@ -75,6 +76,7 @@ record InputOptions(Map<String, String> values) {
           "trim",
           "multiline",
           "max_bad_rows",
+          "null_partitions",
           ID_TYPE_DETECTED,
           BINARY_IDS_DETECTED);
 

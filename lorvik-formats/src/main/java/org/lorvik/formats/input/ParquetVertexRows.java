@@ -33,6 +33,9 @@ final class ParquetVertexRows {
       VertexTableInput.RowSink sink)
       throws IOException {
     try (ParquetReader reader = new ParquetReader(file)) {
+      if (!reader.hasRows()) {
+        return;
+      }
       List<ColumnSchema> stored = reader.getColumns();
       List<String> names =
           new ArrayList<>(stored.stream().map(column -> column.fieldPath().toString()).toList());
@@ -63,7 +66,8 @@ final class ParquetVertexRows {
                       : new PartitionColumn(
                           name,
                           Objects.requireNonNull(HivePartitions.findValue(file, name)),
-                          new IntegerIds(options)));
+                          file.location,
+                          file.options));
             }
             ParquetVertexRows rows = new ParquetVertexRows(table, columns);
             try {

@@ -30,6 +30,7 @@ public record VertexTableInput(
           "encoding",
           "header",
           "multiline",
+          "null_partitions",
           "skip_lines",
           "trim");
 
@@ -60,7 +61,7 @@ public record VertexTableInput(
               IntegerIds.selectUnsignedIds(options.encodeText(), "those of the graph"));
     }
     return GraphInput.splitFiles(
-        storage, InputLister.listFiles(storage, location), options, targetBytes);
+        storage, InputLister.listFiles(storage, location, options), options, targetBytes);
   }
 
   /**
