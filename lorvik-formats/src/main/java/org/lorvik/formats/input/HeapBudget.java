@@ -5,9 +5,9 @@ import java.io.InterruptedIOException;
 import java.util.concurrent.Semaphore;
 import org.apache.commons.io.function.IOSupplier;
 
-/** Counts the heap of concurrent readers. A reader that does not fit waits for earlier ones. */
-final class HeapBudget {
-  static final HeapBudget PROCESS = new HeapBudget(Runtime.getRuntime().maxMemory());
+/** Counts the heap of readers and writers. One that does not fit waits for earlier ones. */
+public final class HeapBudget {
+  public static final HeapBudget PROCESS = new HeapBudget(Runtime.getRuntime().maxMemory());
 
   private final long maxReaderBytes;
   private final int sharedMebibytes;
@@ -20,23 +20,33 @@ final class HeapBudget {
     freeMebibytes = new Semaphore(sharedMebibytes, true);
   }
 
+  long getMaxReaderBytes() {
+    return maxReaderBytes;
+  }
+
   /** Reserves both amounts while {@code reader} reads the file at {@code location}. */
   <T> T runReader(String location, long requiredBytes, long slackBytes, IOSupplier<T> reader)
       throws IOException {
     if (requiredBytes > maxReaderBytes) {
       throw new InvalidInputException(
-          "%s: the file's pages and dictionaries need %d MiB of heap, but a reader may use %d MiB; write the file with smaller pages or row groups, or raise --worker-memory to 5 times that need"
+          "%s: the file's footer, pages and dictionaries need %d MiB of heap, but a reader may use %d MiB; write the file with smaller pages, or row groups of about 100,000 rows, or raise --worker-memory to 5 times that need"
               .formatted(location, requiredBytes >> 20, maxReaderBytes >> 20));
     }
-    int mebibytes = Math.clamp((requiredBytes + slackBytes) >> 20, 1, sharedMebibytes);
+    return runReserved(location, requiredBytes + slackBytes, reader);
+  }
+
+  /** Reserves {@code bytes}, or the whole budget if that is less, while {@code action} runs. */
+  public <T> T runReserved(String description, long bytes, IOSupplier<T> action)
+      throws IOException {
+    int mebibytes = Math.clamp(bytes >> 20, 1, sharedMebibytes);
     try {
       freeMebibytes.acquire(mebibytes);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException(location + ": interrupted while waiting for heap memory");
+      throw new InterruptedIOException(description + ": interrupted while waiting for heap memory");
     }
     try {
-      return reader.get();
+      return action.get();
     } finally {
       freeMebibytes.release(mebibytes);
     }

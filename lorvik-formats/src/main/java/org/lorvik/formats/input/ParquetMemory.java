@@ -2,14 +2,20 @@ package org.lorvik.formats.input;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.reader.memory.WorkingSet;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOSupplier;
 
 /** Bounds and estimates the heap that reading Parquet takes. See journal/parquet-input.md. */
 final class ParquetMemory {
@@ -27,7 +33,52 @@ final class ParquetMemory {
   /** Decodes on the calling thread. All readers share its limit of prefetched bytes. */
   static final HardwoodContext CONTEXT = createContext();
 
+  private static final Pattern LIMIT_MESSAGE =
+      Pattern.compile(
+          "(\\d+) bytes, more than [^(]* limit of \\d+ \\(hardwood.internal.maxWorkingSetBytes");
+
+  /** Decoding the next page would take a reader's pages and dictionaries beyond its limit. */
+  static final class LimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final long workingSetBytes;
+
+    LimitException(long workingSetBytes, Exception cause) {
+      super(cause);
+      this.workingSetBytes = workingSetBytes;
+    }
+  }
+
   private ParquetMemory() {}
+
+  /** The library reads each reader's limit from a property. Opening one waits for no request. */
+  static synchronized ColumnReaders openWithLimit(long limitBytes, IOSupplier<ColumnReaders> open)
+      throws IOException {
+    System.setProperty(WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY, Long.toString(limitBytes));
+    try {
+      return open.get();
+    } finally {
+      System.clearProperty(WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY);
+    }
+  }
+
+  /** Throws {@link LimitException} if that is what the library's {@code failure} reports. */
+  static void rethrowLimitFailure(Exception failure) {
+    Matcher message = LIMIT_MESSAGE.matcher(String.valueOf(failure.getMessage()));
+    if (message.find()) {
+      throw new LimitException(Long.parseLong(message.group(1)), failure);
+    }
+  }
+
+  /** Returns a limit that admits {@code workingSetBytes}, and twice that if the heap does. */
+  static long raiseLimit(long workingSetBytes, long maxHeapBytes) {
+    return Math.clamp(maxHeapBytes / 4 * 3, workingSetBytes, 2 * workingSetBytes);
+  }
+
+  /** The working set omits the fetched bytes, and the batch before the one that is decoded. */
+  static long getHeapBytes(long workingSetBytes) {
+    return workingSetBytes / 3 * 4;
+  }
 
   private static HardwoodContext createContext() {
     // The library has no API for these limits, whose defaults assume one reader per process.
@@ -45,7 +96,10 @@ final class ParquetMemory {
       long bytes = getDecodedBytes(group, columns);
       maxRowBytes = Math.max(maxRowBytes, bytes / Math.max(1, group.numRows()));
     }
-    return Math.clamp(BATCH_BYTES / maxRowBytes, 1, MAX_BATCH_ROW_COUNT);
+    // The library's time per batch is cubic in the number of row groups that it spans.
+    long groupRowCount = (long) groups.stream().mapToLong(RowGroup::numRows).average().orElse(1);
+    return Math.clamp(
+        Math.min(BATCH_BYTES / maxRowBytes, 8 * groupRowCount), 1, MAX_BATCH_ROW_COUNT);
   }
 
   /** Returns the heap bytes that a reader may take beyond {@link #estimateBytes}. */
@@ -67,7 +121,7 @@ final class ParquetMemory {
       long pageBytes = chunk.totalCompressedSize() + getDecodedBytes(chunk);
       if (pageBytes > 2 * REQUEST_BYTES) {
         long offset = largest.columns().get(column.columnIndex()).chunkStartOffset();
-        pageBytes = measureFirstPages(source, offset, groups.size() * chunk.numValues());
+        pageBytes = measureFirstPages(source, offset, chunk, groups.size() * chunk.numValues());
       }
       bytes += Math.min(2 * REQUEST_BYTES, source.length()) + pageBytes;
     }
@@ -76,20 +130,21 @@ final class ParquetMemory {
 
   /** Returns the heap bytes of a chunk's dictionary and first data page, which no footer has. */
   private static long measureFirstPages(
-      ParquetSource source, long chunkOffset, long totalValueCount) throws IOException {
+      ParquetSource source, long chunkOffset, ColumnMetaData chunk, long totalValueCount)
+      throws IOException {
     long bytes = 0;
     long offset = chunkOffset;
     while (true) {
       int length = (int) Math.min(MAX_HEADER_BYTES, source.length() - offset);
       ThriftCompactReader reader = new ThriftCompactReader(source.readRange(offset, length));
       PageHeader header = PageHeaderReader.read(reader);
+      if (offset == chunkOffset && chunk.type() == PhysicalType.BYTE_ARRAY) {
+        bytes += estimateLongValueBytes(chunk, header);
+      }
       // The requests of a page are copied into one array, which is then decompressed.
       bytes += 2L * header.compressedPageSize();
       if (header.dictionaryPageHeader() == null) {
-        long valueCount =
-            header.dataPageHeader() != null
-                ? header.dataPageHeader().numValues()
-                : header.dataPageHeaderV2().numValues();
+        long valueCount = countValues(header);
         // A batch can span two pages.
         int pageCount = valueCount < totalValueCount ? 2 : 1;
         return bytes
@@ -100,6 +155,27 @@ final class ParquetMemory {
               + (long) VALUE_BYTES * header.dictionaryPageHeader().numValues();
       offset += reader.getBytesRead() + (long) header.compressedPageSize();
     }
+  }
+
+  /**
+   * Returns the heap bytes for values that are much longer than those of the first page. The
+   * library counts its lookahead in rows of the average length, so it may hold all of them at once.
+   */
+  private static long estimateLongValueBytes(ColumnMetaData chunk, PageHeader firstPage) {
+    long valueBytes =
+        VALUE_BYTES + firstPage.uncompressedPageSize() / Math.max(1, countValues(firstPage));
+    long excessBytes =
+        Math.max(0, chunk.totalUncompressedSize() - 4 * valueBytes * chunk.numValues());
+    return excessBytes + 2 * Math.min(excessBytes, chunk.totalCompressedSize());
+  }
+
+  private static long countValues(PageHeader page) {
+    if (page.dictionaryPageHeader() != null) {
+      return page.dictionaryPageHeader().numValues();
+    }
+    return page.dataPageHeader() != null
+        ? page.dataPageHeader().numValues()
+        : page.dataPageHeaderV2().numValues();
   }
 
   private static ColumnMetaData getChunk(RowGroup group, ColumnSchema column) {

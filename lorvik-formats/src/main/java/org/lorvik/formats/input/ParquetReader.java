@@ -1,20 +1,15 @@
 package org.lorvik.formats.input;
 
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
-import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.io.function.IOFunction;
-import org.apache.commons.io.function.IOSupplier;
 import org.lorvik.storage.Storage;
 
 /** Reads the row groups of a Parquet file that belong to a byte range. */
@@ -25,18 +20,16 @@ final class ParquetReader implements Closeable {
               + " )?\"(?!__index_level_)([^\"]+)\"");
 
   private final InputFile file;
-  private final ParquetSource source;
-  private final ParquetFileReader reader;
+  private final ParquetFile parquetFile;
 
   ParquetReader(InputFile file) throws IOException {
     this.file = file;
-    source = new ParquetSource(file);
-    reader = callLibrary(() -> ParquetFileReader.open(source, ParquetMemory.CONTEXT));
+    parquetFile = new ParquetFile(file);
   }
 
   /** The schema of a file without rows is arbitrary: pandas has no values to infer it from. */
   boolean hasRows() {
-    return reader.getFileMetaData().rowGroups().stream().anyMatch(group -> group.numRows() > 0);
+    return parquetFile.countRowsBefore(Long.MAX_VALUE) > 0;
   }
 
   /** Sets the option binary_ids if the first file with rows has binary Parquet ids. */
@@ -70,14 +63,18 @@ final class ParquetReader implements Closeable {
 
   /** Returns whether the first batch has an id of the binary type that is not valid text. */
   private boolean hasBinaryIds(ParquetTable table) throws IOException {
-    return readBatches(
+    AtomicBoolean hasBinaryId = new AtomicBoolean();
+    readBatches(
         table.getProjection(),
         RowGroupPredicate.byteRange(0, Long.MAX_VALUE),
-        batches ->
-            callLibrary(batches::nextBatch)
-                && Arrays.stream(table.openColumns(batches))
-                    .anyMatch(
-                        values -> values instanceof ParquetColumn column && column.hasBinaryId()));
+        (batch, _) -> {
+          hasBinaryId.set(
+              Arrays.stream(table.openColumns(batch))
+                  .anyMatch(
+                      values -> values instanceof ParquetColumn column && column.hasBinaryId()));
+          return false;
+        });
+    return hasBinaryId.get();
   }
 
   ParquetTable resolveTable() {
@@ -85,7 +82,7 @@ final class ParquetReader implements Closeable {
   }
 
   List<ColumnSchema> getColumns() {
-    return reader.getFileSchema().getColumns();
+    return parquetFile.getColumns();
   }
 
   void readRange(long startOffset, long endOffset, SplitOutput output) throws IOException {
@@ -95,20 +92,18 @@ final class ParquetReader implements Closeable {
     ParquetTable table = resolveTable();
     output.invalidWeightMessage = table.columns.weightProblem();
     output.reading = describeReading(table);
-    long previousRowCount = countRowsBefore(startOffset);
+    long previousRowCount = parquetFile.countRowsBefore(startOffset);
     if (table.filter.rejectsFile()) {
-      output.droppedRows.addFilteredRows(countRowsBefore(endOffset) - previousRowCount);
+      output.droppedRows.addFilteredRows(parquetFile.countRowsBefore(endOffset) - previousRowCount);
       return;
     }
     readBatches(
         table.getProjection(),
         RowGroupPredicate.byteRange(startOffset, endOffset),
-        batches -> {
-          ParquetRows rows = new ParquetRows(file, previousRowCount + 1, table, batches, output);
-          while (callLibrary(batches::nextBatch)) {
-            rows.readBatch(batches.getRecordCount());
-          }
-          return rows;
+        (batch, firstRow) -> {
+          new ParquetRows(file, previousRowCount + firstRow + 1, table, batch, output)
+              .readBatch(batch.getRecordCount());
+          return true;
         });
   }
 
@@ -136,9 +131,7 @@ final class ParquetReader implements Closeable {
 
   /** Refuses a named index of pandas, which stores it last or, if it is a range, as no column. */
   void checkPandasIndex(String optionNames) {
-    Matcher index =
-        PANDAS_INDEX.matcher(
-            reader.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""));
+    Matcher index = PANDAS_INDEX.matcher(parquetFile.getPandasMetadata());
     if (index.find()) {
       throw file.createError(
           "the pandas index '%s' may hold ids, so the columns cannot be selected by position; call reset_index() before writing the file, or set %s"
@@ -146,53 +139,14 @@ final class ParquetReader implements Closeable {
     }
   }
 
-  /** Counts the row groups by their midpoints, as {@link RowGroupPredicate#byteRange} does. */
-  private long countRowsBefore(long offset) {
-    long rowCount = 0;
-    for (RowGroup group : reader.getFileMetaData().rowGroups()) {
-      long bytes =
-          group.columns().stream().mapToLong(chunk -> chunk.metaData().totalCompressedSize()).sum();
-      if (group.columns().getFirst().chunkStartOffset() + bytes / 2 < offset) {
-        rowCount += group.numRows();
-      }
-    }
-    return rowCount;
-  }
-
-  <T> T readBatches(
-      List<ColumnSchema> columns, RowGroupPredicate range, IOFunction<ColumnReaders, T> consumer)
+  void readBatches(
+      List<ColumnSchema> columns, RowGroupPredicate range, ParquetFile.BatchConsumer consumer)
       throws IOException {
-    List<RowGroup> groups = reader.getFileMetaData().rowGroups();
-    String[] paths =
-        columns.stream().map(column -> column.fieldPath().toString()).toArray(String[]::new);
-    IOSupplier<ColumnReaders> openBatches =
-        () ->
-            reader
-                .buildColumnReaders(ColumnProjection.columns(paths))
-                .filter(range)
-                .batchSize(ParquetMemory.chooseBatchRowCount(groups, columns))
-                .build();
-    return HeapBudget.PROCESS.runReader(
-        file.location,
-        callLibrary(() -> ParquetMemory.estimateBytes(source, groups, columns)),
-        ParquetMemory.getLookaheadBytes(groups, columns),
-        () -> {
-          try (ColumnReaders batches = callLibrary(openBatches)) {
-            return consumer.apply(batches);
-          }
-        });
-  }
-
-  <T> T callLibrary(IOSupplier<T> call) throws IOException {
-    try {
-      return call.get();
-    } catch (IOException | RuntimeException exception) {
-      throw source.translateFailure(exception);
-    }
+    parquetFile.readBatches(columns, range, consumer);
   }
 
   @Override
   public void close() throws IOException {
-    reader.close();
+    parquetFile.close();
   }
 }

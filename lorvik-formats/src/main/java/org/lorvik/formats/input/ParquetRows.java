@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the rows of consecutive Parquet batches to a sink, as edges or vertices. */
+/** Passes the rows of a Parquet batch to a sink, as edges or vertices. */
 final class ParquetRows {
   private record FilterColumn(ParquetColumn values, RowCondition condition) {}
 
@@ -25,7 +25,7 @@ final class ParquetRows {
   private final String location;
 
   private final boolean hasStringIds;
-  private long firstRowNumber;
+  private final long firstRowNumber;
 
   ParquetRows(
       InputFile file,
@@ -80,7 +80,6 @@ final class ParquetRows {
         addBadRow(exception, row);
       }
     }
-    firstRowNumber += rowCount;
   }
 
   private static boolean acceptsValues(List<FilterColumn> filters, int row, int link) {

@@ -1,9 +1,13 @@
 package org.lorvik.formats.input;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.NoSuchFileException;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the Parquet library random access to a file in storage. */
@@ -21,8 +25,24 @@ final class ParquetSource implements dev.hardwood.InputFile {
             .size();
   }
 
+  /** Returns 0 for a file without a valid trailer, which the library then refuses. */
+  long readFooterLength() throws IOException {
+    ByteBuffer trailer = readRange(size - 8, 8).order(ByteOrder.LITTLE_ENDIAN);
+    int length = trailer.getInt();
+    return US_ASCII.decode(trailer).toString().equals("PAR1") && length < size ? length : 0;
+  }
+
+  <T> T callLibrary(IOSupplier<T> call) throws IOException {
+    try {
+      return call.get();
+    } catch (IOException | RuntimeException exception) {
+      ParquetMemory.rethrowLimitFailure(exception);
+      throw translateFailure(exception);
+    }
+  }
+
   /** Rethrows a storage failure, which a retry may survive, or else blames the file. */
-  InvalidInputException translateFailure(Exception exception) throws IOException {
+  private InvalidInputException translateFailure(Exception exception) throws IOException {
     IOException failure = storageFailure;
     if (failure != null) {
       throw failure;

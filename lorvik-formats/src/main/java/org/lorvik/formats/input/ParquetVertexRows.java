@@ -15,10 +15,12 @@ final class ParquetVertexRows {
   private final ColumnValues ids;
   private final List<ColumnValues> values;
   private final long[] valueBits;
-  private long rowNumber = 1;
+  private long rowNumber;
 
   /** {@code columns} are the id column and then the value columns. */
-  private ParquetVertexRows(VertexTableInput table, List<ColumnValues> columns) {
+  private ParquetVertexRows(
+      VertexTableInput table, List<ColumnValues> columns, long firstRowNumber) {
+    rowNumber = firstRowNumber;
     this.table = table;
     ids = columns.getFirst();
     values = columns.subList(1, columns.size());
@@ -54,7 +56,7 @@ final class ParquetVertexRows {
       reader.readBatches(
           projection.isEmpty() ? stored.subList(0, 1) : projection,
           RowGroupPredicate.byteRange(startOffset, endOffset),
-          batches -> {
+          (batches, previousRowCount) -> {
             List<ColumnValues> columns = new ArrayList<>();
             for (int index : indexes) {
               // Values are signed, whatever the ids are.
@@ -69,11 +71,9 @@ final class ParquetVertexRows {
                           file.location,
                           file.options));
             }
-            ParquetVertexRows rows = new ParquetVertexRows(table, columns);
+            ParquetVertexRows rows = new ParquetVertexRows(table, columns, previousRowCount + 1);
             try {
-              while (reader.callLibrary(batches::nextBatch)) {
-                rows.readBatch(batches.getRecordCount(), sink);
-              }
+              rows.readBatch(batches.getRecordCount(), sink);
             } catch (InvalidValueException exception) {
               throw new InvalidInputException(
                   "%s, row %d%s: %s"
@@ -86,7 +86,7 @@ final class ParquetVertexRows {
                                   IntegerIds.STRING_ADVICE, ", but the graph's ids are integers")),
                   exception);
             }
-            return rows;
+            return true;
           });
     }
   }

@@ -13,14 +13,21 @@ import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.util.Arrays;
 import java.util.List;
+import org.lorvik.formats.input.HeapBudget;
 
 /** Writes one Parquet file to a stream. */
 final class ParquetResultWriter implements OutputFile {
+  /**
+   * The library buffers a row group on the heap. A constant keeps the file's bytes reproducible.
+   */
+  private static final long ROW_GROUP_BYTES = 16 << 20;
+
   private final WritableByteChannel channel;
   private long position;
 
@@ -30,6 +37,28 @@ final class ParquetResultWriter implements OutputFile {
 
   static void writeFile(OutputStream output, List<String> names, List<ResultColumn> columns)
       throws IOException {
+    long valueBytes = 0;
+    long batchBytes = 0;
+    for (ResultColumn column : columns) {
+      valueBytes += column.segments().stream().mapToLong(MemorySegment::byteSize).sum();
+      if (column instanceof ResultColumn.Strings) {
+        valueBytes += ROW_GROUP_BYTES;
+        batchBytes += ResultBatch.MAX_TEXT_BYTES;
+      }
+    }
+    // A buffer that grows is copied to one of twice its size.
+    var _ =
+        HeapBudget.PROCESS.runReserved(
+            "Parquet output",
+            3 * Math.min(valueBytes, ROW_GROUP_BYTES) + batchBytes,
+            () -> {
+              writeRowGroups(output, names, columns);
+              return true;
+            });
+  }
+
+  private static void writeRowGroups(
+      OutputStream output, List<String> names, List<ResultColumn> columns) throws IOException {
     FileSchema.Builder builder = FileSchema.builder("result");
     for (int column = 0; column < columns.size(); column++) {
       builder = addColumn(builder, names.get(column), columns.get(column));
@@ -40,6 +69,7 @@ final class ParquetResultWriter implements OutputFile {
             .compression(Compression.snappy())
             .defaultEncoding(ColumnEncoding.PLAIN)
             .rowGroupTargetRows(1 << 20)
+            .rowGroupBufferTargetBytes(ROW_GROUP_BYTES)
             .build();
     // Without a context, each file would start a thread per processor.
     try (HardwoodContext context = HardwoodContext.create(0);

@@ -19,7 +19,7 @@ final class ResultBatch {
   }
 
   private static final int MAX_ROW_COUNT = 1 << 14;
-  private static final int MAX_TEXT_BYTES = 8 << 20;
+  static final int MAX_TEXT_BYTES = 8 << 20;
   private static final ValueLayout.OfLong VALUE =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
