@@ -41,11 +41,6 @@ public final class LabelPropagation implements VertexProgram {
   }
 
   @Override
-  public boolean allowsWarmUp() {
-    return true;
-  }
-
-  @Override
   public void computeMaster(Master master) {
     master.setRemainingSuperstepCount(iterationCount - master.getSuperstep());
     if (master.getSuperstep() == iterationCount) {

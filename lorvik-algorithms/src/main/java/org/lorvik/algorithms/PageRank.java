@@ -142,11 +142,6 @@ public final class PageRank implements VertexProgram {
   }
 
   @Override
-  public boolean allowsWarmUp() {
-    return true;
-  }
-
-  @Override
   public void computeMaster(Master master) {
     int superstep = master.getSuperstep();
     double change = master.getAggregate(rankChange);

@@ -18,11 +18,11 @@ public interface VertexProgram {
   default void computeMaster(Master master) {}
 
   /**
-   * Returns whether a new worker may call {@link #computeVertex} on scratch vertices with arbitrary
-   * messages, so that the JVM compiles it before other workers wait for it. The results are
-   * discarded. Return true only if that method has no effect outside its vertex and ends for any
-   * input.
+   * Has no effect: the engine runs a program only in the supersteps of its job.
+   *
+   * @deprecated The engine never calls this method. Remove the override.
    */
+  @Deprecated
   default boolean allowsWarmUp() {
     return false;
   }

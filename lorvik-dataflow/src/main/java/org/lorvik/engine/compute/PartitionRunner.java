@@ -85,7 +85,7 @@ public final class PartitionRunner implements AutoCloseable {
   }
 
   /** Prepares the messages of {@code partition}, and activates the vertices that have one. */
-  public void readInputs(Partition partition, ChannelInput[] inputs) {
+  private void readInputs(Partition partition, ChannelInput[] inputs) {
     for (int channel = 0; channel < readers.length; channel++) {
       ChannelReader reader = readers[channel];
       ChannelInput input = inputs[channel];

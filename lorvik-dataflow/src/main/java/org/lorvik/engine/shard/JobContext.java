@@ -43,7 +43,6 @@ final class JobContext implements AutoCloseable {
   final ProgramSchema schema;
   final List<ShardChannel> channels;
   final PartitionRunner[] runners;
-  final boolean allowsWarmUp;
   final ExchangeContext exchange;
   private final BooleanSupplier hasJobEnded;
 
@@ -69,7 +68,6 @@ final class JobContext implements AutoCloseable {
     programClass.abortOnJobEnd(hasJobEnded);
     ProgramClass.Instance prototype = programClass.createInstance();
     this.schema = prototype.schema();
-    this.allowsWarmUp = prototype.program().allowsWarmUp();
     this.channels = ChannelKinds.bindChannels(schema, graph);
     this.runners = new PartitionRunner[executor.getThreadCount()];
     for (int index = 0; index < runners.length; index++) {

@@ -75,16 +75,6 @@ public final class ShardLoad implements AutoCloseable {
     partitions.readTopologies(ownRanges, isCancelled);
   }
 
-  /** Runs a {@link ShardWarmUp} after {@link #preloadShard}, as an operation of the shard set. */
-  public void warmUpShard(BooleanSupplier shouldStop) {
-    try {
-      partitions.readPartitions(null, shouldStop);
-      ShardWarmUp.runRounds(context, assignment, partitions.partitions, getExchange(), shouldStop);
-    } finally {
-      partitions.discardStates();
-    }
-  }
-
   /**
    * Sends a preload's subscriptions with the id of {@code shard}. Returns false without inboxes.
    */

@@ -141,7 +141,7 @@ final class ShardPreloader {
         _ -> {
           if (isWorkerIdle.getAsBoolean()) {
             standbyCopier.copyAhead(
-                configuration, () -> preload.isCancelled, () -> warmUpShard(preload, load));
+                configuration, () -> preload.isCancelled, () -> endPreload(preload));
           } else {
             endPreload(preload);
           }
@@ -149,28 +149,18 @@ final class ShardPreloader {
         throwable -> failPreload(preload, throwable));
   }
 
-  private void warmUpShard(Preload preload, ShardLoad load) {
-    if (!isWorkerIdle.getAsBoolean() || preload.isCancelled) {
-      endPreload(preload);
-      return;
-    }
-    executor.runOnShards(
-        () -> {
-          load.warmUpShard(() -> preload.isCancelled || executor.hasWaitingStep());
-          return true;
-        },
-        _ -> endPreload(preload),
-        throwable -> failPreload(preload, throwable));
-  }
-
   private void failPreload(Preload preload, Throwable throwable) {
-    // A warm-up that yields to a new epoch is cancelled too, but keeps its preload.
     if (!preload.isCancelled && !(throwable instanceof CancellationException)) {
       LOGGER.warn(
           "{} the preload of {} failed: {}",
           channel.getLogPrefix(),
           PartitionRange.of(preload.shard.getAssignment()),
           Failures.classifyFailure(throwable).getMessage());
+    }
+    // The running shards may need the memory that a failed preload has filled.
+    if (preload.load != null) {
+      executor.runCleanup(preload.load::close);
+      preload.load = null;
     }
     endPreload(preload);
   }

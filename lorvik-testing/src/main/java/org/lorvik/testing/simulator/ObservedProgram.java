@@ -20,8 +20,6 @@ public final class ObservedProgram implements VertexProgram {
   private final ComputeHistory history;
   private final VertexProgram program;
   private final LongAggregator noise;
-  private long checkedTime = -1;
-  private boolean isWarmingUp;
 
   /** Reads {@code job_index}, and the parameters of that job's program. */
   public ObservedProgram(Schema schema, Parameters parameters) {
@@ -34,9 +32,6 @@ public final class ObservedProgram implements VertexProgram {
   @Override
   public void computeVertex(Vertex vertex) {
     program.computeVertex(vertex);
-    if (isWarmingUp()) {
-      return;
-    }
     long runIndex = program instanceof EagerProgram eager ? eager.getRunIndex(vertex) : 0;
     vertex.addToAggregate(
         noise,
@@ -54,25 +49,11 @@ public final class ObservedProgram implements VertexProgram {
     program.computeMaster(master);
   }
 
+  /** The history must see no call outside a superstep, even for a program that allows one. */
+  @Deprecated
   @Override
+  @SuppressWarnings("InlineMeSuggester")
   public boolean allowsWarmUp() {
-    return program.allowsWarmUp();
-  }
-
-  /** Simulated time stands still during one piece of work, so its stack is inspected once. */
-  private boolean isWarmingUp() {
-    Cluster cluster = CLUSTER.get();
-    if (allowsWarmUp() && checkedTime != cluster.queue.getTime()) {
-      checkedTime = cluster.queue.getTime();
-      isWarmingUp =
-          StackWalker.getInstance()
-              .walk(
-                  frames ->
-                      frames.anyMatch(frame -> frame.getClassName().endsWith(".ShardWarmUp")));
-      if (isWarmingUp) {
-        cluster.countEvent("warm-up of the program");
-      }
-    }
-    return isWarmingUp;
+    return true;
   }
 }

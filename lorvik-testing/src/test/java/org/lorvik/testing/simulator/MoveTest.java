@@ -32,7 +32,7 @@ class MoveTest {
   @MethodSource("listSeeds")
   void storageCheckpointFollowsMoveFromPeers(long seed) {
     assertThat(runJob(seed, WORKER_COUNT, MoveTest::addWorkers))
-        .containsKeys("warm-up of the program", MOVE_FROM_PEERS, "full checkpoint");
+        .containsKeys(MOVE_FROM_PEERS, "full checkpoint");
   }
 
   @ParameterizedTest
