@@ -26,7 +26,7 @@ import org.lorvik.storage.StorageOutput;
 public final class Sections {
   static final int HEADER_BYTES = 16;
 
-  /** The version of the manifest of a clustered graph, or of one with unsigned ids. */
+  /** Version 2 adds packed sections, clustered graphs and unsigned ids. */
   static final int MAX_MANIFEST_VERSION = 2;
 
   private static final int MAGIC = 0x474b564c; // "LVKG"
@@ -117,7 +117,11 @@ public final class Sections {
   /** Reads and verifies a message file. */
   public static <T> T readMessageFile(
       Storage storage, String location, SectionKind kind, Parser<T> parser) throws IOException {
-    byte[] bytes = storage.readFile(location);
+    return parseMessageFile(location, storage.readFile(location), kind, parser);
+  }
+
+  static <T> T parseMessageFile(String location, byte[] bytes, SectionKind kind, Parser<T> parser)
+      throws IOException {
     int sectionBytes = (int) verifySectionFile(location, MemorySegment.ofArray(bytes), kind, 0);
     return parser.parseFrom(bytes, HEADER_BYTES, sectionBytes - HEADER_BYTES);
   }

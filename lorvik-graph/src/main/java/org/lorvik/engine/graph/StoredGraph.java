@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.PropertyCodec;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
@@ -68,7 +69,14 @@ public final class StoredGraph {
     GraphProperties properties = GraphProperties.getDefaultInstance();
     Map<String, SectionTable> tablesByName = new HashMap<>();
     for (ManifestReference reference : descriptor.getManifestsList()) {
-      GraphManifest manifest = readManifest(storage, reference.getLocation());
+      ManifestFile file = ManifestFile.readFile(storage, reference.getLocation());
+      if (reference.hasChecksum() && file.checksum() != reference.getChecksum()) {
+        throw new CorruptFileException(
+            reference.getLocation(),
+            "it was replaced during the job: its checksum is %08x, expected %08x"
+                .formatted(file.checksum(), reference.getChecksum()));
+      }
+      GraphManifest manifest = file.manifest();
       if (manifest.getGraphIdentity() != descriptor.getGraphIdentity()
           || !manifest.getName().equals(reference.getName())) {
         throw new CorruptFileException(
@@ -94,19 +102,16 @@ public final class StoredGraph {
   }
 
   public static GraphManifest readManifest(Storage storage, String location) throws IOException {
-    return Sections.readMessageFile(
-        storage, location, SectionKind.MANIFEST, GraphManifest.parser());
+    return ManifestFile.readFile(storage, location).manifest();
   }
 
-  /** Writes a manifest, with a version that 0.1.0 refuses if it would misread the graph's ids. */
-  public static void writeManifest(Storage storage, String location, GraphManifest manifest)
+  /** Writes a manifest, and returns its {@link ManifestFile#checksum}. */
+  public static int writeManifest(Storage storage, String location, GraphManifest manifest)
       throws IOException {
-    boolean hasNewIds = manifest.getProperties().getUnsignedIds() || isClustered(manifest);
     MemorySegment section = Sections.createMessageSection(SectionKind.MANIFEST, manifest);
-    if (hasNewIds) {
-      Sections.setVersion(section, Sections.MAX_MANIFEST_VERSION);
-    }
+    Sections.setVersion(section, Sections.MAX_MANIFEST_VERSION);
     Sections.writeSectionFile(storage, location, Durability.DURABLE, section);
+    return NativeMemory.computeChecksum(section);
   }
 
   public static boolean isClustered(GraphManifest manifest) {

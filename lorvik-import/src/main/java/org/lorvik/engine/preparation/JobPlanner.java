@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.Collections;
+import org.lorvik.engine.graph.ManifestFile;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
@@ -52,13 +53,14 @@ final class JobPlanner {
     if (!spec.hasRun()) {
       throw new JobFailedException("input " + input.getLocation() + " is already a stored graph");
     }
-    GraphManifest manifest = StoredGraph.readManifest(storage, reference.getLocation());
+    ManifestFile manifestFile = ManifestFile.readFile(storage, reference.getLocation());
+    GraphManifest manifest = manifestFile.manifest();
     checkStoredOptions(input, manifest);
     return LayoutPlanner.planLayouts(
         context,
         GraphDescriptor.newBuilder()
             .setGraphIdentity(manifest.getGraphIdentity())
-            .addManifests(reference)
+            .addManifests(reference.toBuilder().setChecksum(manifestFile.checksum()))
             .build());
   }
 

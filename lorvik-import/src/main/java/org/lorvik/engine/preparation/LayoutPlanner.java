@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
@@ -22,6 +23,7 @@ import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.StagePlan;
 import org.lorvik.storage.Durability;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.StorageOutput;
 
 /** Checks a graph against a program's requirements, and plans the next missing layout. */
@@ -127,14 +129,25 @@ final class LayoutPlanner {
       return true;
     }
     ManifestReference reference = Manifests.createSharedReference(name, getSharedDirectory());
-    if (!isStoredInput()
-        || context.storage().getStatus(reference.getLocation()).isEmpty()
-        || StoredGraph.readManifest(context.storage(), reference.getLocation()).getGraphIdentity()
-            != descriptor.getGraphIdentity()) {
+    if (!isStoredInput() || context.storage().getStatus(reference.getLocation()).isEmpty()) {
       return false;
     }
-    descriptor.addManifests(reference);
+    GraphManifest manifest = StoredGraph.readManifest(context.storage(), reference.getLocation());
+    if (manifest.getGraphIdentity() != descriptor.getGraphIdentity()
+        || !manifest.getName().equals(name)
+        || !hasDataFiles(manifest)) {
+      return false;
+    }
+    descriptor.addManifests(Manifests.pinLayout(context, manifest, getSharedDirectory()));
     return true;
+  }
+
+  /** A late publication can leave a manifest whose files were deleted with an identical graph. */
+  private boolean hasDataFiles(GraphManifest manifest) throws IOException {
+    return context.storage().listDirectory(getSharedDirectory()).stream()
+        .map(FileStatus::getName)
+        .collect(Collectors.toSet())
+        .containsAll(StoredGraph.listFileNames(manifest));
   }
 
   private NextStep planStage(PreparationPhase phase, String name, LayoutKey key)

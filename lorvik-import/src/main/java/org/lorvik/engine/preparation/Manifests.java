@@ -56,6 +56,23 @@ final class Manifests {
     return ManifestReference.newBuilder().setName(name).setDataDirectory(directory).build();
   }
 
+  /**
+   * Copies a shared layout's manifest to the job's directory, and refers to that copy. Another job
+   * may replace the shared manifest by that of a different layout, but never replaces a data file.
+   */
+  static ManifestReference.Builder pinLayout(
+      TaskContext context, GraphManifest manifest, String dataDirectory) throws IOException {
+    String location =
+        String.join(
+            "/",
+            getJobGraphDirectory(context),
+            context.attemptName(),
+            getFileName(manifest.getName()));
+    return createPrivateReference(manifest.getName(), dataDirectory).toBuilder()
+        .setLocation(location)
+        .setChecksum(StoredGraph.writeManifest(context.storage(), location, manifest));
+  }
+
   /** Returns the directory for graph files that only this job uses. */
   static String getJobGraphDirectory(TaskContext context) {
     return context.locations().jobDirectory() + "/graph";
@@ -101,9 +118,10 @@ final class Manifests {
     String attemptDirectory = reference.getDataDirectory() + "/" + context.attemptName();
     String fileName = getFileName(manifest.getName());
     Storage storage = context.storage();
-    StoredGraph.writeManifest(storage, attemptDirectory + "/" + fileName, manifest.build());
+    int checksum =
+        StoredGraph.writeManifest(storage, attemptDirectory + "/" + fileName, manifest.build());
     if (reference.getLocation().isEmpty()) {
-      reference.setLocation(attemptDirectory + "/" + fileName);
+      reference.setLocation(attemptDirectory + "/" + fileName).setChecksum(checksum);
     } else {
       // Only the files of accepted attempts become shared. Another job may read them from now on.
       String directory =
@@ -111,7 +129,7 @@ final class Manifests {
       shareFiles(
           storage, reference.getDataDirectory(), directory, StoredGraph.listFileNames(manifest));
       shareFiles(storage, attemptDirectory, directory, List.of(fileName));
-      reference.setDataDirectory(directory);
+      reference = pinLayout(context, manifest.build(), directory);
     }
     GraphDescriptor graph =
         state.getGraph().toBuilder()

@@ -121,7 +121,13 @@ class GraphPreparationTest {
     PreparedGraph first = cluster.prepareGraph(input, REQUIREMENTS);
     List<String> files = cluster.listFiles("mem:/graph/");
 
-    assertThat(cluster.prepareGraph(input, REQUIREMENTS)).isEqualTo(first);
+    PreparedGraph second = cluster.prepareGraph(input, REQUIREMENTS);
+
+    assertThat(second.toBuilder().setGraphDescriptor(first.getGraphDescriptor()).build())
+        .isEqualTo(first);
+    assertThat(cluster.readSections(second)).isEqualTo(cluster.readSections(first));
+    assertThat(cluster.listFiles("mem:/cluster/job2/"))
+        .allMatch(location -> location.endsWith(".manifest"));
     assertThat(cluster.listFiles("mem:/graph/"))
         .isEqualTo(files)
         .contains("mem:/graph/layouts/both-combined.manifest");
