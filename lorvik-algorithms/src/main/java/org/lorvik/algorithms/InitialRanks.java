@@ -1,5 +1,6 @@
 package org.lorvik.algorithms;
 
+import org.jspecify.annotations.Nullable;
 import org.lorvik.api.Combiner;
 import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleGlobal;
@@ -23,13 +24,16 @@ final class InitialRanks {
   private final DoubleProperty rank;
   private final DoubleAggregator sum;
   private final DoubleGlobal scale;
+  private final @Nullable DoubleAggregator impreciseSum;
 
-  InitialRanks(Schema schema, DoubleProperty rank) {
+  InitialRanks(Schema schema, DoubleProperty rank, boolean isWeighted) {
     this.rank = rank;
     schema.addInputColumn(rank, NO_RANK);
     schema.requireNonNegativeValues();
     sum = schema.addDoubleAggregator("initial_rank_sum", Combiner.SUM);
     scale = schema.addDoubleGlobal("initial_rank_scale");
+    impreciseSum =
+        isWeighted ? schema.addDoubleAggregator("imprecise_rank_sum", Combiner.SUM) : null;
   }
 
   /** Returns the vertex's rank in superstep 0, and clears it so that checkpoints omit it. */
@@ -40,6 +44,16 @@ final class InitialRanks {
     return value;
   }
 
+  /** Records an unscaled rank whose quotient by {@code totalWeight} overflows or underflows. */
+  void checkQuotient(Vertex vertex, double value, double totalWeight) {
+    double quotient = value / totalWeight;
+    if (impreciseSum != null
+        && totalWeight != 0
+        && (quotient < Double.MIN_NORMAL || Double.isInfinite(quotient))) {
+      vertex.addToAggregate(impreciseSum, Double.isInfinite(quotient) ? quotient : value);
+    }
+  }
+
   /** Returns the factor that normalizes the ranks of superstep 0, and passes it to the vertices. */
   double computeScale(Master master) {
     double total = master.getAggregate(sum);
@@ -47,6 +61,11 @@ final class InitialRanks {
       throw new IllegalArgumentException(
           "the initial ranks must sum to between %s and %s, but sum to %s"
               .formatted(MIN_SUM, MAX_SUM, total));
+    }
+    if (impreciseSum != null && master.getAggregate(impreciseSum) > Math.ulp(total)) {
+      throw new IllegalArgumentException(
+          "an initial rank divided by its vertex's total out-edge weight is outside the range of a double; scale the ranks, which sum to %s, to a sum of 1"
+              .formatted(total));
     }
     master.setGlobal(scale, 1 / total);
     return 1 / total;

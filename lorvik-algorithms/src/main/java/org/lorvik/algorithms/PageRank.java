@@ -80,7 +80,8 @@ public final class PageRank implements VertexProgram {
     danglingRank = schema.addDoubleAggregator("dangling_rank", Combiner.SUM);
     rankChange = schema.addDoubleAggregator("l1_change", Combiner.SUM);
     teleportRank = schema.addDoubleGlobal("teleport_rank");
-    initialRanks = schema.hasVertexValues() ? new InitialRanks(schema, rank) : null;
+    initialRanks =
+        schema.hasVertexValues() ? new InitialRanks(schema, rank, totalWeight != null) : null;
   }
 
   @Override
@@ -95,6 +96,9 @@ public final class PageRank implements VertexProgram {
     }
     if (superstep == 0 && initialRanks != null) {
       newRank = initialRanks.takeRank(vertex, newRank);
+      if (totalWeight != null) {
+        initialRanks.checkQuotient(vertex, newRank, sumEdgeWeights(vertex));
+      }
     }
     if (superstep >= firstStoredSuperstep) {
       vertex.addToAggregate(rankChange, Math.abs(newRank - vertex.getValue(rank)));
@@ -129,14 +133,8 @@ public final class PageRank implements VertexProgram {
     }
     if (sum != 0 && (sum < MIN_TOTAL_WEIGHT || sum > MAX_TOTAL_WEIGHT)) {
       throw new IllegalArgumentException(
-          "the out-edge weights of vertex %s must sum to 0 or to between %s and %s, but sum to %s"
-              .formatted(
-                  vertex.hasUnsignedIds()
-                      ? Long.toUnsignedString(vertex.getId() ^ Long.MIN_VALUE)
-                      : Long.toString(vertex.getId()),
-                  MIN_TOTAL_WEIGHT,
-                  MAX_TOTAL_WEIGHT,
-                  sum));
+          "the out-edge weights of a vertex must sum to 0 or to between %s and %s, but sum to %s"
+              .formatted(MIN_TOTAL_WEIGHT, MAX_TOTAL_WEIGHT, sum));
     }
     return sum;
   }

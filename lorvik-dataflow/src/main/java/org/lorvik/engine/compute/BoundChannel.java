@@ -2,11 +2,14 @@ package org.lorvik.engine.compute;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
@@ -16,8 +19,9 @@ public abstract class BoundChannel {
   private final int index;
   private final ChannelSpec spec;
   private final List<EdgeDirection> directions;
-  private final @Nullable DoubleBinaryOperator edgeFunction;
-  private final @Nullable DoubleBinaryOperator sourceFunction;
+  private final boolean isGraphWeighted;
+  // By thread index. Empty if the channel has no edge function.
+  private List<DoubleBinaryOperator> edgeFunctions = List.of();
 
   protected BoundChannel(int index, ChannelSpec spec, StoredGraph graph) {
     LayoutKey edges = spec.edges();
@@ -27,8 +31,17 @@ public abstract class BoundChannel {
         edges == null
             ? List.of()
             : StoredGraph.splitDirection(graph.normalizeKey(edges).getDirection());
-    this.edgeFunction = graph.isWeighted() ? spec.edgeFunction() : null;
-    this.sourceFunction = graph.isWeighted() ? null : spec.edgeFunction();
+    this.isGraphWeighted = graph.isWeighted();
+  }
+
+  /** Takes each thread's edge function from a program instance that only this thread uses. */
+  public final void bindEdgeFunctions(List<ProgramSchema> schemasByThread) {
+    if (spec.edgeFunction() != null) {
+      edgeFunctions =
+          schemasByThread.stream()
+              .map(schema -> Objects.requireNonNull(schema.getChannels().get(index).edgeFunction()))
+              .toList();
+    }
   }
 
   /** Loads the sections that a shard needs to subscribe, unless an earlier call has. */
@@ -51,7 +64,7 @@ public abstract class BoundChannel {
   public abstract Outbox createOutbox(Partition partition, long address, BufferPool pool);
 
   /** Creates the reader of one thread. */
-  public abstract ChannelReader createReader();
+  public abstract ChannelReader createReader(int threadIndex);
 
   /** Returns the rule for changes of the spec's property after superstep 0, if there is one. */
   public @Nullable PropertyConstraint getPropertyConstraint() {
@@ -76,14 +89,24 @@ public abstract class BoundChannel {
     return directions;
   }
 
-  /** Returns the function that is applied on each edge of a weighted graph. */
-  public final @Nullable DoubleBinaryOperator getEdgeFunction() {
-    return edgeFunction;
+  /** Returns whether a function is applied on each edge, which requires a weighted graph. */
+  public final boolean hasEdgeFunction() {
+    return isGraphWeighted && spec.edgeFunction() != null;
   }
 
-  /** Returns the edge function on an unweighted graph, which the sender applies once. */
-  final @Nullable DoubleBinaryOperator getSourceFunction() {
-    return sourceFunction;
+  /** Returns one thread's function, or null unless {@link #hasEdgeFunction}. */
+  public final @Nullable DoubleBinaryOperator getEdgeFunction(int threadIndex) {
+    return hasEdgeFunction() ? edgeFunctions.get(threadIndex) : null;
+  }
+
+  /** Returns the operator with which a sender combines messages, or null without a combiner. */
+  public @Nullable LongBinaryOperator getCombiner() {
+    return spec.reducer() == null ? null : getReducer()::combineBits;
+  }
+
+  /** Returns one thread's edge function on an unweighted graph, which the sender applies once. */
+  final @Nullable DoubleBinaryOperator getSourceFunction(int threadIndex) {
+    return isGraphWeighted || spec.edgeFunction() == null ? null : edgeFunctions.get(threadIndex);
   }
 
   /** Returns whether a record with {@code denseChannels} selects this channel's dense encoding. */

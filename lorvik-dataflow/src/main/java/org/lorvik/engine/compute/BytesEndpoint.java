@@ -77,8 +77,8 @@ final class BytesEndpoint implements BytesMessages {
 
   @Override
   public ByteBuffer getBytes(int index) {
-    int offset = messageOffsets[Objects.checkIndex(index, messageCount)];
     try {
+      int offset = messageOffsets[Objects.checkIndex(index, messageCount)];
       return codec.copyWords(receivedWords + (offset + 1L) * Long.BYTES, getLengthAt(offset));
     } catch (Throwable failure) {
       latch.recordFailure(failure);

@@ -14,6 +14,7 @@ import org.lorvik.engine.proto.EdgeDirection;
 /** Fills one partition's outbox on one channel in one superstep, and hashes what is sent. */
 final class ChannelWriter {
   final @Nullable EagerQueue eagerQueue;
+  private final int threadIndex;
   private final BoundChannel channel;
   private final Outbox outbox;
   // The JIT compiler does not inline the accessor while its return type is unloaded.
@@ -27,11 +28,13 @@ final class ChannelWriter {
   private long frontierSize;
   private long digest;
 
-  ChannelWriter(BoundChannel channel, Outbox outbox, @Nullable EagerQueue eagerQueue) {
+  ChannelWriter(
+      int threadIndex, BoundChannel channel, Outbox outbox, @Nullable EagerQueue eagerQueue) {
     this.eagerQueue = eagerQueue;
+    this.threadIndex = threadIndex;
     this.channel = channel;
     this.outbox = outbox;
-    this.sourceFunction = channel.getSourceFunction();
+    this.sourceFunction = channel.getSourceFunction(threadIndex);
     this.senders = outbox.getSenderSink();
     this.copyCounter = outbox.getCopyCounter();
     this.values = outbox.getWritableColumn();
@@ -63,7 +66,7 @@ final class ChannelWriter {
         || getLong(values, vertex) != absentBits) {
       // The column holds one value per vertex, and none that could reduce to "no message".
       for (int copy = getCopyCount(bits); copy > 0; copy--) {
-        outbox.sendAlongEdges(vertex, bits);
+        outbox.sendAlongEdges(threadIndex, vertex, bits);
       }
     } else {
       setLong(values, vertex, bits);

@@ -113,7 +113,11 @@ abstract sealed class NativeArray implements NumberArray, AutoCloseable {
   @Override
   public final void setLength(int newLength) {
     if (newLength < 0) {
-      throw new IllegalArgumentException("length must not be negative, but is " + newLength);
+      checkOpen();
+      var failure =
+          new IllegalArgumentException("length must not be negative, but is " + newLength);
+      failureHandler.accept(failure);
+      throw failure;
     } else if (newLength > capacity) {
       growCapacity(newLength);
     }
@@ -177,10 +181,14 @@ abstract sealed class NativeArray implements NumberArray, AutoCloseable {
     replaceBuffer(Math.max(minCapacity, Math.min(capacity * 3L / 2 + 16, Integer.MAX_VALUE)));
   }
 
-  private void replaceBuffer(long newCapacity) {
+  private void checkOpen() {
     if (isClosed) {
       throw new IllegalStateException("the array was kept beyond the call that returned it");
     }
+  }
+
+  private void replaceBuffer(long newCapacity) {
+    checkOpen();
     try {
       if (newCapacity > Integer.MAX_VALUE) {
         throw new IllegalStateException("an array exceeds 2^31 - 1 elements; use more partitions");

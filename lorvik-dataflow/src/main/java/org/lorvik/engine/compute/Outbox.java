@@ -79,7 +79,7 @@ public class Outbox {
   }
 
   /** Takes a sendToNeighbors call that neither a sink nor the column can take. */
-  protected void sendAlongEdges(int vertex, long bits) {
+  protected void sendAlongEdges(int threadIndex, int vertex, long bits) {
     throw spec.createException("has no direction");
   }
 

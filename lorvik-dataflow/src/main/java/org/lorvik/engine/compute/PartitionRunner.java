@@ -13,6 +13,7 @@ import org.lorvik.engine.proto.SuperstepRecord;
 
 /** One thread's program instance and scratch memory, which run supersteps of partitions. */
 public final class PartitionRunner implements AutoCloseable {
+  private final int threadIndex;
   private final StoredGraph graph;
   private final ProgramClass.Instance instance;
   private final long jobSeed;
@@ -24,17 +25,27 @@ public final class PartitionRunner implements AutoCloseable {
 
   /** Creates a runner that owns {@code instance}. */
   public PartitionRunner(
+      int threadIndex,
       StoredGraph graph,
       ProgramClass.Instance instance,
       List<? extends BoundChannel> channels,
       long jobSeed) {
+    this.threadIndex = threadIndex;
     this.graph = graph;
     this.instance = instance;
     this.jobSeed = jobSeed;
     this.loop = VertexLoop.COPIES.get(instance.program().getClass());
-    this.readers = channels.stream().map(BoundChannel::createReader).toArray(ChannelReader[]::new);
+    this.readers =
+        channels.stream()
+            .map(channel -> channel.createReader(threadIndex))
+            .toArray(ChannelReader[]::new);
     this.hasEagerQueue = Arrays.stream(readers).anyMatch(reader -> reader.getEagerQueue() != null);
     this.latch = new FailureLatch(instance.program());
+    for (ChannelReader reader : readers) {
+      if (reader instanceof UncombinedReader uncombined) {
+        uncombined.setFailureHandler(latch::recordFailure);
+      }
+    }
     this.bytesAccess = new BytesAccess(instance.schema(), readers, latch);
   }
 
@@ -69,7 +80,15 @@ public final class PartitionRunner implements AutoCloseable {
     }
     VertexCursor cursor =
         new VertexCursor(
-            graph, instance.schema(), jobSeed, previous, partition, readers, bytesAccess, latch);
+            threadIndex,
+            graph,
+            instance.schema(),
+            jobSeed,
+            previous,
+            partition,
+            readers,
+            bytesAccess,
+            latch);
     partition
         .getChangedBlocks()
         .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);

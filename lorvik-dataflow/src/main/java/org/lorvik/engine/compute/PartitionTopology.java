@@ -2,6 +2,7 @@ package org.lorvik.engine.compute;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,12 @@ import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.GhostSection;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.graph.VertexTable;
+import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ContextLoaderScope;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
 
@@ -118,8 +122,19 @@ public final class PartitionTopology implements AutoCloseable {
     return firstVertexIndex + vertex;
   }
 
+  /** Returns an id as the input spells it, for an error message. It may read storage. */
   public String formatId(long id) {
-    return graph.formatIntegerId(id);
+    StringDictionary dictionary = graph.getDictionary();
+    if (dictionary == null) {
+      return graph.formatIntegerId(id);
+    }
+    try (var _ = new ContextLoaderScope(PartitionTopology.class)) {
+      return "'"
+          + new String(dictionary.readStrings(new long[] {id})[0], StandardCharsets.UTF_8)
+          + "'";
+    } catch (IOException | MemoryLimitException exception) {
+      return "number %d (its string id is unreadable: %s)".formatted(id, exception.getMessage());
+    }
   }
 
   /** Returns the OUT or IN edges, which are read from storage on first use. */
@@ -136,7 +151,8 @@ public final class PartitionTopology implements AutoCloseable {
 
   private Adjacency readEdges(EdgeDirection direction, boolean withWeights) {
     for (int attemptCount = 1; ; attemptCount++) {
-      try {
+      // The caller may be the program, whose context class loader lacks the storage libraries.
+      try (var _ = new ContextLoaderScope(PartitionTopology.class)) {
         return graph.loadAdjacency(partition, direction, withWeights);
       } catch (IOException exception) {
         if (!retryPolicy.awaitRetry(exception, attemptCount)) {

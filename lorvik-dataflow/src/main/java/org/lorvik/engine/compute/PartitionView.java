@@ -127,9 +127,10 @@ final class PartitionView extends SuperstepValues implements GraphPartition, Aut
 
   @Override
   public long getVertexId(int position) {
+    checkOpen();
     return NativeMemory.getLong(
         partition.getTopology().getVertices().getIdsAddress(),
-        checkIndex(position, getVertexCount()));
+        Objects.checkIndex(position, getVertexCount()));
   }
 
   @Override
@@ -170,7 +171,13 @@ final class PartitionView extends SuperstepValues implements GraphPartition, Aut
   @Override
   public <T extends NumberArray> T createScratchArray(Class<T> type, int length) {
     checkOpen();
-    NativeArray array = NativeArray.createArray(type);
+    NativeArray array;
+    try {
+      array = NativeArray.createArray(type);
+    } catch (RuntimeException failure) {
+      cursor.recordFailure(failure);
+      throw failure;
+    }
     scratchArrays.add(array);
     array.setFailureHandler(cursor::recordFailure);
     array.setLength(length);
@@ -218,7 +225,12 @@ final class PartitionView extends SuperstepValues implements GraphPartition, Aut
 
   private int checkIndex(int index, int length) {
     checkOpen();
-    return Objects.checkIndex(index, length);
+    try {
+      return Objects.checkIndex(index, length);
+    } catch (IndexOutOfBoundsException failure) {
+      cursor.recordFailure(failure);
+      throw failure;
+    }
   }
 
   private void checkOpen() {

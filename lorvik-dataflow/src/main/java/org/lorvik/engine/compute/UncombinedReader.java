@@ -2,6 +2,7 @@ package org.lorvik.engine.compute;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.lorvik.api.DoubleMessages;
 import org.lorvik.api.LongMessages;
 import org.lorvik.engine.memory.NativeMemory;
@@ -11,9 +12,15 @@ public class UncombinedReader extends ChannelReader implements DoubleMessages, L
   private final MessagesByVertex sorted = new MessagesByVertex();
   private long[] messages = new long[64];
   private int messageCount;
+  private Consumer<Throwable> failureHandler = _ -> {};
 
   public UncombinedReader(BoundChannel channel) {
     super(channel);
+  }
+
+  /** Sets the receiver of a failed read, which the program could otherwise hide. */
+  final void setFailureHandler(Consumer<Throwable> handler) {
+    failureHandler = handler;
   }
 
   /** Makes this object the list of the messages to {@code vertex}. */
@@ -41,7 +48,12 @@ public class UncombinedReader extends ChannelReader implements DoubleMessages, L
 
   @Override
   public final long getLong(int index) {
-    return messages[Objects.checkIndex(index, messageCount)];
+    try {
+      return messages[Objects.checkIndex(index, messageCount)];
+    } catch (IndexOutOfBoundsException failure) {
+      failureHandler.accept(failure);
+      throw failure;
+    }
   }
 
   @Override

@@ -65,6 +65,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
 
   /** {@code readers} have opened {@code partition}, and its outboxes are empty. */
   VertexCursor(
+      int threadIndex,
       StoredGraph graph,
       ProgramSchema schema,
       long jobSeed,
@@ -87,7 +88,8 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     for (int channel = 0; channel < writers.length; channel++) {
       BoundChannel bound = readers[channel].channel;
       writers[channel] =
-          new ChannelWriter(bound, partition.getOutbox(channel), readers[channel].getEagerQueue());
+          new ChannelWriter(
+              threadIndex, bound, partition.getOutbox(channel), readers[channel].getEagerQueue());
       PropertyConstraint constraint = bound.getPropertyConstraint();
       if (constraint != null && previous != null) {
         constraints[bound.getSpec().property()] = constraint;
@@ -112,6 +114,7 @@ final class VertexCursor extends SuperstepValues implements Vertex {
       int receiver = writer.eagerQueue == null ? -1 : writer.eagerQueue.takeReceiver();
       if (receiver >= 0) {
         vertex = receiver;
+        seededVertex = -1;
         long bits = NativeMemory.getLong(activeBits, receiver >>> 6);
         NativeMemory.setLong(activeBits, receiver >>> 6, bits | 1L << receiver);
         partition.getChangedBlocks().markVertex(getSuperstep(), receiver);

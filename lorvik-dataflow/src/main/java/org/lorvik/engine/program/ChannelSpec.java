@@ -105,10 +105,14 @@ public record ChannelSpec(
 
   /** Runs a hot loop that may call the edge function, whose exceptions fail the job. */
   public void runEdgeLoop(Runnable loop) {
-    try {
+    if (edgeFunction == null) {
+      CompilationBarrier.runSeparately(loop);
+      return;
+    }
+    try (var _ = new ContextLoaderScope(edgeFunction.getClass())) {
       CompilationBarrier.runSeparately(loop);
     } catch (RuntimeException | Error failure) {
-      if (edgeFunction == null || failure instanceof JobFailedException) {
+      if (failure instanceof JobFailedException) {
         throw failure;
       }
       throw ProgramClass.describeFailure("the edge function of channel '" + name + "'", failure);

@@ -28,7 +28,7 @@ public final class FailureLatch {
   /** Returns the first failure of an API call in {@code code}, or else what it threw, or null. */
   public @Nullable Throwable runProgram(Runnable code) {
     firstFailure = null;
-    try {
+    try (var _ = new ContextLoaderScope(program.getClass())) {
       code.run();
       return firstFailure;
     } catch (Throwable throwable) {

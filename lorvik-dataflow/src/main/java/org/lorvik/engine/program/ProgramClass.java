@@ -69,8 +69,10 @@ public final class ProgramClass {
     Parameters parameters = new Parameters(spec.getParametersMap());
     String name = spec.getClassName();
     VertexProgram program;
-    try (var _ =
-        ProgramWatchdog.limitDuration(constructor.getDeclaringClass(), MAX_CONSTRUCTOR_SECONDS)) {
+    try (var _ = new ContextLoaderScope(constructor.getDeclaringClass());
+        var _ =
+            ProgramWatchdog.limitDuration(
+                constructor.getDeclaringClass(), MAX_CONSTRUCTOR_SECONDS)) {
       program = constructor.newInstance(schema, parameters);
     } catch (InvocationTargetException exception) {
       if (exception.getCause() instanceof IllegalArgumentException cause) {

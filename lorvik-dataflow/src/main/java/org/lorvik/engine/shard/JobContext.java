@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.checkpoint.CheckpointReader;
@@ -66,14 +67,21 @@ final class JobContext implements AutoCloseable {
     ProgramSpec spec = configuration.getRun().getProgram();
     ProgramClass programClass = ProgramClass.load(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
-    ProgramClass.Instance prototype = programClass.createInstance();
-    this.schema = prototype.schema();
+    List<ProgramClass.Instance> instances = createThreadInstances(programClass, configuration);
+    this.schema = instances.getFirst().schema();
     this.channels = ChannelKinds.bindChannels(schema, graph);
-    this.runners = new PartitionRunner[executor.getThreadCount()];
+    if (schema.getChannels().stream().anyMatch(channel -> channel.edgeFunction() != null)) {
+      // A send may call an edge function, which must not overwrite the caller's scratch buffers.
+      List<ProgramSchema> schemas =
+          createThreadInstances(programClass, configuration).stream()
+              .map(ProgramClass.Instance::schema)
+              .toList();
+      channels.forEach(channel -> channel.bindEdgeFunctions(schemas));
+    }
+    this.runners = new PartitionRunner[instances.size()];
     for (int index = 0; index < runners.length; index++) {
-      ProgramClass.Instance instance = programClass.createInstance();
-      instance.schema().resolveVertices(configuration.getGraphDescriptor());
-      runners[index] = new PartitionRunner(graph, instance, channels, spec.getSeed());
+      runners[index] =
+          new PartitionRunner(index, graph, instances.get(index), channels, spec.getSeed());
     }
     this.exchange = new ExchangeContext(graph, channels, pool, executor);
   }
@@ -117,6 +125,15 @@ final class JobContext implements AutoCloseable {
         count,
         () -> hasJobEnded.getAsBoolean() || isLoadCancelled.getAsBoolean(),
         body);
+  }
+
+  private List<ProgramClass.Instance> createThreadInstances(
+      ProgramClass programClass, Configure configuration) {
+    List<ProgramClass.Instance> instances =
+        Stream.generate(programClass::createInstance).limit(executor.getThreadCount()).toList();
+    instances.forEach(
+        instance -> instance.schema().resolveVertices(configuration.getGraphDescriptor()));
+    return instances;
   }
 
   private void runOnNewThreads(

@@ -251,6 +251,7 @@ public final class ShardSet implements AutoCloseable {
             .sorted(Comparator.comparingInt(shard -> shard.getRange().first()))
             .flatMap(shard -> Stream.of(shard.getPartitions()))
             .toList();
+    UndeliveredMessages.checkTargets(Objects.requireNonNull(context), partitions);
     OutputStager stager = new OutputStager(Objects.requireNonNull(context), command);
     try {
       stager.distributeRows(partitions, allShards, shards.keySet(), sink);

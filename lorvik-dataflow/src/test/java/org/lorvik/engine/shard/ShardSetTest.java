@@ -17,7 +17,6 @@ import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
-import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
@@ -56,16 +55,7 @@ class ShardSetTest {
   private final BufferPool pool = new BufferPool();
   private final Configure.Builder configuration = Configure.newBuilder();
   private final ShardSet shards =
-      new ShardSet(
-          new ShardResources(
-              storage,
-              storage::readImmutableRange,
-              pool,
-              ParallelExecutor.create(1),
-              LogSink.IN_MEMORY,
-              () -> 0,
-              ReadRetryPolicy.NONE,
-              () -> false));
+      PathGraphs.createShardSet(storage, pool, ParallelExecutor.create(1));
   private final ShardSupersteps supersteps = shards.getSupersteps();
   private long initialAllocatedBytes;
 

@@ -25,7 +25,7 @@ final class DirectChannel extends ShardChannel {
   }
 
   @Override
-  public ChannelReader createReader() {
+  public ChannelReader createReader(int threadIndex) {
     return getSpec().reducer() == null ? new UncombinedReader(this) : new CombinedReader(this);
   }
 

@@ -41,7 +41,7 @@ public class DirectExchange implements ChannelExchange {
     int partitionCount = shard.getPartitionCount();
     this.context = context;
     this.channel = channel;
-    this.combiner = channel.getSpec().reducer() == null ? null : channel.getReducer()::combineBits;
+    this.combiner = channel.getCombiner();
     this.indexStream =
         new MessageStream(
             context, channel.getIndex(), Chunk.Type.INDEX_MESSAGES, 2 * partitionCount);

@@ -9,10 +9,12 @@ import org.lorvik.engine.memory.ScratchBuffer;
 /** Reduces the rows of a layout in a dense superstep. */
 final class CombinedGatherReader extends CombinedReader {
   private final GatherChannel gather;
+  private final int threadIndex;
   private final ScratchBuffer gatherScratch = new ScratchBuffer();
 
-  CombinedGatherReader(GatherChannel channel) {
+  CombinedGatherReader(GatherChannel channel, int threadIndex) {
     super(channel);
+    this.threadIndex = threadIndex;
     this.gather = channel;
   }
 
@@ -29,7 +31,11 @@ final class CombinedGatherReader extends CombinedReader {
       long values = gather.collectValues(partition, ghosts, gatherScratch);
       reserveResults(topology.getVertexCount());
       GatherKernel.gatherRows(
-          topology.getLayout(gather.getLayoutKey()).getSlicedRows(), channel, values, results);
+          topology.getLayout(gather.getLayoutKey()).getSlicedRows(),
+          channel,
+          threadIndex,
+          values,
+          results);
     } else {
       super.initializeResults(partition, input);
     }

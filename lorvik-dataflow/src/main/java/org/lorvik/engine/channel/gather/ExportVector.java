@@ -257,7 +257,9 @@ final class ExportVector implements AutoCloseable {
       long latest = getLatestValues(index);
       long values = isPacked ? context.secondScratches[threadIndex].reserveLongs(count) : latest;
       CompilationBarrier.runSeparately(
-          () -> getOutbox(index).writeExportVector(values, context.scratches[threadIndex]));
+          () ->
+              getOutbox(index)
+                  .writeExportVector(threadIndex, values, context.scratches[threadIndex]));
       if (!keepsValues) {
         DifferenceCodec.swapWithZero(values, count, channel.getSpec().getAbsentBits());
       }

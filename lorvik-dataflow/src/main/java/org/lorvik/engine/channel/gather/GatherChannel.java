@@ -63,10 +63,10 @@ public class GatherChannel extends ShardChannel {
   }
 
   @Override
-  public ChannelReader createReader() {
+  public ChannelReader createReader(int threadIndex) {
     return getSpec().reducer() == null
         ? new UncombinedGatherReader(this)
-        : new CombinedGatherReader(this);
+        : new CombinedGatherReader(this, threadIndex);
   }
 
   @Override

@@ -120,7 +120,7 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
       boolean isDense,
       MessageList localList,
       MessageList remoteList) {
-    ((GatherOutbox) outbox).expandValues(localList, remoteList);
+    ((GatherOutbox) outbox).expandValues(threadIndex, localList, remoteList);
   }
 
   @Override

@@ -25,9 +25,10 @@ interface GatherKernel {
       };
 
   /** Writes one value per row to {@code results}: the absent bits if the row has no message. */
-  static void gatherRows(SlicedRows rows, BoundChannel channel, long values, long results) {
+  static void gatherRows(
+      SlicedRows rows, BoundChannel channel, int threadIndex, long values, long results) {
     Reducer reducer = channel.getReducer();
-    DoubleBinaryOperator edgeFunction = channel.getEdgeFunction();
+    DoubleBinaryOperator edgeFunction = channel.getEdgeFunction(threadIndex);
     GatherKernel kernel =
         COPIES
             .get(edgeFunction == null ? Void.class : edgeFunction.getClass())

@@ -62,10 +62,11 @@ public class GatherOutbox extends Outbox {
   }
 
   @Override
-  protected final void sendAlongEdges(int vertex, long bits) {
+  protected final void sendAlongEdges(int threadIndex, int vertex, long bits) {
     for (EdgeDirection direction : channel.getEdgeDirections()) {
-      Adjacency edges = topology.getEdges(direction, channel.getEdgeFunction() != null);
-      expandValue(edges, vertex, bits, getLocalMessages(), getMessages(KeySpace.INDEX));
+      Adjacency edges = topology.getEdges(direction, channel.hasEdgeFunction());
+      expandValue(
+          threadIndex, edges, vertex, bits, getLocalMessages(), getMessages(KeySpace.INDEX));
     }
   }
 
@@ -95,7 +96,7 @@ public class GatherOutbox extends Outbox {
   }
 
   /** Writes the export vector: the direct values, then the partials. */
-  final void writeExportVector(long target, ScratchBuffer scratch) {
+  final void writeExportVector(int threadIndex, long target, ScratchBuffer scratch) {
     PartitionLayout layout = getLayout();
     long directVertices = layout.getDirectVerticesAddress();
     int directCount = layout.getDirectCount();
@@ -104,7 +105,8 @@ public class GatherOutbox extends Outbox {
     }
     if (channel.getSpec().reducer() != null && layout.getPartials().getRowCount() > 0) {
       long partials = target + (long) directCount * Long.BYTES;
-      GatherKernel.gatherRows(layout.getPartials(), channel, copyOwnValues(scratch, 0), partials);
+      GatherKernel.gatherRows(
+          layout.getPartials(), channel, threadIndex, copyOwnValues(scratch, 0), partials);
       if (channel.getReducer().isDouble()) {
         canonicalizeNans(partials, layout.getPartials().getRowCount());
       }
@@ -112,13 +114,13 @@ public class GatherOutbox extends Outbox {
   }
 
   /** Turns each vertex's value into one message per edge, for this partition or for others. */
-  final void expandValues(MessageList localList, MessageList remoteList) {
+  final void expandValues(int threadIndex, MessageList localList, MessageList remoteList) {
     if (frontierSize == 0) {
       return;
     }
     for (EdgeDirection direction : channel.getEdgeDirections()) {
-      Adjacency edges = topology.getEdges(direction, channel.getEdgeFunction() != null);
-      channel.getSpec().runEdgeLoop(() -> expandColumn(edges, localList, remoteList));
+      Adjacency edges = topology.getEdges(direction, channel.hasEdgeFunction());
+      channel.getSpec().runEdgeLoop(() -> expandColumn(threadIndex, edges, localList, remoteList));
     }
   }
 
@@ -143,19 +145,25 @@ public class GatherOutbox extends Outbox {
     }
   }
 
-  private void expandColumn(Adjacency edges, MessageList localList, MessageList remoteList) {
+  private void expandColumn(
+      int threadIndex, Adjacency edges, MessageList localList, MessageList remoteList) {
     int vertexCount = topology.getVertexCount();
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       long bits = getLong(values, vertex);
       if (bits != absentBits) {
-        expandValue(edges, vertex, bits, localList, remoteList);
+        expandValue(threadIndex, edges, vertex, bits, localList, remoteList);
       }
     }
   }
 
   private void expandValue(
-      Adjacency edges, int vertex, long bits, MessageList localList, MessageList remoteList) {
-    DoubleBinaryOperator function = channel.getEdgeFunction();
+      int threadIndex,
+      Adjacency edges,
+      int vertex,
+      long bits,
+      MessageList localList,
+      MessageList remoteList) {
+    DoubleBinaryOperator function = channel.getEdgeFunction(threadIndex);
     int end = edges.getFirstEdge(vertex + 1);
     for (int edge = edges.getFirstEdge(vertex); edge < end; edge++) {
       long message =

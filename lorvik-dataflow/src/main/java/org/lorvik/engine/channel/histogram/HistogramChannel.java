@@ -33,7 +33,7 @@ final class HistogramChannel extends GatherChannel {
   }
 
   @Override
-  public ChannelReader createReader() {
+  public ChannelReader createReader(int threadIndex) {
     return new ModeReader(this);
   }
 

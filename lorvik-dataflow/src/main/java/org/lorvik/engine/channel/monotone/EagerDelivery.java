@@ -1,6 +1,7 @@
 package org.lorvik.engine.channel.monotone;
 
 import java.util.Objects;
+import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.EagerQueue;
 import org.lorvik.engine.compute.PartitionTopology;
@@ -19,15 +20,17 @@ final class EagerDelivery implements EagerQueue {
 
   private final MonotoneChannel channel;
   private final MonotoneReader reader;
+  private final @Nullable DoubleBinaryOperator edgeFunction;
   private final VertexHeap receivers = new VertexHeap();
   private Adjacency @Nullable [] edgeLists;
   private long firstIndex;
   private int vertexCount;
   private int remainingCount;
 
-  EagerDelivery(MonotoneChannel channel, MonotoneReader reader) {
+  EagerDelivery(MonotoneChannel channel, MonotoneReader reader, int threadIndex) {
     this.channel = channel;
     this.reader = reader;
+    this.edgeFunction = channel.getEdgeFunction(threadIndex);
   }
 
   void openPartition(PartitionTopology topology) {
@@ -53,7 +56,7 @@ final class EagerDelivery implements EagerQueue {
         if (remainingCount == 0 || receivers.getSize() == MAX_QUEUED_COUNT) {
           return false;
         }
-        long rank = channel.computeEdgeRank(bits, edges, edge);
+        long rank = channel.computeEdgeRank(edgeFunction, bits, edges, edge);
         if (reader.improvesProperty((int) target, rank) && reader.offerRank((int) target, rank)) {
           receivers.addVertex((int) target, rank);
           remainingCount--;

@@ -1,6 +1,7 @@
 package org.lorvik.engine.channel.monotone;
 
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.ChannelReader;
 import org.lorvik.engine.compute.Outbox;
@@ -31,7 +32,6 @@ final class MonotoneChannel extends ShardChannel implements PropertyConstraint {
   private final boolean isDouble;
   private final long maxMask;
   private final boolean hasReverseEdges;
-  private final @Nullable DoubleBinaryOperator edgeFunction;
 
   MonotoneChannel(int index, ChannelSpec spec, StoredGraph graph) {
     super(index, spec, graph);
@@ -39,10 +39,9 @@ final class MonotoneChannel extends ShardChannel implements PropertyConstraint {
     this.property = spec.property();
     this.isDouble = reducer.isDouble();
     this.maxMask = reducer == Reducer.DOUBLE_MAX || reducer == Reducer.LONG_MAX ? -1 : 0;
-    this.edgeFunction = getEdgeFunction();
     // Building and loading edge lists only for the pull would take longer than pushing.
     this.hasReverseEdges =
-        edgeFunction == null && (graph.isUndirected() || getEdgeDirections().size() == 2);
+        !hasEdgeFunction() && (graph.isUndirected() || getEdgeDirections().size() == 2);
   }
 
   @Override
@@ -65,8 +64,13 @@ final class MonotoneChannel extends ShardChannel implements PropertyConstraint {
   }
 
   @Override
-  public ChannelReader createReader() {
-    return new MonotoneReader(this);
+  public ChannelReader createReader(int threadIndex) {
+    return new MonotoneReader(this, threadIndex);
+  }
+
+  @Override
+  public LongBinaryOperator getCombiner() {
+    return (left, right) -> isBetter(right, left) ? right : left;
   }
 
   @Override
@@ -117,20 +121,24 @@ final class MonotoneChannel extends ShardChannel implements PropertyConstraint {
   Adjacency[] getEdges(PartitionTopology topology) {
     Adjacency[] edgeLists = new Adjacency[getEdgeDirections().size()];
     for (int index = 0; index < edgeLists.length; index++) {
-      edgeLists[index] = topology.getEdges(getEdgeDirections().get(index), edgeFunction != null);
+      edgeLists[index] = topology.getEdges(getEdgeDirections().get(index), hasEdgeFunction());
     }
     return edgeLists;
   }
 
-  boolean hasEdgeFunction() {
-    return edgeFunction != null;
+  /** Returns the rank of an edge function's result. That of the identity improves no property. */
+  long toEdgeRank(double message) {
+    // For MIN, only NaN is worse than the identity. For MAX, no value is.
+    return toRank(message == Double.POSITIVE_INFINITY && maxMask == 0 ? Double.NaN : message);
   }
 
   /** Returns the rank of the message that sending {@code bits} makes on one edge. */
-  long computeEdgeRank(long bits, Adjacency edges, int edge) {
+  long computeEdgeRank(
+      @Nullable DoubleBinaryOperator edgeFunction, long bits, Adjacency edges, int edge) {
     return edgeFunction == null
         ? toRank(bits)
-        : toRank(edgeFunction.applyAsDouble(Double.longBitsToDouble(bits), edges.getWeight(edge)));
+        : toEdgeRank(
+            edgeFunction.applyAsDouble(Double.longBitsToDouble(bits), edges.getWeight(edge)));
   }
 
   /** Returns the index of the property that a message must improve. */
@@ -171,7 +179,9 @@ final class MonotoneChannel extends ShardChannel implements PropertyConstraint {
   }
 
   /** Offers one message per edge of each of the {@code senders} to {@code batch}. */
-  void pushValues(PartitionTopology topology, MessageRun senders, CandidateBatch batch) {
+  void pushValues(
+      int threadIndex, PartitionTopology topology, MessageRun senders, CandidateBatch batch) {
+    DoubleBinaryOperator edgeFunction = getEdgeFunction(threadIndex);
     PushKernel kernel =
         PushKernel.COPIES.get(edgeFunction == null ? Void.class : edgeFunction.getClass());
     for (Adjacency edges : getEdges(topology)) {

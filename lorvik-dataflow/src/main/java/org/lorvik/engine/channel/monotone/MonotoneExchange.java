@@ -259,14 +259,13 @@ final class MonotoneExchange extends DirectExchange {
     for (Partition partition : members) {
       for (MessageRun senders :
           getSenders(partition).listSenders(context.secondScratches[threadIndex])) {
-        channel.pushValues(partition.getTopology(), senders, batch);
+        channel.pushValues(threadIndex, partition.getTopology(), senders, batch);
       }
     }
     batch.flushCandidates();
 
     if (others != null && others.getCount() > 0) {
-      context.sorters[threadIndex].sortMessages(
-          others, (left, right) -> channel.toRank(left) <= channel.toRank(right) ? left : right);
+      context.sorters[threadIndex].sortMessages(others, channel.getCombiner());
       candidates.addList(group, others, segment);
     }
   }

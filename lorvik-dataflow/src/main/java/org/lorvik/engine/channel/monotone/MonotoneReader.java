@@ -27,10 +27,10 @@ final class MonotoneReader extends CombinedReader {
   private long firstIndex;
   private long bounds;
 
-  MonotoneReader(MonotoneChannel channel) {
+  MonotoneReader(MonotoneChannel channel, int threadIndex) {
     super(channel);
     this.monotone = channel;
-    this.eagerDelivery = new EagerDelivery(monotone, this);
+    this.eagerDelivery = new EagerDelivery(monotone, this, threadIndex);
   }
 
   /**

@@ -57,7 +57,7 @@ final class PrefetchingPushKernel implements PushKernel {
             1,
             edgeFunction == null
                 ? senderRank
-                : channel.toRank(edgeFunction.applyAsDouble(value, edges.getWeight(edge))));
+                : channel.toEdgeRank(edgeFunction.applyAsDouble(value, edges.getWeight(edge))));
       }
     }
   }
