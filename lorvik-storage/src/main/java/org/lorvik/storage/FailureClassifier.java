@@ -1,24 +1,17 @@
 package org.lorvik.storage;
 
+import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Decides whether a backend's failure is permanent. An I/O error never is. A rejected request or an
- * unchecked exception in a client is permanent only if it keeps recurring, since a restarting
- * server or a race in the client can also cause one. Thread-safe.
+ * Tells a wrong configuration and a rejected request from an outage. An unchecked exception in a
+ * client counts as a rejection.
  */
 final class FailureClassifier {
-  private static final int MIN_FAILURE_COUNT = 8;
-  private static final Duration MIN_SERIES_DURATION = Duration.ofSeconds(30);
-  private static final Duration MAX_FAILURE_INTERVAL = Duration.ofMinutes(2);
   private static final int MAX_CAUSE_DEPTH = 32;
 
   /** The SDK reports outages with unchecked exceptions. Its classes are not on this class path. */
@@ -26,48 +19,40 @@ final class FailureClassifier {
 
   /** Simple class names of the JDK's and Hadoop's exceptions for an unusable path. */
   private static final Set<String> PATH_EXCEPTION_NAMES =
-      Set.of("FileAlreadyExistsException", "NotDirectoryException", "ParentNotDirectoryException");
+      Set.of(
+          "AccessDeniedException",
+          "FileAlreadyExistsException",
+          "NotDirectoryException",
+          "ParentNotDirectoryException");
 
   private static final Set<String> PATH_ERROR_REASONS =
-      Set.of("Not a directory", "Is a directory", "File name too long");
+      Set.of(
+          "Not a directory",
+          "Is a directory",
+          "File name too long",
+          "Too many levels of symbolic links",
+          "Operation not permitted",
+          "Read-only file system");
 
   /** Excludes a missing Kerberos ticket, which has the same exception and can be renewed. */
   private static final Set<String> HDFS_DENIAL_PREFIXES =
       Set.of("Permission denied", "SIMPLE authentication is not enabled");
 
-  private record FailureSeries(long firstNanos, long lastNanos, long failureCount) {}
+  private FailureClassifier() {}
 
-  private final LongSupplier nanoClock;
-  private final Map<Class<?>, FailureSeries> seriesByExceptionClass = new HashMap<>();
-
-  FailureClassifier(LongSupplier nanoClock) {
-    this.nanoClock = nanoClock;
-  }
-
-  /** Counts one failure, and returns whether it is permanent. */
-  boolean recordFailure(Exception failure) {
+  /** Returns an exception with the cause {@code failure}, whose class is the classification. */
+  static IOException createException(String location, String message, Exception failure) {
     List<Throwable> causes =
         Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
             .limit(MAX_CAUSE_DEPTH)
             .toList();
     if (causes.stream().anyMatch(PermanentStorageException.class::isInstance)) {
-      return true;
+      return new PermanentStorageException(location, message, failure);
     }
-    return (causes.stream().anyMatch(FailureClassifier::isRejection)
-            || causes.stream().allMatch(FailureClassifier::isClientDefect))
-        && extendSeries(causes.getLast().getClass());
-  }
-
-  private synchronized boolean extendSeries(Class<?> exceptionClass) {
-    long nowNanos = nanoClock.getAsLong();
-    FailureSeries previous = seriesByExceptionClass.get(exceptionClass);
-    FailureSeries series =
-        previous == null || nowNanos - previous.lastNanos > MAX_FAILURE_INTERVAL.toNanos()
-            ? new FailureSeries(nowNanos, nowNanos, 1)
-            : new FailureSeries(previous.firstNanos, nowNanos, previous.failureCount + 1);
-    seriesByExceptionClass.put(exceptionClass, series);
-    return series.failureCount >= MIN_FAILURE_COUNT
-        && nowNanos - series.firstNanos >= MIN_SERIES_DURATION.toNanos();
+    return causes.stream().anyMatch(FailureClassifier::isRejection)
+            || causes.stream().allMatch(FailureClassifier::isClientDefect)
+        ? new RejectedRequestException(location, message, failure)
+        : new IOException(message, failure);
   }
 
   private static boolean isRejection(Throwable cause) {
@@ -76,8 +61,14 @@ final class FailureClassifier {
             && HDFS_DENIAL_PREFIXES.stream()
                 .anyMatch(String.valueOf(cause.getMessage())::startsWith))
         || PATH_EXCEPTION_NAMES.contains(cause.getClass().getSimpleName())
-        || (cause instanceof FileSystemException exception
-            && PATH_ERROR_REASONS.contains(String.valueOf(exception.getReason())));
+        || PATH_ERROR_REASONS.stream().anyMatch(getReason(cause)::startsWith);
+  }
+
+  private static String getReason(Throwable cause) {
+    return String.valueOf(
+        cause instanceof FileSystemException exception
+            ? exception.getReason()
+            : cause.getMessage());
   }
 
   private static boolean isClientDefect(Throwable cause) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Selects the backend by the location's scheme. Remote backends are loaded on first use. */
 public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
-  private final FileStorage fileStorage = new FileStorage();
+  private final MountGuard mounts = new MountGuard(Path.of("/proc/self/mounts"));
+  private final Storage fileStorage = new GuardedStorage(new FileStorage(), mounts);
   private final Map<String, Storage> remoteBackends = new ConcurrentHashMap<>();
   private boolean isClosed;
 
@@ -123,6 +125,16 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
     getBackend(directory).deleteUncommittedFiles(directory);
   }
 
+  @Override
+  public List<String> listMountPoints(String location) {
+    return mounts.listMountPoints(location);
+  }
+
+  @Override
+  public void addMountPoints(List<String> mountPoints) {
+    mounts.addMountPoints(mountPoints);
+  }
+
   /** Applies to the backends that are loaded. */
   @Override
   public void setUnreachableHosts(Set<String> hosts) {
@@ -152,7 +164,7 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
       case "file" -> fileStorage;
       case "s3" -> getRemoteBackend("s3.S3Storage", location);
       case "hdfs" -> getRemoteBackend("hdfs.HdfsStorage", location);
-      case "" -> throw new IOException("location " + location + " has no scheme");
+      case "" -> throw new PermanentStorageException("location " + location + " has no scheme");
       default -> getRemoteBackend("hdfs.ConnectorStorage", location);
     };
   }

@@ -125,6 +125,14 @@ public interface Storage {
     return Map.of();
   }
 
+  /** Returns the known mount points among the ancestors of {@code location}. Never blocks. */
+  default List<String> listMountPoints(String location) {
+    return List.of();
+  }
+
+  /** Adds results of {@link #listMountPoints} from another process. Never blocks. */
+  default void addMountPoints(List<String> mountPoints) {}
+
   /** Reads a small file. */
   default byte[] readFile(String location) throws IOException {
     try (InputStream input = openStream(location, 0)) {

@@ -34,8 +34,6 @@ public final class StorageExceptions {
     }
   }
 
-  private static final FailureClassifier CLASSIFIER = new FailureClassifier(System::nanoTime);
-
   private StorageExceptions() {}
 
   public static NoSuchFileException createMissingFileException(String location) {
@@ -79,8 +77,6 @@ public final class StorageExceptions {
     String message =
         "cannot %s %s: %s"
             .formatted(operation, location, hasOwnMessage ? reason.getMessage() : reason);
-    return CLASSIFIER.recordFailure(cause)
-        ? new PermanentStorageException(message, cause)
-        : new IOException(message, cause);
+    return FailureClassifier.createException(location, message, cause);
   }
 }

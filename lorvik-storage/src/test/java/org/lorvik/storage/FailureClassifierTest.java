@@ -4,16 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.UnknownHostException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 class FailureClassifierTest {
-  private long nowNanos;
-  private final FailureClassifier classifier = new FailureClassifier(() -> nowNanos);
-
   @Test
   void outageIsNeverPermanent() {
     for (Exception failure :
@@ -22,41 +19,32 @@ class FailureClassifierTest {
             new FileSystemException("/a", null, "Stale file handle"),
             new IllegalArgumentException(new UnknownHostException("namenode")),
             S3Exception.builder().statusCode(503).build())) {
-      assertThat(repeatFailure(failure, 1000, Duration.ofSeconds(1))).isFalse();
+      assertThat(wrapFailure(failure)).isExactlyInstanceOf(IOException.class);
     }
   }
 
   @Test
-  void clientDefectOrRejectionIsPermanentAfter30Seconds() {
+  void clientDefectOrRefusalIsRejection() {
     for (Exception failure :
         List.of(
             new NullPointerException(),
+            new AccessDeniedException("/a"),
             new FileSystemException("/a", null, "Not a directory"),
+            new FileSystemException("/a", null, "Read-only file system"),
             new RejectedRequestException(S3Exception.builder().statusCode(400).build()))) {
-      assertThat(repeatFailure(failure, 30, Duration.ofSeconds(1))).isFalse();
-      assertThat(repeatFailure(failure, 1, Duration.ofSeconds(1))).isTrue();
+      assertThat(wrapFailure(failure))
+          .isInstanceOf(RejectedRequestException.class)
+          .hasFieldOrPropertyWithValue("location", "file:/a");
     }
-  }
-
-  @Test
-  void burstOrRareClientDefectIsTransient() {
-    assertThat(repeatFailure(new IllegalStateException(), 1000, Duration.ofMillis(1))).isFalse();
-    assertThat(repeatFailure(new IllegalStateException(), 1000, Duration.ofHours(1))).isFalse();
   }
 
   @Test
   void wrongConfigurationIsPermanentAtOnce() {
-    assertThat(classifier.recordFailure(new IOException(new PermanentStorageException("region"))))
-        .isTrue();
+    assertThat(wrapFailure(new IOException(new PermanentStorageException("region"))))
+        .isInstanceOf(PermanentStorageException.class);
   }
 
-  /** Returns whether any repetition was permanent. */
-  private boolean repeatFailure(Exception failure, int count, Duration interval) {
-    boolean isPermanent = false;
-    for (int index = 0; index < count; index++) {
-      nowNanos += interval.toNanos();
-      isPermanent |= classifier.recordFailure(failure);
-    }
-    return isPermanent;
+  private static IOException wrapFailure(Exception failure) {
+    return FailureClassifier.createException("file:/a", "cannot read file:/a", failure);
   }
 }

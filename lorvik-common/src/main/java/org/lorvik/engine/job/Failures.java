@@ -10,8 +10,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.storage.AbsentStorageException;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.PermanentStorageException;
+import org.lorvik.storage.RejectedRequestException;
+import org.lorvik.storage.StorageAccessException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +38,14 @@ public final class Failures {
       case UncheckedIOException exception ->
           classifyFailure(Objects.requireNonNull(exception.getCause()));
       case NoSuchFileException exception ->
-          createFailure(Failure.Kind.DAMAGED_FILE, "file " + exception.getFile() + " is missing");
+          createFailure(Failure.Kind.DAMAGED_FILE, "file " + exception.getFile() + " is missing")
+              .toBuilder()
+              .setAccessError(Failure.AccessError.MISSING_FILE)
+              .addLocations(String.valueOf(exception.getFile()))
+              .build();
       case CorruptFileException _, EOFException _ ->
           createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage());
-      case IOException _ when throwable.getCause() instanceof AccessDeniedException cause ->
-          createFailure(Failure.Kind.JOB_FAILED, "permission denied: " + cause.getMessage());
-      case PermanentStorageException _ ->
-          createFailure(Failure.Kind.JOB_FAILED, throwable.getMessage());
+      case StorageAccessException exception -> describeAccessError(exception);
       case IOException _ -> createFailure(Failure.Kind.STORAGE_UNAVAILABLE, throwable.getMessage());
       case CancellationException _ -> createFailure(Failure.Kind.JOB_FAILED, "the job has ended");
       default -> {
@@ -65,6 +69,12 @@ public final class Failures {
     };
   }
 
+  /** Returns whether storage answered, and refused the request. */
+  public static boolean isRefusal(Failure failure) {
+    return failure.getAccessError() == Failure.AccessError.REJECTED_REQUEST
+        || failure.getAccessError() == Failure.AccessError.DENIED_ACCESS;
+  }
+
   /** Shortens a reason that a program may have made arbitrarily long. Keeps its start and end. */
   public static String truncateReason(String reason) {
     String separator = "\n[...]\n";
@@ -85,6 +95,27 @@ public final class Failures {
     long maxMillis = getRetryDelayMillis(attemptCount);
     long seed = new SplittableRandom(jitterSeed).nextLong() + attemptCount;
     return new SplittableRandom(seed).nextLong(maxMillis / 2, maxMillis + 1);
+  }
+
+  /** Such a failure is retried. The leader fails a job if the location has never worked for it. */
+  private static Failure describeAccessError(StorageAccessException exception) {
+    Failure.Builder failure =
+        createFailure(Failure.Kind.STORAGE_UNAVAILABLE, exception.getMessage()).toBuilder()
+            .addLocations(exception.getLocation());
+    if (exception.getCause() instanceof AccessDeniedException cause) {
+      return failure
+          .setAccessError(Failure.AccessError.DENIED_ACCESS)
+          .setMessage("permission denied: " + cause.getMessage())
+          .build();
+    }
+    return failure
+        .setAccessError(
+            switch (exception) {
+              case AbsentStorageException _ -> Failure.AccessError.ABSENT_STORAGE;
+              case RejectedRequestException _ -> Failure.AccessError.REJECTED_REQUEST;
+              case PermanentStorageException _ -> Failure.AccessError.DENIED_ACCESS;
+            })
+        .build();
   }
 
   private static Failure createFailure(Failure.Kind kind, @Nullable String message) {

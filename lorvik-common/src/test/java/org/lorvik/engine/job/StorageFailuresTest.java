@@ -1,6 +1,7 @@
 package org.lorvik.engine.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -8,21 +9,32 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.storage.PermanentStorageException;
+import org.lorvik.storage.StorageExceptions;
 
 class StorageFailuresTest {
   @Test
-  void onlyAnOutageIsRetried() {
+  void outageAndRefusalAreRetried() {
     Failure outage = Failures.classifyFailure(new IOException("connection refused"));
     Failure permanent = Failures.classifyFailure(new PermanentStorageException("wrong region"));
 
     assertThat(Failures.shouldRetry(outage, Integer.MAX_VALUE)).isTrue();
-    assertThat(Failures.shouldRetry(permanent, 1)).isFalse();
+    assertThat(Failures.isRefusal(outage)).isFalse();
+    assertThat(Failures.shouldRetry(permanent, Integer.MAX_VALUE)).isTrue();
+    assertThat(permanent.getAccessError()).isEqualTo(Failure.AccessError.DENIED_ACCESS);
     assertThat(permanent.getMessage()).isEqualTo("wrong region");
   }
 
   @Test
   void deniedAccessKeepsItsReason() {
-    var exception = new IOException(new AccessDeniedException("hdfs:///a", null, "user=other"));
+    Throwable exception =
+        catchThrowable(
+            () ->
+                StorageExceptions.runBackend(
+                    "read",
+                    "hdfs:///a",
+                    () -> {
+                      throw new AccessDeniedException("hdfs:///a", null, "user=other");
+                    }));
 
     assertThat(Failures.classifyFailure(exception).getMessage())
         .isEqualTo("permission denied: hdfs:///a: user=other");

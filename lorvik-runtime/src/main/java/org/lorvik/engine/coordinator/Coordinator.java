@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.NonceGuard;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobSpec;
@@ -17,6 +18,7 @@ import org.lorvik.engine.protocol.CoordinatorEvents;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.GuardedStorage;
 import org.lorvik.storage.Storage;
 
 /** One coordinator member: the replicated state and, while it leads, a {@link Leader}. */
@@ -24,6 +26,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   private final CoordinatorConfig config;
   private final Scheduler scheduler;
   private final CoordinatorNetwork network;
+  private final NonceGuard nonceGuard;
   private final Storage storage;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
   private ClusterState state = new ClusterState(ClusterSnapshot.getDefaultInstance());
@@ -36,7 +39,13 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
     this.config = config;
     this.scheduler = scheduler;
     this.network = network;
-    this.storage = storage;
+    this.nonceGuard = new NonceGuard(storage);
+    this.storage = new GuardedStorage(storage, nonceGuard);
+  }
+
+  /** Returns the storage that is unavailable without the cluster's nonce. Thread-safe. */
+  public Storage getStorage() {
+    return storage;
   }
 
   @Override
@@ -45,6 +54,9 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
         command.hasRemoveWorker() ? state.getActiveJob() : state.findJob(command.getJobId());
     int eventCount = job == null ? 0 : job.getHistory().getEventCount();
     state.applyCommand(command);
+    if (command.hasInitializeCluster()) {
+      updateNonceLocation();
+    }
     if (leader != null && job != null) {
       JobEventLogger.logEvents(job.getData(), job.getHistory().getRecentEvents(eventCount));
     }
@@ -64,6 +76,14 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   public void restoreSnapshot(ClusterSnapshot snapshot) {
     onLeadershipLost();
     state = new ClusterState(snapshot);
+    updateNonceLocation();
+  }
+
+  private void updateNonceLocation() {
+    if (!state.getClusterName().isEmpty()) {
+      nonceGuard.setNonceLocation(
+          NonceGuard.getNonceLocation(config.storageLocation() + "/" + state.getClusterName()));
+    }
   }
 
   @Override

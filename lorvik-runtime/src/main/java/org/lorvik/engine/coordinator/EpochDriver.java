@@ -22,6 +22,7 @@ import org.lorvik.engine.proto.WorkerMessage;
 final class EpochDriver {
   // After a restart of the whole cluster, the first worker to return should not get everything.
   private static final long JOIN_DELAY_MILLIS = 1000;
+  private static final long ACCESS_RETRY_DELAY_MILLIS = 5000;
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -34,11 +35,14 @@ final class EpochDriver {
   private MoveScheduler moves;
   private final PeerFaults peerFaults = new PeerFaults();
   private final SpeculativeLoads speculativeLoads;
+  private final AccessFailures accessFailures;
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
   private String damagedCheckpoint = "";
   private String peerCheckpointError = "";
   private String recoveryReason = "";
+  // Why an owner has stopped in this epoch, although its files are not known to be lost.
+  private String accessError = "";
 
   EpochDriver(
       ActiveJob job,
@@ -54,6 +58,7 @@ final class EpochDriver {
     this.cluster = cluster;
     this.membership = membership;
     this.memory = memory;
+    this.accessFailures = new AccessFailures(job, context, membership);
     this.revocations = new ShardRevocations(job, memory);
     this.factory =
         new EpochFactory(
@@ -104,20 +109,40 @@ final class EpochDriver {
     } else if (message.hasPeerUnreachable()) {
       handleUnreachablePeer(current, worker, message.getPeerUnreachable());
     } else if (!message.hasFailure() || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
+      accessFailures.observeRetry(worker, failure);
       current.handleMessage(worker, message);
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.LOST_PEER_CHECKPOINT) {
       peerCheckpointError = failure.getMessage();
       barrier = null;
-    } else if (failure.getKind() == Failure.Kind.DAMAGED_CHECKPOINT) {
-      damagedCheckpoint = failure.getMessage();
-      barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
         || failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
       handleMemoryShortage(current, worker, failure);
     } else {
+      accessFailures.confirmFailure(
+          worker,
+          failure,
+          () -> handleConfirmedFailure(current, failure),
+          reason -> scheduleNewEpoch(current, reason));
+    }
+  }
+
+  private void handleConfirmedFailure(EpochBarrier failed, Failure failure) {
+    if (failure.getKind() != Failure.Kind.DAMAGED_CHECKPOINT) {
       job.failJob(failure.getMessage());
+    } else if (failed.equals(barrier)) {
+      damagedCheckpoint = failure.getMessage();
+      barrier = null;
+    }
+  }
+
+  /** A worker repeats a load that has failed only in a new epoch. */
+  private void scheduleNewEpoch(EpochBarrier failed, String reason) {
+    if (failed.equals(barrier)) {
+      accessError = reason;
+      context.scheduleCallback(
+          ACCESS_RETRY_DELAY_MILLIS, () -> barrier = failed.equals(barrier) ? null : barrier);
     }
   }
 
@@ -164,6 +189,8 @@ final class EpochDriver {
     } else if (!movedShards.isEmpty()) {
       moves.countMove();
       proposeEpoch(StartEpoch.newBuilder().addAllShards(movedShards));
+    } else if (!accessError.isEmpty()) {
+      job.proposeState(JobState.PAUSED, accessError);
     } else if (!current.getPauseReason().isEmpty()) {
       job.proposeState(JobState.PAUSED, current.getPauseReason());
     } else if (current.isRecovering()) {
@@ -270,6 +297,7 @@ final class EpochDriver {
         AdopterMap.updateMap(
             job.getData().getAdopters(), start.getShardsList(), cluster.getWorkers()));
     barrier = null;
+    accessError = "";
     isEpochProposed = true;
     revocations.startEpoch(start.getShardsList());
     long startNanos = context.getNowNanos();

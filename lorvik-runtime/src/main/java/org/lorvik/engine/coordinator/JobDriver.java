@@ -20,6 +20,7 @@ final class JobDriver {
   private final JobMemory memory;
   private final OutputClaimer claimer;
   private final JobFinisher finisher;
+  private final AccessFailures accessFailures;
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
@@ -39,6 +40,7 @@ final class JobDriver {
     this.messages = new JobMessages(context.getTerm(), cluster, job.getData());
     this.memory = new JobMemory(job, cluster, membership);
     this.lastUnblockedMillis = context.getNowMillis();
+    this.accessFailures = new AccessFailures(job, context, membership);
     this.claimer = new OutputClaimer(job, context);
     this.finisher = new JobFinisher(job, context, membership, messages);
     if (job.getData().getState().getState() == JobState.QUEUED) {
@@ -169,7 +171,8 @@ final class JobDriver {
                   job, context, cluster, membership, messages, memory, hostSpeeds, newMaster);
         },
         (failure, isRetried) -> {
-          if (!isRetried) {
+          if (!isRetried
+              || (!job.getData().hasStage() && accessFailures.isUnusableInput(failure))) {
             job.failJob(failure.getMessage());
           } else if (!job.isOutcomeProposed()) {
             job.proposeState(JobState.PAUSED, "cannot read the program: " + failure.getMessage());

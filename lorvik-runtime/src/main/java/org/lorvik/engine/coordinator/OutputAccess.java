@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.Storage;
@@ -19,12 +20,17 @@ record OutputAccess(Storage storage, String output, String jobDirectory) {
   // Storage that fails requests at random then rarely passes for a wrong location.
   private static final int CONTROL_PROBE_COUNT = 16;
 
-  /** Throws IOException, which is retried, only if the cluster's own storage fails too. */
+  /**
+   * Fails the job only if the output refuses {@code operation} while the cluster's storage works.
+   */
   <T> T retryOperation(BackendCall<T> operation) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return operation.call();
       } catch (IOException exception) {
+        if (!isRefusal(exception)) {
+          throw exception;
+        }
         probeClusterStorage();
         if (attempt == MAX_ATTEMPT_COUNT) {
           throw new JobFailedException(
@@ -33,6 +39,12 @@ record OutputAccess(Storage storage, String output, String jobDirectory) {
         }
       }
     }
+  }
+
+  private static boolean isRefusal(IOException exception) {
+    // A file system such as /proc answers the creation of a directory with ENOENT.
+    return Failures.isRefusal(Failures.classifyFailure(exception))
+        || exception.getCause() instanceof NoSuchFileException;
   }
 
   private void probeClusterStorage() throws IOException {

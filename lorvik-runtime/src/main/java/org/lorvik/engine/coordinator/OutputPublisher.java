@@ -123,11 +123,19 @@ final class OutputPublisher {
     // The last directory follows the others, because it may hold a graph's manifest.
     int lastIndex = Math.max(0, directories.size() - 1);
     checkClaim();
-    forEachDirectory(directories.subList(0, lastIndex), complete);
-    forEachDirectory(directories.subList(lastIndex, directories.size()), complete);
+    // Once _SUCCESS is visible, a consumer may have moved the other files away.
+    if (!hasMovedSuccessFile()) {
+      forEachDirectory(directories.subList(0, lastIndex), complete);
+      forEachDirectory(directories.subList(lastIndex, directories.size()), complete);
+    }
     // A move accepts an existing target, which is this job's file only while the claim exists.
     checkClaim();
     complete.processDirectory(stagingDirectory, List.of(JobLocations.SUCCESS_NAME));
+  }
+
+  private boolean hasMovedSuccessFile() throws IOException {
+    return storage.getStatus(output + "/" + JobLocations.SUCCESS_NAME).isPresent()
+        && storage.getStatus(stagingDirectory + "/" + JobLocations.SUCCESS_NAME).isEmpty();
   }
 
   private void checkClaim() throws IOException {

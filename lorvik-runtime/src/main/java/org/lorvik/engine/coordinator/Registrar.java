@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.lorvik.engine.job.NonceGuard;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.Welcome;
@@ -81,7 +83,7 @@ final class Registrar {
     } else if (register.getIsMember()) {
       reply.setFenced(true);
     } else if (!register.getNonce().toStringUtf8().equals(clusterName)) {
-      reply.setNonceLocation(context.getClusterDirectory() + "/nonce");
+      reply.setNonceLocation(NonceGuard.getNonceLocation(context.getClusterDirectory()));
     } else if (!evictPredecessor(worker)) {
       reply.setRefusal("another live worker has the id " + worker.getId());
     } else {
@@ -165,19 +167,21 @@ final class Registrar {
         () -> {
           String directory = context.getConfig().storageLocation() + "/" + name;
           context.getStorage().deleteUncommittedFiles(directory);
-          context.getStorage().writeFile(directory + "/nonce", name.getBytes(UTF_8));
+          context
+              .getStorage()
+              .writeFile(NonceGuard.getNonceLocation(directory), name.getBytes(UTF_8));
           return true;
         },
         _ ->
             context.proposeCommand(
                 Command.newBuilder().setInitializeCluster(name),
                 () -> retryRegistrations(List.copyOf(pendingByConnection.keySet()))),
-        (failure, isTransient) -> {
+        (failure, _) -> {
           LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
           ReplicatedJob job = cluster.getActiveJob();
           if (job != null) {
             ActiveJob activeJob = new ActiveJob(context, job);
-            if (isTransient) {
+            if (failure.getAccessError() != Failure.AccessError.DENIED_ACCESS) {
               activeJob.proposeState(
                   JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
             } else {

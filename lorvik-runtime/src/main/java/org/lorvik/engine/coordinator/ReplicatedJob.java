@@ -48,6 +48,7 @@ final class ReplicatedJob {
                 .setNumber(number)
                 .setId(id)
                 .setSpec(submission.getSubmitJob())
+                .addAllMountPoints(submission.getMountPointsList())
                 .setSubmitTimeMs(submission.getTimeMs())
                 .build());
     job.addEvent(

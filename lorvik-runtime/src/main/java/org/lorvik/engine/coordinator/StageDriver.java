@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.TaskAttempts.Attempt;
 import org.lorvik.engine.job.Failures;
@@ -48,6 +50,7 @@ final class StageDriver {
   private final Membership membership;
   private final JobMemory memory;
   private final TaskSpeeds speeds;
+  private final AccessFailures accessFailures;
   private final GraphRequirements requirements;
   private final TaskQueue waitingTasks = new TaskQueue();
   private final TaskAttempts attempts;
@@ -88,6 +91,7 @@ final class StageDriver {
     this.context = context;
     this.membership = membership;
     this.memory = memory;
+    this.accessFailures = new AccessFailures(job, context, membership);
     this.speeds = new TaskSpeeds(hostSpeeds);
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
@@ -150,7 +154,7 @@ final class StageDriver {
     }
     if (result.hasFailure()) {
       if (!attempts.isTaskActive(taskIndex)) {
-        handleFailure(taskIndex, result.getFailure());
+        handleFailure(attempt.worker(), taskIndex, result.getFailure());
       }
       return;
     }
@@ -280,24 +284,46 @@ final class StageDriver {
     job.proposeCommand(Command.newBuilder().setStartStage(stage), this::beginStage);
   }
 
-  private void handleFailure(int taskIndex, Failure failure) {
+  private void handleFailure(WorkerInfo worker, int taskIndex, Failure failure) {
     int failureCount = failureCounts.merge(taskIndex, 1, Integer::sum);
-    if (Failures.shouldRetry(failure, failureCount)) {
-      if (failureCount >= Failures.DAMAGE_ATTEMPT_COUNT && pauseReason.isEmpty()) {
-        pauseReason = "storage is unavailable: " + failure.getMessage();
-      }
-      long failedStageNumber = stageNumber;
-      long failedPlanningNumber = planningNumber;
-      context.scheduleCallback(
-          Failures.getRetryDelayMillis(failureCount, taskIndex),
+    long failedStageNumber = stageNumber;
+    long failedPlanningNumber = planningNumber;
+    BooleanSupplier isCurrent =
+        () ->
+            stageNumber == failedStageNumber
+                && (taskIndex != PLANNING_TASK || planningNumber == failedPlanningNumber);
+    Consumer<String> retry =
+        reason -> {
+          if (failureCount >= Failures.DAMAGE_ATTEMPT_COUNT && pauseReason.isEmpty()) {
+            pauseReason = reason;
+          }
+          context.scheduleCallback(
+              Failures.getRetryDelayMillis(failureCount, taskIndex),
+              () -> {
+                if (isCurrent.getAsBoolean()) {
+                  waitingTasks.addLastTask(taskIndex);
+                  hasNewWork = true;
+                }
+              });
+        };
+    if (Failures.shouldRetry(failure, failureCount) && !accessFailures.isUnusableInput(failure)) {
+      accessFailures.observeRetry(worker, failure);
+      retry.accept("storage is unavailable: " + failure.getMessage());
+    } else {
+      accessFailures.confirmFailure(
+          worker,
+          failure,
           () -> {
-            if (stageNumber == failedStageNumber
-                && (taskIndex != PLANNING_TASK || planningNumber == failedPlanningNumber)) {
-              waitingTasks.addLastTask(taskIndex);
-              hasNewWork = true;
+            if (isCurrent.getAsBoolean()) {
+              handleConfirmedFailure(taskIndex, failure);
             }
-          });
-    } else if (failure.getKind() == Failure.Kind.DAMAGED_FILE && restartCount < MAX_RESTART_COUNT) {
+          },
+          retry);
+    }
+  }
+
+  private void handleConfirmedFailure(int taskIndex, Failure failure) {
+    if (failure.getKind() == Failure.Kind.DAMAGED_FILE && restartCount < MAX_RESTART_COUNT) {
       // Temporary files do not survive a power loss, but the input does.
       restartCount++;
       restartStages(Stage.getDefaultInstance(), failure.getMessage());

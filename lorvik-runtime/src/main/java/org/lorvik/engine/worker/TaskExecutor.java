@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.job.TaskContext;
@@ -141,10 +142,18 @@ final class TaskExecutor {
             storage);
     StageRunner runner = resources.stageRunner();
     TaskResult.Builder result = TaskResult.newBuilder();
-    if (task.getTaskIndex() < 0) {
-      result.setPlan(runner.planNextStage(context, task.getStage(), task.getResultsList()));
-    } else {
-      result.setResult(runner.runTask(context, task.getStage(), task.getTaskIndex()));
+    try {
+      if (task.getTaskIndex() < 0) {
+        result.setPlan(runner.planNextStage(context, task.getStage(), task.getResultsList()));
+      } else {
+        result.setResult(runner.runTask(context, task.getStage(), task.getTaskIndex()));
+      }
+    } catch (JobFailedException exception) {
+      // An input also looks missing, empty or changed if only this worker lacks its mount.
+      Failure.Builder failure =
+          Failures.classifyFailure(exception).toBuilder()
+              .addAllLocations(storage.getMissingLocations());
+      throw Failures.reclassifyFailure(failure.build(), failure.getKind());
     }
     return result.setLocalRoot(storage.getUsedLocalRoot());
   }

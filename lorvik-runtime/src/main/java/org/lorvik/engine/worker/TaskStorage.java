@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.RunDirectories;
@@ -28,6 +30,7 @@ import org.lorvik.storage.StorageOutput;
  */
 final class TaskStorage implements Storage, RunDirectories {
   private static final String PREFIX = "worker://";
+  private static final int MAX_MISSING_LOCATION_COUNT = 32;
 
   private interface DiskOperation {
     void runOperation() throws IOException;
@@ -40,6 +43,7 @@ final class TaskStorage implements Storage, RunDirectories {
   private final boolean isRepeated;
   private final Map<String, String> relocatedRoots;
   private final BooleanSupplier isCancelled;
+  private final Set<String> missingLocations = new ConcurrentSkipListSet<>();
   private boolean hasLocalFiles;
 
   TaskStorage(
@@ -63,6 +67,11 @@ final class TaskStorage implements Storage, RunDirectories {
   /** Returns the root of the attempt's local files, or an empty string if it wrote none. */
   String getUsedLocalRoot() {
     return hasLocalFiles ? ownRoot : "";
+  }
+
+  /** Returns the first locations that the attempt found missing or empty. */
+  Set<String> getMissingLocations() {
+    return missingLocations;
   }
 
   @Override
@@ -129,12 +138,16 @@ final class TaskStorage implements Storage, RunDirectories {
 
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
-    return storage.getStatus(location);
+    Optional<FileStatus> status = storage.getStatus(location);
+    recordLookup(location, status.isEmpty());
+    return status;
   }
 
   @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
-    return storage.listDirectory(location);
+    List<FileStatus> children = storage.listDirectory(location);
+    recordLookup(location, children.isEmpty());
+    return children;
   }
 
   @Override
@@ -198,6 +211,12 @@ final class TaskStorage implements Storage, RunDirectories {
     return storage.countBytesByHost(location, offset, length);
   }
 
+  private void recordLookup(String location, boolean isMissing) {
+    if (isMissing && missingLocations.size() < MAX_MISSING_LOCATION_COUNT) {
+      missingLocations.add(location);
+    }
+  }
+
   private boolean isOwnFile(String location) {
     return location.startsWith(PREFIX) && relocateFile(location).startsWith(ownRoot + "/");
   }
@@ -232,7 +251,8 @@ final class TaskStorage implements Storage, RunDirectories {
 
   private static RuntimeException createException(IOException cause) {
     return Failures.reclassifyFailure(
-        Failures.classifyFailure(cause), Failure.Kind.LOCAL_FILE_UNAVAILABLE);
+        Failures.classifyFailure(cause).toBuilder().clearAccessError().clearLocations().build(),
+        Failure.Kind.LOCAL_FILE_UNAVAILABLE);
   }
 
   private static final class DiscardedOutput extends StorageOutput {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.NonceGuard;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
@@ -16,6 +17,7 @@ import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.WorkerEvents;
 import org.lorvik.engine.protocol.WorkerNetwork;
+import org.lorvik.storage.GuardedStorage;
 import org.lorvik.storage.ReplicatedStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ public final class Worker implements WorkerEvents {
   private final WorkerConfig config;
   private final Scheduler scheduler;
   private final WorkerNetwork network;
+  private final NonceGuard nonceGuard;
   private final WorkerResources resources;
   private final EpochFence fence = new EpochFence();
   private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
@@ -56,7 +59,8 @@ public final class Worker implements WorkerEvents {
     this.config = config;
     this.scheduler = scheduler;
     this.network = network;
-    this.resources = resources;
+    this.nonceGuard = new NonceGuard(resources.storage());
+    this.resources = resources.withStorage(new GuardedStorage(resources.storage(), nonceGuard));
     this.incarnation = scheduler.nextRandomLong() | 1;
   }
 
@@ -234,6 +238,7 @@ public final class Worker implements WorkerEvents {
   }
 
   private void readNonce(String location) {
+    nonceGuard.setNonceLocation(location);
     scheduler.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () -> ByteString.copyFrom(resources.storage().readFile(location)),

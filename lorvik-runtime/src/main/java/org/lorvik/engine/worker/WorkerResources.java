@@ -15,4 +15,9 @@ public record WorkerResources(
     StageRunner stageRunner,
     BufferPool pool,
     ParallelExecutor executor,
-    Runnable garbageCollector) {}
+    Runnable garbageCollector) {
+  WorkerResources withStorage(Storage newStorage) {
+    return new WorkerResources(
+        newStorage, logDisk, shuffleDisk, stageRunner, pool, executor, garbageCollector);
+  }
+}

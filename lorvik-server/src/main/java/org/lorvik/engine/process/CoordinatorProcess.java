@@ -105,7 +105,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       FullCollectionTrigger.monitorHeap(eventThread);
       return new CoordinatorProcess(
           resources,
-          storage,
+          stateMachine.getStorage(),
           new Service(log, stateMachine, createMasterFactory(options), storage));
     } catch (IOException | RuntimeException exception) {
       resources.close();

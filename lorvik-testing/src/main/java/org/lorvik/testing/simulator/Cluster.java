@@ -40,6 +40,9 @@ final class Cluster {
   /** The {@code peer_checkpoint_interval} of the jobs that have a log. */
   int peerCheckpointInterval;
 
+  /** Runs after each event, so that a script can start a fault in a state that lasts no time. */
+  Runnable eventListener = () -> {};
+
   long maxTaskMemoryBytes = Long.MAX_VALUE;
   private long connectionCount;
 
@@ -142,6 +145,9 @@ final class Cluster {
       // until storage returns, but simulated work cannot.
       explanations = List.of(Fault.STORAGE_OUTAGE, Fault.HOLD_STORAGE_OUTAGE);
       countEvent("eviction for storage");
+    } else if (cause.contains("that the leader can read")
+        && getEventCount("worker without mount") > 0) {
+      return;
     } else {
       explanations = cause.contains("segment-") ? List.of(Fault.DAMAGE_LOG) : List.of();
     }

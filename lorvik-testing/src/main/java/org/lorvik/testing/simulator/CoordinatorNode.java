@@ -39,7 +39,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
     this.cluster = cluster;
     this.host = host;
     this.process = new SimulatedProcess(cluster.queue, cluster.scenario.maxWorkDuration());
-    this.coordinator = new Coordinator(CONFIG, process, this, cluster.storage);
+    this.coordinator = new Coordinator(CONFIG, process, this, cluster.storage.createView(host));
   }
 
   void acceptConnection(ControlConnection connection) {

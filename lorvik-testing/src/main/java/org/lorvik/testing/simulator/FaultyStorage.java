@@ -4,23 +4,37 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageExceptions;
 import org.lorvik.storage.StorageOutput;
 
 /** Storage with outages, operations that fail after taking effect, damage and power loss. */
 final class FaultyStorage implements Storage {
   final InMemoryStorage files = new InMemoryStorage();
   final DelayedRequests delayedRequests = new DelayedRequests();
+
+  /** Selects, by host and location, the requests that reach an empty mount point instead. */
+  BiPredicate<Integer, String> isUnmounted = (_, _) -> false;
+
+  /** Returns the backend's error for every request to a location, if there is one. */
+  Function<String, Optional<IOException>> errorInjector = _ -> Optional.empty();
+
+  final InMemoryStorage mountPointFiles = new InMemoryStorage();
   private final EventQueue queue;
   private final Set<String> temporaryLocations = new TreeSet<>();
   private long outageEndTime;
@@ -40,6 +54,23 @@ final class FaultyStorage implements Storage {
       damaged[index] ^= (byte) (1 << random.nextInt(8));
     }
     return damaged;
+  }
+
+  /** Returns the storage as the processes of {@code host} see it. */
+  Storage createView(int host) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          boolean isAbsent =
+              arguments[0] instanceof String location && isUnmounted.test(host, location);
+          try {
+            return method.invoke(isAbsent ? mountPointFiles : this, arguments);
+          } catch (InvocationTargetException exception) {
+            throw exception.getTargetException();
+          }
+        };
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   /** Returns a number that changes whenever a file does. */
@@ -167,6 +198,15 @@ final class FaultyStorage implements Storage {
   }
 
   private void checkAvailability(String location) throws IOException {
+    Optional<IOException> error = errorInjector.apply(location);
+    if (error.isPresent()) {
+      StorageExceptions.runBackend(
+          "access",
+          location,
+          () -> {
+            throw error.get();
+          });
+    }
     if (!isAccessible
         || (queue.getTime() < outageEndTime && queue.drawBoolean(failureProbability))) {
       throw new IOException("simulated outage at " + location);

@@ -123,6 +123,7 @@ final class Simulation {
 
   private void runEvent() {
     queue.runNextEvent();
+    cluster.eventListener.run();
     CoordinatorNode leader = cluster.log.findLeader();
     boolean hasChanged =
         leader != null

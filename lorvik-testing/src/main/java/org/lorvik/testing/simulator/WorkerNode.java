@@ -65,7 +65,7 @@ final class WorkerNode implements WorkerNetwork {
             process,
             this,
             new WorkerResources(
-                cluster.storage,
+                cluster.storage.createView(host),
                 disk,
                 shuffleDisk,
                 new SimulatedStageRunner(cluster),

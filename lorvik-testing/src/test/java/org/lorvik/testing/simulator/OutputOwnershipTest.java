@@ -62,6 +62,17 @@ class OutputOwnershipTest {
   }
 
   @Test
+  void completesIfConsumerTookFilesBeforeLeaderChange() {
+    submitJob();
+    runEventsUntil(() -> files.getStatus(OUTPUT + "/_SUCCESS").isPresent());
+    files.listDirectory(OUTPUT).stream()
+        .filter(file -> !file.getName().startsWith("_"))
+        .forEach(file -> files.deleteRecursively(file.location()));
+    getLeader().coordinator.onLeadershipAcquired(getLeader().term);
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @Test
   void cancellationReleasesClaim() {
     submitJob();
     runEventsUntil(() -> !files.listDirectory(OUTPUT).isEmpty());

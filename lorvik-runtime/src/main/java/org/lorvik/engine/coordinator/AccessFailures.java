@@ -1,0 +1,185 @@
+package org.lorvik.engine.coordinator;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Storage;
+
+/**
+ * Decides whether a missing file or a refused request is the fault of the job, of one worker, or of
+ * the storage. The leader repeats the worker's read to tell them apart.
+ */
+final class AccessFailures {
+  private static final long INPUT_REJECTION_TIMEOUT_MILLIS = 30_000;
+  // Machines mount a share again at different times.
+  private static final long EVICTION_DELAY_MILLIS = 10_000;
+  // Exceeds every retry delay, so a longer interval means that the operation has succeeded.
+  private static final long MAX_FAILURE_INTERVAL_MILLIS = 10_000;
+
+  /** Consecutive failures of a retried operation. */
+  private record Series(long firstMillis, long lastMillis) {}
+
+  private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final Map<String, Long> firstRejectionMillisByLocation = new HashMap<>();
+  private final Map<Long, Series> seriesByIncarnation = new HashMap<>();
+  private final Set<String> faultyWorkerIds = new HashSet<>();
+  private boolean isProbing;
+
+  AccessFailures(ActiveJob job, LeaderContext context, Membership membership) {
+    this.job = job;
+    this.context = context;
+    this.membership = membership;
+  }
+
+  /**
+   * Returns whether an input or a jar that the job has not read yet is denied, or has been rejected
+   * for too long. Every other location has worked, and pauses the job.
+   */
+  boolean isUnusableInput(Failure failure) {
+    if (!isRefusedInput(failure)) {
+      return false;
+    }
+    long firstMillis =
+        firstRejectionMillisByLocation.computeIfAbsent(
+            failure.getLocations(0), _ -> context.getNowMillis());
+    return failure.getAccessError() == Failure.AccessError.DENIED_ACCESS
+        || context.getNowMillis() - firstMillis >= INPUT_REJECTION_TIMEOUT_MILLIS;
+  }
+
+  /**
+   * Runs {@code onConfirmed} if {@code failure} is no access error, or if the leader has it too.
+   * Otherwise runs {@code onRefuted} with the reason for a pause, or with "" once {@code worker} is
+   * evicted, and the caller repeats the work.
+   */
+  void confirmFailure(
+      WorkerInfo worker, Failure failure, Runnable onConfirmed, Consumer<String> onRefuted) {
+    if (failure.getLocationsCount() == 0) {
+      onConfirmed.run();
+      return;
+    }
+    context.submitWork(
+        Scheduler.ExecutorKind.CONCURRENT,
+        () -> canReadAny(failure.getLocationsList()),
+        isReadable -> {
+          if (isReadable) {
+            onRefuted.accept(
+                evictWorker(worker, failure)
+                    ? ""
+                    : "worker " + worker.getId() + " " + describeFault(failure));
+          } else {
+            onConfirmed.run();
+          }
+        },
+        throwable -> {
+          Failure ownFailure = Failures.classifyFailure(throwable);
+          if (ownFailure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE
+              && !isRefusedInput(ownFailure)) {
+            onRefuted.accept("storage is unavailable: " + ownFailure.getMessage());
+          } else {
+            onConfirmed.run();
+          }
+        });
+  }
+
+  /** Notes a failure that {@code worker} retries, and evicts it if only its reads keep failing. */
+  void observeRetry(WorkerInfo worker, Failure failure) {
+    long incarnation = worker.getIncarnation();
+    if (failure.getLocationsCount() == 0 || isProbing) {
+      return;
+    }
+    isProbing = true;
+    Consumer<Boolean> onResult =
+        isReadable -> {
+          isProbing = false;
+          if (!isReadable) {
+            seriesByIncarnation.remove(incarnation);
+          } else if (extendSeries(incarnation) >= EVICTION_DELAY_MILLIS) {
+            evictWorker(worker, failure);
+          }
+        };
+    context.submitWork(
+        Scheduler.ExecutorKind.CONCURRENT,
+        () -> canReadAny(failure.getLocationsList()),
+        onResult,
+        _ -> onResult.accept(false));
+  }
+
+  /** Returns the duration of the worker's series. */
+  private long extendSeries(long incarnation) {
+    long nowMillis = context.getNowMillis();
+    seriesByIncarnation
+        .values()
+        .removeIf(series -> nowMillis - series.lastMillis > MAX_FAILURE_INTERVAL_MILLIS);
+    Series series =
+        seriesByIncarnation.merge(
+            incarnation,
+            new Series(nowMillis, nowMillis),
+            (previous, _) -> new Series(previous.firstMillis, nowMillis));
+    return nowMillis - series.firstMillis;
+  }
+
+  /** Returns false, and keeps {@code worker}, if every other worker has had such a fault too. */
+  private boolean evictWorker(WorkerInfo worker, Failure failure) {
+    faultyWorkerIds.add(worker.getId());
+    boolean hasReplacement =
+        membership.getUsableWorkers().stream()
+            .anyMatch(
+                other ->
+                    !faultyWorkerIds.contains(other.getId())
+                        && !seriesByIncarnation.containsKey(other.getIncarnation()));
+    if (hasReplacement) {
+      membership.quarantineWorker(worker.getIncarnation(), "it " + describeFault(failure));
+    }
+    return hasReplacement;
+  }
+
+  private static String describeFault(Failure failure) {
+    return "cannot read a location that the leader can read: " + failure.getMessage();
+  }
+
+  private boolean isRefusedInput(Failure failure) {
+    return Failures.isRefusal(failure)
+        && !job.getData().hasGraph()
+        && !hasWorked(failure.getLocations(0));
+  }
+
+  private boolean hasWorked(String location) {
+    return Stream.of(
+            context.getClusterDirectory(),
+            context.getConfig().storageLocation() + "/jars",
+            job.getData().getSpec().getOutputLocation(),
+            job.getLocations().getLayoutStagingDirectory(job.getRun().getInput().getLocation()))
+        .anyMatch(directory -> (location + "/").startsWith(directory + "/"));
+  }
+
+  private boolean canReadAny(List<String> locations) throws IOException {
+    Storage storage = context.getStorage();
+    for (String location : locations) {
+      Optional<FileStatus> status = storage.getStatus(location);
+      if (status.isPresent() && !status.get().isDirectory()) {
+        try (InputStream input = storage.openStream(location, 0)) {
+          input.readNBytes(1);
+          return true;
+        }
+      }
+      if (status.isPresent() && !storage.listDirectory(location).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

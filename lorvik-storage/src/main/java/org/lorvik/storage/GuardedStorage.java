@@ -1,0 +1,205 @@
+package org.lorvik.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.lorvik.storage.StorageExceptions.BackendAction;
+import org.lorvik.storage.StorageExceptions.BackendCall;
+
+/** Changes nothing, and reports nothing as missing, while its guard finds the storage absent. */
+public final class GuardedStorage implements ReplicatedStorage {
+  private final Storage storage;
+  private final StorageGuard guard;
+
+  public GuardedStorage(Storage storage, StorageGuard guard) {
+    this.storage = storage;
+    this.guard = guard;
+  }
+
+  @Override
+  public Optional<FileStatus> getStatus(String location) throws IOException {
+    return callRead(location, () -> storage.getStatus(location), Optional::isEmpty);
+  }
+
+  @Override
+  public List<FileStatus> listDirectory(String location) throws IOException {
+    return callRead(location, () -> storage.listDirectory(location), List::isEmpty);
+  }
+
+  @Override
+  public List<FileStatus> listByPrefix(String location, String namePrefix) throws IOException {
+    return callRead(location, () -> storage.listByPrefix(location, namePrefix), List::isEmpty);
+  }
+
+  @Override
+  public InputStream openStream(String location, long offset) throws IOException {
+    return callRead(location, () -> storage.openStream(location, offset), _ -> false);
+  }
+
+  @Override
+  public byte[] readFile(String location) throws IOException {
+    return callRead(location, () -> storage.readFile(location), _ -> false);
+  }
+
+  @Override
+  public void readFully(String location, long offset, MemorySegment destination)
+      throws IOException {
+    runRead(location, () -> storage.readFully(location, offset, destination));
+  }
+
+  @Override
+  public void readImmutableRange(String location, long offset, MemorySegment destination)
+      throws IOException {
+    runRead(location, () -> storage.readImmutableRange(location, offset, destination));
+  }
+
+  @Override
+  public List<PreparedMove> prepareMoves(String source, String target, List<String> names)
+      throws IOException {
+    return callRead(source, () -> storage.prepareMoves(source, target, names), _ -> false);
+  }
+
+  @Override
+  public StorageOutput createFile(String location, Durability durability) throws IOException {
+    checkChange(location);
+    StorageOutput output = storage.createFile(location, durability);
+    return new StorageOutput() {
+      @Override
+      public void write(MemorySegment source) throws IOException {
+        output.write(source);
+      }
+
+      @Override
+      public void commit() throws IOException {
+        output.commit();
+        checkChange(location);
+      }
+
+      @Override
+      public void close() throws IOException {
+        output.close();
+      }
+    };
+  }
+
+  @Override
+  public void writeFile(String location, byte[] content) throws IOException {
+    runChange(location, () -> storage.writeFile(location, content));
+  }
+
+  @Override
+  public void replaceFile(String location, byte[] content) throws IOException {
+    runChange(location, () -> storage.replaceFile(location, content));
+  }
+
+  @Override
+  public void moveFiles(String source, String target, List<String> names) throws IOException {
+    runChange(target, () -> storage.moveFiles(source, target, names));
+  }
+
+  @Override
+  public void completeMoves(String source, String target, List<PreparedMove> moves)
+      throws IOException {
+    runChange(target, () -> storage.completeMoves(source, target, moves));
+  }
+
+  @Override
+  public void abortMoves(String fence, String target, List<PreparedMove> moves) throws IOException {
+    runChange(target, () -> storage.abortMoves(fence, target, moves));
+  }
+
+  @Override
+  public void deleteEmptyDirectory(String location) throws IOException {
+    runChange(location, () -> storage.deleteEmptyDirectory(location));
+  }
+
+  @Override
+  public void deleteRecursively(String location) throws IOException {
+    runChange(location, () -> storage.deleteRecursively(location));
+  }
+
+  @Override
+  public void deleteUncommittedFiles(String directory) throws IOException {
+    runChange(directory, () -> storage.deleteUncommittedFiles(directory));
+  }
+
+  @Override
+  public int getRequestConcurrency(String location) {
+    return storage.getRequestConcurrency(location);
+  }
+
+  @Override
+  public Optional<String> findChecksum(String location) throws IOException {
+    return storage.findChecksum(location);
+  }
+
+  @Override
+  public Map<String, Long> countBytesByHost(String location, long offset, long length)
+      throws IOException {
+    return storage.countBytesByHost(location, offset, length);
+  }
+
+  @Override
+  public List<String> listMountPoints(String location) {
+    return storage.listMountPoints(location);
+  }
+
+  @Override
+  public void addMountPoints(List<String> mountPoints) {
+    storage.addMountPoints(mountPoints);
+  }
+
+  @Override
+  public void setUnreachableHosts(Set<String> hosts) {
+    if (storage instanceof ReplicatedStorage replicatedStorage) {
+      replicatedStorage.setUnreachableHosts(hosts);
+    }
+  }
+
+  private <T> T callRead(String location, BackendCall<T> read, Predicate<T> isMissing)
+      throws IOException {
+    if (guard.coversLocation(location)) {
+      try {
+        T result = read.call();
+        if (!isMissing.test(result)) {
+          return result;
+        }
+      } catch (NoSuchFileException _) {
+        // The second read decides, since the storage may return between the first and the check.
+      }
+      guard.checkPresence(location);
+    }
+    return read.call();
+  }
+
+  private void runRead(String location, BackendAction read) throws IOException {
+    callRead(
+        location,
+        () -> {
+          read.run();
+          return true;
+        },
+        _ -> false);
+  }
+
+  private void runChange(String location, BackendAction change) throws IOException {
+    checkChange(location);
+    change.run();
+    checkChange(location);
+  }
+
+  /** A server has no mount point that could take a write, so it is spared these requests. */
+  private void checkChange(String location) throws IOException {
+    if (!location.startsWith("s3:")
+        && !location.startsWith("hdfs:")
+        && guard.coversLocation(location)) {
+      guard.checkPresence(location);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.lorvik.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Remembers mount points, and finds a {@code file:} location absent while its mount is gone. A
+ * mount point that only another process has seen may be a local directory on this machine, so it
+ * counts as absent only while it is also empty.
+ */
+final class MountGuard implements StorageGuard {
+  private static final String PREFIX = "file:";
+  private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_LINK_COUNT = 40;
+
+  private final Path mountTable;
+  private final Set<String> observedMountPoints = ConcurrentHashMap.newKeySet();
+  private final Set<String> reportedMountPoints = ConcurrentHashMap.newKeySet();
+  private volatile long lastReadNanos;
+
+  /** {@code mountTable} has the format of {@code /proc/self/mounts}. */
+  MountGuard(Path mountTable) {
+    this.mountTable = mountTable;
+    observeMounts();
+  }
+
+  List<String> listMountPoints(String location) {
+    observeMounts();
+    return streamMountPoints(location).distinct().toList();
+  }
+
+  void addMountPoints(List<String> mountPoints) {
+    reportedMountPoints.addAll(mountPoints);
+  }
+
+  @Override
+  public boolean coversLocation(String location) {
+    // A file system may be mounted after this process's start, and then only be read.
+    if (System.nanoTime() - lastReadNanos > REFRESH_INTERVAL_NANOS) {
+      observeMounts();
+    }
+    return location.startsWith(PREFIX + "/");
+  }
+
+  @Override
+  public void checkPresence(String location) throws IOException {
+    Set<String> mounts = readMounts();
+    if (mounts.containsAll(observedMountPoints) && mounts.containsAll(reportedMountPoints)) {
+      return;
+    }
+    Path path = resolveLinks(Path.of(location.substring(PREFIX.length())));
+    Optional<String> mountPoint =
+        streamMountPoints(PREFIX + path).max(Comparator.comparingInt(String::length));
+    if (mountPoint.isPresent()) {
+      checkMountPoint(mountPoint.get());
+    }
+  }
+
+  private void checkMountPoint(String mountPoint) throws IOException {
+    String directory = mountPoint.substring(PREFIX.length());
+    // The listing precedes the table, because it makes an automounter mount the directory again.
+    String[] names = new File(directory).list();
+    boolean isObserved = observedMountPoints.contains(mountPoint);
+    if ((isObserved || names == null || names.length == 0) && !readMounts().contains(mountPoint)) {
+      throw new AbsentStorageException(
+          mountPoint,
+          "%s is not mounted; mount it, or, if it is now a local directory, %s"
+              .formatted(
+                  directory,
+                  isObserved ? "restart the cluster's processes" : "create a file in it"));
+    }
+  }
+
+  private Stream<String> streamMountPoints(String location) {
+    return Stream.concat(observedMountPoints.stream(), reportedMountPoints.stream())
+        .filter(mountPoint -> (location + "/").startsWith(mountPoint + "/"));
+  }
+
+  private void observeMounts() {
+    try {
+      readMounts();
+    } catch (IOException _) {
+      // The next checkPresence reads the table again, and reports the error.
+    }
+  }
+
+  private Set<String> readMounts() throws IOException {
+    lastReadNanos = System.nanoTime();
+    try (InputStream input = new FileInputStream(mountTable.toFile())) {
+      Set<String> mounts =
+          new String(input.readAllBytes(), UTF_8)
+              .lines()
+              .flatMap(line -> Stream.of(line.split(" ", 3)).skip(1).limit(1))
+              .map(directory -> PREFIX + directory.translateEscapes())
+              .collect(Collectors.toSet());
+      observedMountPoints.addAll(mounts);
+      return mounts;
+    } catch (FileNotFoundException exception) {
+      if (Files.exists(mountTable)) {
+        throw exception;
+      }
+      // Only Linux has the table.
+      return Set.of();
+    }
+  }
+
+  /** Unlike {@link Path#toRealPath}, also follows a link whose target is missing. */
+  private static Path resolveLinks(Path start) throws IOException {
+    Path path = start;
+    int linkCount = 0;
+    for (int end = 1; end <= path.getNameCount() && linkCount < MAX_LINK_COUNT; end++) {
+      Path prefix = Path.of("/").resolve(path.subpath(0, end));
+      if (Files.isSymbolicLink(prefix)) {
+        path =
+            prefix.resolveSibling(Files.readSymbolicLink(prefix)).resolve(prefix.relativize(path));
+        linkCount++;
+        end = 0;
+      }
+    }
+    return path.normalize();
+  }
+}

@@ -1,0 +1,96 @@
+package org.lorvik.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MountGuardTest {
+  @TempDir private Path directory;
+  private Path share;
+  private MountGuard guard;
+  private Storage storage;
+
+  @BeforeEach
+  void mountShare() throws IOException {
+    directory = directory.toRealPath();
+    share = Files.createDirectory(directory.resolve("a share"));
+    Files.createSymbolicLink(directory.resolve("link"), Path.of("a share"));
+    Files.createSymbolicLink(directory.resolve("dangling"), share.resolve("results"));
+    setMounted(true);
+    startProcess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a share", "a share/output", "link/output", "dangling/output"})
+  void unmountedShareIsOutage(String name) throws IOException {
+    String parent = "file:" + directory.resolve(name);
+    setMounted(false);
+    for (ThrowingCallable request :
+        List.<ThrowingCallable>of(
+            () -> storage.writeFile(parent + "/file", new byte[1]),
+            () -> storage.createFile(parent + "/file", Durability.TEMPORARY),
+            () -> storage.readFile(parent + "/file"),
+            () -> storage.getStatus(parent + "/file"),
+            () -> storage.listDirectory(parent),
+            () -> storage.moveFiles(parent + "/a", parent + "/b", List.of("file")),
+            () -> storage.deleteRecursively(parent))) {
+      assertThatThrownBy(request)
+          .isInstanceOf(AbsentStorageException.class)
+          .hasMessageContaining(share + " is not mounted");
+    }
+    assertThat(share).isEmptyDirectory();
+    assertThat(storage.getStatus("file:" + share + "-sibling")).isEmpty();
+
+    setMounted(true);
+    assertThat(storage.getStatus(parent + "/file")).isEmpty();
+  }
+
+  @Test
+  void unmountDuringWriteFailsCommit() throws IOException {
+    try (StorageOutput output = storage.createFile("file:" + share + "/file", Durability.DURABLE)) {
+      setMounted(false);
+      assertThatThrownBy(output::commit).isInstanceOf(AbsentStorageException.class);
+    }
+  }
+
+  @Test
+  void mountPointOfAnotherProcessIsAbsentOnlyWhileEmpty() throws IOException {
+    String output = "file:" + share + "/output";
+    List<String> mountPoints = guard.listMountPoints(output);
+    assertThat(mountPoints).containsExactly("file:" + share);
+    setMounted(false);
+    startProcess();
+    guard.addMountPoints(mountPoints);
+
+    assertThatThrownBy(() -> storage.getStatus(output)).isInstanceOf(AbsentStorageException.class);
+    Files.createFile(share.resolve("local file"));
+    assertThat(storage.getStatus(output)).isEmpty();
+  }
+
+  @Test
+  void guardedStorageForwardsEveryMethod() {
+    assertThat(GuardedStorage.class.getMethods()).noneMatch(Method::isDefault);
+  }
+
+  private void startProcess() {
+    guard = new MountGuard(directory.resolve("mounts"));
+    storage = new GuardedStorage(new FileStorage(), guard);
+  }
+
+  private void setMounted(boolean isMounted) throws IOException {
+    String entry = "server:/ " + share.toString().replace(" ", "\\040") + " nfs4 rw 0 0\n";
+    Files.writeString(
+        directory.resolve("mounts"), "/dev/sda1 / ext4 rw 0 0\n" + (isMounted ? entry : ""));
+  }
+}

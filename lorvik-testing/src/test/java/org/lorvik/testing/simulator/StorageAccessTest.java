@@ -1,0 +1,175 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.proto.JobData;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.storage.PermanentStorageException;
+
+/**
+ * Storage is absent, or refuses requests, for 45 s. The invariants check that no job fails, that no
+ * healthy partition repeats a call, and that every output is exact.
+ */
+class StorageAccessTest {
+  private static final long FAULT_DURATION = 45 * SECOND;
+  private static final Scenario.JobPlan JOB =
+      Scenario.JobPlan.createDefault(
+          new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3);
+
+  static List<Predicate<JobData>> listPhases() {
+    return List.of(
+        _ -> true,
+        JobData::hasClaim,
+        JobData::hasGraph,
+        JobData::hasCheckpoint,
+        JobData::hasOutcome,
+        JobData::hasPublication);
+  }
+
+  static List<IOException> listRefusals() {
+    return List.of(
+        new AccessDeniedException("/a"),
+        new FileSystemException("/a", null, "Not a directory"),
+        new PermanentStorageException("wrong region"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPhases")
+  void unmountedStoragePausesJob(Predicate<JobData> phase) {
+    List<JobData> jobs = runFault(phase, cluster -> cluster.storage.isUnmounted = (_, _) -> true);
+
+    assertPaused(jobs, "nonce is missing");
+  }
+
+  @Test
+  void recoveryWaitsForUnmountedCheckpoint() {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasCheckpoint,
+            cluster -> {
+              cluster.storage.isUnmounted = (_, _) -> true;
+              cluster.workers.getFirst().killProcess();
+            });
+
+    assertPaused(jobs, "nonce is missing");
+    assertThat(jobs.getFirst().hasCheckpoint()).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRefusals")
+  void refusalOfClaimedOutputPausesJob(IOException error) {
+    assertPaused(runFault(JobData::hasCheckpoint, injectError("/output-0", error)), "storage");
+    assertPaused(runFault(JobData::hasPublication, injectError("/output-0", error)), "publish");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRefusals")
+  void jobCompletesWhileCheckpointsAreRefused(IOException error) {
+    List<JobData> jobs = runFault(JobData::hasCheckpoint, injectError("/checkpoint-", error));
+
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @Test
+  void fullOutputDiskPausesStartingJob() {
+    var error = new FileSystemException("/a", null, "No space left on device");
+
+    assertPaused(runFault(_ -> true, injectError("/output-1", error)).reversed(), "No space");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/input/", "/graph/"})
+  void workerWithoutMountIsEvicted(String directory) {
+    List<JobData> jobs =
+        runFault(
+            _ -> true,
+            cluster -> {
+              cluster.countEvent("worker without mount");
+              cluster.storage.isUnmounted =
+                  (host, location) ->
+                      host > 0
+                          && host != cluster.workers.getLast().host
+                          && location.contains(directory)
+                          && cluster.storage.files.getStatus(location).isPresent();
+            });
+
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isPositive();
+  }
+
+  @Test
+  void jobPausesIfOnlyLeaderHasGraph() {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasGraph,
+            cluster -> {
+              cluster.countEvent("worker without mount");
+              cluster.storage.isUnmounted =
+                  (host, location) -> host > 0 && location.contains("/graph/");
+            });
+
+    assertPaused(jobs, "that the leader can read");
+  }
+
+  private static void assertPaused(List<JobData> jobs, String expectedReason) {
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(JobState.PAUSED);
+    assertThat(jobs.getFirst().getState().getReason()).contains(expectedReason);
+  }
+
+  private static Consumer<Cluster> injectError(String name, IOException error) {
+    return cluster ->
+        cluster.storage.errorInjector =
+            location -> Optional.of(error).filter(_ -> location.contains(name));
+  }
+
+  /** Starts {@code fault} in a phase of the first of two jobs. Returns both as the fault ends. */
+  private static List<JobData> runFault(Predicate<JobData> phase, Consumer<Cluster> fault) {
+    List<JobData> jobs = new ArrayList<>();
+    Consumer<Cluster> script =
+        cluster -> {
+          fault.accept(cluster);
+          cluster.queue.scheduleEvent(
+              FAULT_DURATION,
+              () -> {
+                jobs.addAll(listJobs(cluster));
+                cluster.storage.isUnmounted = (_, _) -> false;
+                cluster.storage.errorInjector = _ -> Optional.empty();
+              });
+        };
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(0, false),
+            Scenario.createWithoutFaults(3, 10 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, JOB, JOB),
+            cluster -> {
+              cluster.submitsInOrder = true;
+              cluster.eventListener =
+                  () -> {
+                    if (listJobs(cluster).stream().limit(1).anyMatch(phase)) {
+                      cluster.eventListener = () -> {};
+                      script.accept(cluster);
+                    }
+                  };
+            });
+    assertThat(result.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(result.storage.mountPointFiles.listAllFiles()).isEmpty();
+    return jobs.isEmpty() ? listJobs(result) : jobs;
+  }
+
+  private static List<JobData> listJobs(Cluster cluster) {
+    return cluster.coordinators.getFirst().coordinator.takeSnapshot().getJobsList();
+  }
+}
