@@ -49,6 +49,12 @@ final class FailureClassifier {
     if (causes.stream().anyMatch(PermanentStorageException.class::isInstance)) {
       return new PermanentStorageException(location, message, failure);
     }
+    if (causes.getLast() instanceof ClassNotFoundException cause) {
+      return new PermanentStorageException(
+          location,
+          message + "; the plugins directory lacks the class " + cause.getMessage(),
+          failure);
+    }
     return causes.stream().anyMatch(FailureClassifier::isRejection)
             || causes.stream().allMatch(FailureClassifier::isClientDefect)
         ? new RejectedRequestException(location, message, failure)

@@ -28,6 +28,18 @@ public final class GuardedStorage implements ReplicatedStorage {
   }
 
   @Override
+  public String resolveLocation(String location) throws IOException {
+    checkFileSystem(location);
+    return storage.resolveLocation(location);
+  }
+
+  @Override
+  public String followLinks(String location) throws IOException {
+    checkFileSystem(location);
+    return storage.followLinks(location);
+  }
+
+  @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
     return callRead(location, () -> storage.listDirectory(location), List::isEmpty);
   }
@@ -67,7 +79,7 @@ public final class GuardedStorage implements ReplicatedStorage {
 
   @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
-    checkChange(location);
+    checkFileSystem(location);
     StorageOutput output = storage.createFile(location, durability);
     return new StorageOutput() {
       @Override
@@ -78,7 +90,7 @@ public final class GuardedStorage implements ReplicatedStorage {
       @Override
       public void commit() throws IOException {
         output.commit();
-        checkChange(location);
+        checkFileSystem(location);
       }
 
       @Override
@@ -172,6 +184,9 @@ public final class GuardedStorage implements ReplicatedStorage {
         }
       } catch (NoSuchFileException _) {
         // The second read decides, since the storage may return between the first and the check.
+      } catch (IOException exception) {
+        checkFileSystem(location);
+        throw exception;
       }
       guard.checkPresence(location);
     }
@@ -189,13 +204,13 @@ public final class GuardedStorage implements ReplicatedStorage {
   }
 
   private void runChange(String location, BackendAction change) throws IOException {
-    checkChange(location);
+    checkFileSystem(location);
     change.run();
-    checkChange(location);
+    checkFileSystem(location);
   }
 
   /** A server has no mount point that could take a write, so it is spared these requests. */
-  private void checkChange(String location) throws IOException {
+  private void checkFileSystem(String location) throws IOException {
     if (!location.startsWith("s3:")
         && !location.startsWith("hdfs:")
         && guard.coversLocation(location)) {

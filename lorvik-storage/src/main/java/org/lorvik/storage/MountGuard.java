@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 final class MountGuard implements StorageGuard {
   private static final String PREFIX = "file:";
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MAX_LINK_COUNT = 40;
 
   private final Path mountTable;
   private final Set<String> observedMountPoints = ConcurrentHashMap.newKeySet();
@@ -63,7 +62,7 @@ final class MountGuard implements StorageGuard {
     if (mounts.containsAll(observedMountPoints) && mounts.containsAll(reportedMountPoints)) {
       return;
     }
-    Path path = resolveLinks(Path.of(location.substring(PREFIX.length())));
+    Path path = SymbolicLinks.resolvePath(Path.of(location.substring(PREFIX.length())));
     Optional<String> mountPoint =
         streamMountPoints(PREFIX + path).max(Comparator.comparingInt(String::length));
     if (mountPoint.isPresent()) {
@@ -88,7 +87,9 @@ final class MountGuard implements StorageGuard {
 
   private Stream<String> streamMountPoints(String location) {
     return Stream.concat(observedMountPoints.stream(), reportedMountPoints.stream())
-        .filter(mountPoint -> (location + "/").startsWith(mountPoint + "/"));
+        .filter(
+            mountPoint ->
+                !mountPoint.equals(PREFIX + "/") && Locations.isWithin(location, mountPoint));
   }
 
   private void observeMounts() {
@@ -117,21 +118,5 @@ final class MountGuard implements StorageGuard {
       // Only Linux has the table.
       return Set.of();
     }
-  }
-
-  /** Unlike {@link Path#toRealPath}, also follows a link whose target is missing. */
-  private static Path resolveLinks(Path start) throws IOException {
-    Path path = start;
-    int linkCount = 0;
-    for (int end = 1; end <= path.getNameCount() && linkCount < MAX_LINK_COUNT; end++) {
-      Path prefix = Path.of("/").resolve(path.subpath(0, end));
-      if (Files.isSymbolicLink(prefix)) {
-        path =
-            prefix.resolveSibling(Files.readSymbolicLink(prefix)).resolve(prefix.relativize(path));
-        linkCount++;
-        end = 0;
-      }
-    }
-    return path.normalize();
   }
 }

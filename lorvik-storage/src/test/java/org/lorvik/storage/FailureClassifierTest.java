@@ -44,6 +44,13 @@ class FailureClassifierTest {
         .isInstanceOf(PermanentStorageException.class);
   }
 
+  @Test
+  void missingClassIsPermanent() {
+    assertThat(wrapFailure(new IOException("HTTP 404", new ClassNotFoundException("a.B"))))
+        .isInstanceOf(PermanentStorageException.class)
+        .hasMessageContaining("a.B");
+  }
+
   private static IOException wrapFailure(Exception failure) {
     return FailureClassifier.createException("file:/a", "cannot read file:/a", failure);
   }

@@ -41,7 +41,13 @@ public final class NonceGuard implements StorageGuard {
   @Override
   public void checkPresence(String location) throws IOException {
     String nonce = nonceLocation;
-    if (storage.getStatus(nonce).isEmpty()) {
+    boolean isMissing;
+    try {
+      isMissing = storage.getStatus(nonce).isEmpty();
+    } catch (IOException exception) {
+      throw new AbsentStorageException(nonce, exception);
+    }
+    if (isMissing) {
       throw new AbsentStorageException(
           nonce,
           ("the cluster's file %s is missing; mount the storage, or, if its content is lost, create"

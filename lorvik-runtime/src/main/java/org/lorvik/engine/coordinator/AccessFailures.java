@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
 
 /**
@@ -26,7 +27,7 @@ final class AccessFailures {
   // Machines mount a share again at different times.
   private static final long EVICTION_DELAY_MILLIS = 10_000;
   // Exceeds every retry delay, so a longer interval means that the operation has succeeded.
-  private static final long MAX_FAILURE_INTERVAL_MILLIS = 10_000;
+  private static final long MAX_FAILURE_INTERVAL_MILLIS = 4000;
 
   /** Consecutive failures of a retried operation. */
   private record Series(long firstMillis, long lastMillis) {}
@@ -163,7 +164,7 @@ final class AccessFailures {
             context.getConfig().storageLocation() + "/jars",
             job.getData().getSpec().getOutputLocation(),
             job.getLocations().getLayoutStagingDirectory(job.getRun().getInput().getLocation()))
-        .anyMatch(directory -> (location + "/").startsWith(directory + "/"));
+        .anyMatch(directory -> Locations.isWithin(location, directory));
   }
 
   private boolean canReadAny(List<String> locations) throws IOException {

@@ -41,7 +41,7 @@ final class JobDriver {
     this.memory = new JobMemory(job, cluster, membership);
     this.lastUnblockedMillis = context.getNowMillis();
     this.accessFailures = new AccessFailures(job, context, membership);
-    this.claimer = new OutputClaimer(job, context);
+    this.claimer = new OutputClaimer(job, context, accessFailures);
     this.finisher = new JobFinisher(job, context, membership, messages);
     if (job.getData().getState().getState() == JobState.QUEUED) {
       job.proposeState(JobState.LOADING, "");
@@ -112,11 +112,12 @@ final class JobDriver {
     }
   }
 
-  /** Returns whether the job waits for more workers or more memory. */
+  /** Returns whether the job waits for more workers or memory, or only for its publication. */
   boolean isBlocked() {
-    return !job.isOutcomeProposed()
-        && (membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
-            || memory.lacksMemory());
+    return job.isOutcomeProposed()
+        ? finisher.isPublicationPaused()
+        : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
+            || memory.lacksMemory();
   }
 
   long getBlockedMillis() {
@@ -125,8 +126,9 @@ final class JobDriver {
 
   /** Returns whether another job can use the workers without any loss to this one. */
   boolean canYieldWorkers() {
-    return (stages == null || !stages.hasRunningAttempt())
-        && (epochs == null || epochs.canEndEpoch());
+    return finisher.isPublicationPaused()
+        || ((stages == null || !stages.hasRunningAttempt())
+            && (epochs == null || epochs.canEndEpoch()));
   }
 
   void yieldWorkers() {

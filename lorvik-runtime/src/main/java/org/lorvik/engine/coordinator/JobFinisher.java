@@ -16,12 +16,15 @@ import org.lorvik.storage.Storage;
 final class JobFinisher {
   private static final long STOP_TIMEOUT_MILLIS = 5000;
   private static final int MAX_CLEANUP_ATTEMPT_COUNT = 3;
+  // The job then ends while its deletion continues, so that a hung mount cannot block the queue.
+  private static final long CLEANUP_TIMEOUT_MILLIS = 15_000;
 
   private enum Phase {
     NOT_STARTED,
     STOPPING_WORKERS,
     PUBLISHING,
-    DELETING_FILES
+    DELETING_FILES,
+    FINISHED
   }
 
   private final ActiveJob job;
@@ -42,6 +45,11 @@ final class JobFinisher {
 
   void confirmStopped(long incarnation) {
     stoppingWorkers.remove(incarnation);
+  }
+
+  /** Returns whether the workers have stopped, and the publication waits for storage. */
+  boolean isPublicationPaused() {
+    return phase == Phase.PUBLISHING && job.getData().getState().getState() == JobState.PAUSED;
   }
 
   void advanceCleanup() {
@@ -95,7 +103,13 @@ final class JobFinisher {
             : List.of();
     Callable<Boolean> deletion = StorageSweeper.prepareDeletion(context, job.getData());
     Runnable finish =
-        () -> job.proposeCommand(Command.newBuilder().setFinishJob(finalState), () -> {});
+        () -> {
+          if (phase != Phase.FINISHED) {
+            phase = Phase.FINISHED;
+            job.proposeCommand(Command.newBuilder().setFinishJob(finalState), () -> {});
+          }
+        };
+    context.scheduleCallback(CLEANUP_TIMEOUT_MILLIS, finish);
     context.runWithRetries(
         () -> {
           if (!moves.isEmpty()) {

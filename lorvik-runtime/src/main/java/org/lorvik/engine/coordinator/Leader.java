@@ -140,6 +140,7 @@ final class Leader {
   }
 
   void advanceJobs() {
+    registrar.finishDecidedJob();
     jobs.advanceJobs();
   }
 }

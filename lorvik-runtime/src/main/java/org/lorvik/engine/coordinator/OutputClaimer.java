@@ -18,31 +18,46 @@ final class OutputClaimer {
   private static final int MAX_CONFLICT_COUNT = 5;
   private static final int MAX_COMMIT_CHECK_COUNT = 600;
   private static final long COMMIT_CHECK_INTERVAL_MILLIS = 1000;
+  private static final long WRITE_TIMEOUT_MILLIS = 10_000;
 
   private final ActiveJob job;
   private final LeaderContext context;
+  private final AccessFailures accessFailures;
   private final OutputClaim claim;
   private boolean isStarted;
   private boolean isWriting;
+  private long writeStartMillis;
   private int conflictCount;
   private int failureCount;
 
   private record Attempt(boolean isNewDirectory, Optional<String> conflict) {}
 
-  OutputClaimer(ActiveJob job, LeaderContext context) {
+  OutputClaimer(ActiveJob job, LeaderContext context, AccessFailures accessFailures) {
     this.job = job;
     this.context = context;
+    this.accessFailures = accessFailures;
     this.claim = context.getOutputClaim(job.getData());
   }
 
-  /** Returns whether the job can proceed: it has its claim, or needs none and is writing none. */
+  /**
+   * Returns whether the job can proceed: it has its claim, or needs none. A job does not await an
+   * overdue write to end, since {@link #scheduleCommitCheck} withdraws a late claim.
+   */
   boolean advanceClaim() {
     if (needsClaim() && !isStarted) {
       isStarted = true;
       startAttempt();
       scheduleCommitCheck(MAX_COMMIT_CHECK_COUNT);
     }
-    return !needsClaim() && !isWriting;
+    boolean isOverdue =
+        isWriting && context.getNowMillis() - writeStartMillis >= WRITE_TIMEOUT_MILLIS;
+    if (isOverdue && needsClaim() && failureCount == 0) {
+      job.proposeState(
+          JobState.PAUSED,
+          "storage has not answered the leader's claim of the output "
+              + job.getData().getSpec().getOutputLocation());
+    }
+    return !needsClaim() && (!isWriting || isOverdue);
   }
 
   /** Only release 0.1.0 decides that a job completes before it has a claim. */
@@ -58,6 +73,7 @@ final class OutputClaimer {
       return;
     }
     isWriting = true;
+    writeStartMillis = context.getNowMillis();
     Set<String> publishedNames =
         job.getData().hasOutcome()
             ? OutputPublisher.listFileNames(job.getData().getOutcome().getOutput())
@@ -90,7 +106,7 @@ final class OutputClaimer {
   }
 
   private void handleFailure(Failure failure) {
-    if (!Failures.shouldRetry(failure, ++failureCount)) {
+    if (!Failures.shouldRetry(failure, ++failureCount) || accessFailures.isUnusableInput(failure)) {
       failJob(failure.getMessage());
     } else if (needsClaim()) {
       job.proposeState(JobState.PAUSED, "storage is unavailable: " + failure.getMessage());
@@ -139,7 +155,8 @@ final class OutputClaimer {
             context
                 .getUnguardedScheduler()
                 .scheduleCallback(
-                    COMMIT_CHECK_INTERVAL_MILLIS, () -> scheduleCommitCheck(remainingCount - 1));
+                    COMMIT_CHECK_INTERVAL_MILLIS,
+                    () -> scheduleCommitCheck(isWriting ? remainingCount : remainingCount - 1));
     if (needsClaim() || isWriting) {
       repeatCheck.run();
       return;

@@ -37,6 +37,7 @@ final class Registrar {
   // The connections that wait for the commit of each proposed worker id.
   private final Map<String, Set<Long>> connectionsByProposedId = new HashMap<>();
   private final SequencedMap<String, WorkerStatus> refusedById = new LinkedHashMap<>();
+  private boolean isFinishProposed;
 
   Registrar(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
@@ -91,6 +92,23 @@ final class Registrar {
       return;
     }
     context.sendToWorker(connectionId, reply.build());
+  }
+
+  /**
+   * Ends a cancelled or failed job of a cluster without a name, which has no driver and no files.
+   */
+  void finishDecidedJob() {
+    ReplicatedJob job = cluster.getActiveJob();
+    if (cluster.getClusterName().isEmpty()
+        && job != null
+        && job.getData().hasOutcome()
+        && !isFinishProposed) {
+      isFinishProposed = true;
+      new ActiveJob(context, job)
+          .proposeCommand(
+              Command.newBuilder().setFinishJob(job.getData().getOutcome().getFinalState()),
+              () -> isFinishProposed = false);
+    }
   }
 
   void removeConnection(long connectionId) {

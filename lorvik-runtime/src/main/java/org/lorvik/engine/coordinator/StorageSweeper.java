@@ -1,11 +1,18 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 
 /**
@@ -14,17 +21,21 @@ import org.lorvik.storage.Storage;
  */
 final class StorageSweeper {
   private static final long INTERVAL_MILLIS = 10_000;
-  private static final int MAX_JOB_COUNT = 8;
+  private static final int RECENT_JOB_COUNT = 8;
+  // A hung mount keeps each deletion's background thread.
+  private static final int MAX_DELETION_COUNT = 4;
   // The first sweep after a worker returns may precede the end of its writes.
   private static final int SWEEPS_PER_CHANGE = 2;
 
   private final LeaderContext context;
   private final ClusterState cluster;
   private final Membership membership;
+  // The sweeps that each retained ended job still needs. A new leader sweeps each of them.
+  private final Map<ReplicatedJob, Integer> remainingSweepCounts = new HashMap<>();
+  private final SequencedSet<ReplicatedJob> waitingJobs = new LinkedHashSet<>();
+  private final Set<ReplicatedJob> runningDeletions = new HashSet<>();
   private long membershipVersion = -1;
   private long endedJobCount;
-  private int remainingSweepCount;
-  private int runningDeletionCount;
 
   StorageSweeper(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
@@ -53,31 +64,49 @@ final class StorageSweeper {
 
   private void sweepJobs() {
     scheduleSweep();
+    List<ReplicatedJob> endedJobs =
+        List.copyOf(cluster.getJobs()).reversed().stream()
+            .filter(ReplicatedJob::hasEnded)
+            .sorted(Comparator.comparingLong(job -> -job.getData().getEndNumber()))
+            .toList();
+    List<ReplicatedJob> recentJobs = endedJobs.stream().limit(RECENT_JOB_COUNT).toList();
+    // The output of a job without a claim may never have worked.
+    List<ReplicatedJob> jobs =
+        endedJobs.stream()
+            .filter(job -> job.getData().hasClaim() || recentJobs.contains(job))
+            .toList();
+    jobs.forEach(job -> remainingSweepCounts.putIfAbsent(job, 1));
+    remainingSweepCounts.keySet().retainAll(Set.copyOf(jobs));
     if (membershipVersion != membership.getVersion()
         || endedJobCount != cluster.getEndedJobCount()) {
       membershipVersion = membership.getVersion();
       endedJobCount = cluster.getEndedJobCount();
-      remainingSweepCount = SWEEPS_PER_CHANGE;
+      recentJobs.forEach(job -> remainingSweepCounts.put(job, SWEEPS_PER_CHANGE));
     }
-    if (remainingSweepCount > 0 && runningDeletionCount == 0) {
-      remainingSweepCount--;
-      List.copyOf(cluster.getJobs()).reversed().stream()
-          .filter(ReplicatedJob::hasEnded)
-          .sorted(Comparator.comparingLong(job -> -job.getData().getEndNumber()))
-          .limit(MAX_JOB_COUNT)
-          .forEach(this::startDeletion);
+    jobs.stream()
+        .filter(
+            job -> remainingSweepCounts.getOrDefault(job, 0) > 0 && !runningDeletions.contains(job))
+        .forEach(waitingJobs::add);
+    startDeletions();
+  }
+
+  private void startDeletions() {
+    while (runningDeletions.size() < MAX_DELETION_COUNT && !waitingJobs.isEmpty()) {
+      ReplicatedJob job = waitingJobs.removeFirst();
+      runningDeletions.add(job);
+      context.submitWork(
+          Scheduler.ExecutorKind.CONCURRENT,
+          prepareDeletion(context, job.getData()),
+          _ -> {
+            remainingSweepCounts.computeIfPresent(job, (_, count) -> count - 1);
+            finishDeletion(job);
+          },
+          _ -> finishDeletion(job));
     }
   }
 
-  private void startDeletion(ReplicatedJob job) {
-    runningDeletionCount++;
-    context.runWithRetries(
-        prepareDeletion(context, job.getData()),
-        _ -> runningDeletionCount--,
-        (_, isRetried) -> {
-          runningDeletionCount--;
-          remainingSweepCount = Math.max(remainingSweepCount, isRetried ? 1 : 0);
-          return false;
-        });
+  private void finishDeletion(ReplicatedJob job) {
+    runningDeletions.remove(job);
+    startDeletions();
   }
 }

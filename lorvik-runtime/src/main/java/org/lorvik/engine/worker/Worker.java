@@ -202,7 +202,6 @@ public final class Worker implements WorkerEvents {
         ProductVersion.describeMismatch(
             "worker " + config.info().getId(), ProductVersion.CURRENT, "the coordinator", version));
     if (!nonce.isEmpty()) {
-      nonce = ByteString.EMPTY;
       startNewIncarnation();
     }
   }
@@ -211,6 +210,8 @@ public final class Worker implements WorkerEvents {
     jobs.closeJobs(_ -> true);
     incarnation = scheduler.nextRandomLong() | 1;
     isMember = false;
+    // A worker whose mount has failed must not rejoin.
+    nonce = ByteString.EMPTY;
     network.reconnectToCoordinator();
   }
 

@@ -48,6 +48,10 @@ final class JobSpecParser {
   private static void normalizeRun(RunSpec.Builder run, String json) {
     normalizeInput(run.getInputBuilder());
     normalizeTables(run.getProgramBuilder());
+    if (!run.getProgram().getJarLocation().isEmpty()) {
+      run.getProgramBuilder()
+          .setJarLocation(normalizeLocation("jar_location", run.getProgram().getJarLocation()));
+    }
     checkCondition(!run.getProgram().getClassName().isEmpty(), "program.class_name is required");
     checkCondition(
         run.getRecoveryStrategy() != RecoveryStrategy.UNRECOGNIZED, "recovery_strategy is unknown");

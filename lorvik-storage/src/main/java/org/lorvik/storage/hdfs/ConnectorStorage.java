@@ -181,6 +181,8 @@ public final class ConnectorStorage extends RemoteStorage {
         fileSystem = FileSystem.newInstance(root, configuration);
       } catch (UnsupportedFileSystemException | LinkageError failure) {
         throw createConnectorException(scheme, failure);
+      } catch (IOException exception) {
+        throw HdfsStorage.translateInitializationFailure(exception);
       } catch (RuntimeException exception) {
         // Hadoop's defaults name the classes of connectors that it does not include.
         if (exception.getCause() instanceof ClassNotFoundException cause) {

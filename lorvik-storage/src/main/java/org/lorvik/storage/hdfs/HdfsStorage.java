@@ -4,12 +4,16 @@ import static org.lorvik.storage.StorageExceptions.callBackend;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
 
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NotDirectoryException;
@@ -23,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import javax.security.auth.login.LoginException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.crypto.CryptoInputStream;
 import org.apache.hadoop.fs.BlockLocation;
@@ -362,7 +367,11 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
             "no NameNode: use hdfs://host:port/path, or set fs.defaultFS");
       }
       fileSystem = new DistributedFileSystem();
-      fileSystem.initialize(uri, configuration);
+      try {
+        fileSystem.initialize(uri, configuration);
+      } catch (IOException exception) {
+        throw translateInitializationFailure(exception);
+      }
       fileSystemsByAuthority.put(authority, fileSystem);
     }
     return fileSystem;
@@ -378,6 +387,24 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
             + ", mtime "
             + Instant.ofEpochMilli(status.getModificationTime());
     return new FileStatus(location, status.getLen(), false, version);
+  }
+
+  /** Only the network or the credentials can make a failed initialization succeed later. */
+  static IOException translateInitializationFailure(IOException failure) {
+    Throwable rootCause = failure;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SocketException
+          || cause instanceof UnknownHostException
+          || cause instanceof InterruptedIOException
+          || cause instanceof EOFException
+          || cause instanceof LoginException) {
+        return failure;
+      }
+      rootCause = cause;
+    }
+    return new PermanentStorageException(
+        "cannot initialize the file system; check HADOOP_CONF_DIR: " + rootCause.getMessage(),
+        failure);
   }
 
   /** Translates a denial among the causes, where the RPC client puts a failed authentication. */

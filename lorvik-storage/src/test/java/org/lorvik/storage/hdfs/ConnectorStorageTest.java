@@ -84,6 +84,13 @@ final class ConnectorStorageTest {
     assertThat(path).hasSize(content.length);
   }
 
+  @Test
+  void missingMountTableIsPermanent() {
+    assertThatThrownBy(() -> storage.getStatus("viewfs://absent/file"))
+        .isInstanceOf(PermanentStorageException.class)
+        .hasMessageContaining("Empty Mount table");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"unknown", "uninstalled"})
   void reportsMissingConnector(String scheme) {

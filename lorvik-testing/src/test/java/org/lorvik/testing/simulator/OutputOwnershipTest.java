@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.GenerateSpec;
 import org.lorvik.engine.proto.JobData;
@@ -79,6 +83,88 @@ class OutputOwnershipTest {
     var _ = getLeader().coordinator.cancelJob(getJob().getId());
     assertThat(awaitEnd().getState()).isEqualTo(JobState.CANCELLED);
     assertThat(files.listDirectory(OUTPUT)).isEmpty();
+  }
+
+  @Test
+  void releasesClaimAfterOutageInWhichManyJobsEnded() {
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim());
+    cluster.storage.startOutage(30 * SECOND, 1);
+    Coordinator coordinator = getLeader().coordinator;
+    var _ = coordinator.cancelJob(getJob().getId());
+    awaitEnd();
+    for (int index = 0; index < 10; index++) {
+      var cancellation =
+          coordinator
+              .submitJob(JobSpec.newBuilder().setOutputLocation("mem:/other").build())
+              .thenCompose(coordinator::cancelJob);
+      runEventsUntil(cancellation::isDone);
+    }
+    assertThat(files.listDirectory(OUTPUT)).isNotEmpty();
+    runEventsUntil(() -> files.listDirectory(OUTPUT).isEmpty());
+  }
+
+  @Test
+  void cancelsJobWhoseOutputHangs() {
+    cluster.storage.errorInjector =
+        location -> {
+          if (location.startsWith(OUTPUT)) {
+            getLeader().process.delayResult(600 * SECOND);
+          }
+          return Optional.empty();
+        };
+    submitJob();
+    runEventsUntil(() -> getJob().getState().getReason().contains("has not answered"));
+    runEventsUntil(getLeader().coordinator.cancelJob(getJob().getId())::isDone);
+    assertThat(getJob().getState().getState()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void completesJobWhoseOutputIsSlow() {
+    cluster.storage.errorInjector =
+        location -> {
+          if (location.startsWith(OUTPUT)
+              && (!getJob().hasClaim() || getJob().hasPublicationResult())) {
+            getLeader().process.delayResult(25 * SECOND);
+          }
+          return Optional.empty();
+        };
+    submitJob();
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(files.listDirectory(OUTPUT))
+        .extracting(FileStatus::getName)
+        .contains("_SUCCESS")
+        .noneMatch(name -> name.startsWith("_staging"));
+  }
+
+  @Test
+  void cancelsJobOfClusterWhoseStorageNeverWorked() {
+    cluster.storage.startOutage(600 * SECOND, 1);
+    runEventsUntil(() -> cluster.queue.getTime() > SECOND);
+    Coordinator coordinator = getLeader().coordinator;
+    var cancellation =
+        coordinator
+            .submitJob(JobSpec.newBuilder().setOutputLocation(OUTPUT).build())
+            .thenCompose(coordinator::cancelJob);
+    runEventsUntil(cancellation::isDone);
+    assertThat(getJob().getState().getState()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, 5", "false, 30, 40"})
+  void failsIfInputHasNeverWorked(boolean isDenied, int minSeconds, int maxSeconds) {
+    IOException error =
+        isDenied
+            ? new AccessDeniedException("/input")
+            : new FileSystemException("/input", null, "Not a directory");
+    cluster.storage.errorInjector =
+        location -> Optional.of(error).filter(_ -> location.equals("mem:/input"));
+    runEventsUntil(() -> cluster.members.size() == 2);
+    JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(OUTPUT);
+    spec.getImportGraphBuilder().setLocation("mem:/input");
+    runEventsUntil(getLeader().coordinator.submitJob(spec.build())::isDone);
+    assertThat(awaitEnd().getReason()).contains("/input");
+    assertThat(cluster.queue.getTime()).isBetween(minSeconds * SECOND, maxSeconds * SECOND);
   }
 
   @ParameterizedTest

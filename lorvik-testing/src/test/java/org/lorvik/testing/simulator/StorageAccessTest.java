@@ -85,6 +85,30 @@ class StorageAccessTest {
   }
 
   @Test
+  void nextJobRunsBesidePausedPublication() {
+    var error = new FileSystemException("/a", null, "Read-only file system");
+    List<JobData> jobs = runFault(JobData::hasPublication, injectError("/output-0", error));
+
+    assertPaused(jobs, "Read-only");
+    assertThat(jobs.getLast().getState().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @Test
+  void workerWithoutClusterStorageIsEvictedOnce() {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasGraph,
+            cluster -> {
+              cluster.countEvent("worker without mount");
+              cluster.storage.isUnmounted = (host, _) -> host == cluster.workers.getFirst().host;
+            });
+
+    assertThat(jobs).extracting(job -> job.getState().getState()).containsOnly(JobState.COMPLETED);
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isOne();
+    assertThat(jobs.getLast().getEventTotals().getLostWorkerCount()).isZero();
+  }
+
+  @Test
   void fullOutputDiskPausesStartingJob() {
     var error = new FileSystemException("/a", null, "No space left on device");
 
