@@ -11,9 +11,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
@@ -26,6 +28,8 @@ final class AccessFailures {
   private static final long INPUT_REJECTION_TIMEOUT_MILLIS = 30_000;
   // Machines mount a share again at different times.
   private static final long EVICTION_DELAY_MILLIS = 10_000;
+  // Each further trial of an unrepaired worker costs a move and a recovery.
+  private static final long QUARANTINE_MILLIS = 300_000;
   // Exceeds every retry delay, so a longer interval means that the operation has succeeded.
   private static final long MAX_FAILURE_INTERVAL_MILLIS = 4000;
 
@@ -143,7 +147,8 @@ final class AccessFailures {
                     !faultyWorkerIds.contains(other.getId())
                         && !seriesByIncarnation.containsKey(other.getIncarnation()));
     if (hasReplacement) {
-      membership.quarantineWorker(worker.getIncarnation(), "it " + describeFault(failure));
+      membership.quarantineWorker(
+          worker.getIncarnation(), "it " + describeFault(failure), QUARANTINE_MILLIS);
     }
     return hasReplacement;
   }
@@ -159,12 +164,14 @@ final class AccessFailures {
   }
 
   private boolean hasWorked(String location) {
-    return Stream.of(
-            context.getClusterDirectory(),
-            context.getConfig().storageLocation() + "/jars",
-            job.getData().getSpec().getOutputLocation(),
-            job.getLocations().getLayoutStagingDirectory(job.getRun().getInput().getLocation()))
-        .anyMatch(directory -> Locations.isWithin(location, directory));
+    // A job writes to a stored graph's layouts only after a probe has succeeded.
+    return FencedDirectories.findFence(location).isPresent()
+        || location.equals(JobLocations.getLayoutDirectory(job.getRun().getInput().getLocation()))
+        || Stream.of(
+                context.getClusterDirectory(),
+                context.getConfig().storageLocation() + "/jars",
+                job.getData().getSpec().getOutputLocation())
+            .anyMatch(directory -> Locations.isWithin(location, directory));
   }
 
   private boolean canReadAny(List<String> locations) throws IOException {

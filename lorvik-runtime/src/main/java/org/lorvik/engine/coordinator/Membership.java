@@ -239,9 +239,13 @@ final class Membership {
 
   /** Evicts a worker that is alive but faulty, and avoids its next incarnation for a while. */
   void quarantineWorker(long incarnation, String cause) {
+    quarantineWorker(incarnation, cause, QUARANTINE_MILLIS);
+  }
+
+  void quarantineWorker(long incarnation, String cause, long durationMillis) {
     Member member = members.get(incarnation);
     if (member != null) {
-      quarantineEndMillis.put(member.info.getId(), context.getNowMillis() + QUARANTINE_MILLIS);
+      quarantineEndMillis.put(member.info.getId(), context.getNowMillis() + durationMillis);
       evictWorker(incarnation, cause, /* hasExited= */ false);
     }
   }

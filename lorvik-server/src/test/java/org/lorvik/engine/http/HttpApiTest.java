@@ -73,6 +73,18 @@ final class HttpApiTest {
   }
 
   @Test
+  void normalizesJarLocation() {
+    String job =
+        """
+        {"submission_key": "a", "output_location": "/o", "run": {"input": {"location": "/i"},
+          "program": {"class_name": "P", "jar_location": "/p.jar"}}}
+        """;
+
+    assertThat(JobSpecParser.parseSpec(job).getRun().getProgram().getJarLocation())
+        .isEqualTo("file:/p.jar");
+  }
+
+  @Test
   void answersConflictForReusedSubmissionKey() throws Exception {
     JobRequest job = JobRequest.createImport("/i", "/o");
     assertThat(sendRequest("POST", "/api/v1/jobs", job.toJson(), TOKEN).statusCode())

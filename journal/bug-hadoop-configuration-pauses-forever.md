@@ -1,0 +1,7 @@
+# An incomplete Hadoop configuration paused a job for ever
+
+- **Found by** a model tester. So did an HA name service without addresses, `viewfs:` without a mount table, and any `webhdfs:` input.
+- **Cause.** Hadoop reports them as plain `IOException`s.
+- **Fix.** A failed initialization without a network or login error among its causes is permanent, and so is a `ClassNotFoundException` in any call.
+- **Tests.** `ConnectorStorageTest.missingMountTableIsPermanent`, `FailureClassifierTest.missingClassIsPermanent`; `connectors/hadoop_configuration_pauses_forever.py`.
+- **Cost and limits.** `webhdfs:` fails with the missing class's name. Of the shaded Hadoop 3.5.0 jars that the build uses, only the test cluster's has it. A connector whose initialization reports an outage without such a cause fails a job that has not read its input.
