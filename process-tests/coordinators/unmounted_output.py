@@ -6,15 +6,18 @@ With --control, the share stays mounted. Needs unshare, mount and ip.
 from process_cluster import *
 
 
-def run_queued_job(directory, has_power_loss):
+def run_queued_job(directory, has_power_loss, uses_link=False):
     """A job whose input and output are on a share starts while it is unmounted. The cluster's storage is local."""
     share = Share(directory)
-    output = share.path / "results" / "ranks"
+    (directory / "link").symlink_to(share.path)
+    parent = directory / "link" if uses_link else share.path
+    output = parent / "results" / "ranks"
     with Cluster(directory) as cluster:
         cluster.start_cluster()
         edges = write_edges(directory / "edges.txt")
         first_id = cluster.submit_job(create_run_spec(edges, directory / "first", 5000, min_superstep_ms=100))
-        job_id = cluster.submit_job(create_run_spec(write_edges(share.path / "edges.txt"), output))
+        job_id = cluster.submit_job(create_run_spec(write_edges(parent / "edges.txt"), output))
+        cluster.wait_for_job(first_id, lambda job: job["superstep"] >= 10)
         if not IS_CONTROL:
             share.unmount_share()
         if has_power_loss:
@@ -40,6 +43,10 @@ def check_start_before_mount(directory):
     return run_queued_job(directory, has_power_loss=True)
 
 
+def check_start_before_mount_behind_link(directory):
+    return run_queued_job(directory, has_power_loss=True, uses_link=True)
+
+
 def check_jar_upload(directory):
     share = Share(directory)
     with Cluster(directory, storage=share.path / "lorvik") as cluster:
@@ -53,4 +60,4 @@ def check_jar_upload(directory):
 
 
 enter_namespaces()
-run_cases(check_running_cluster, check_start_before_mount, check_jar_upload)
+run_cases(check_running_cluster, check_start_before_mount, check_start_before_mount_behind_link, check_jar_upload)

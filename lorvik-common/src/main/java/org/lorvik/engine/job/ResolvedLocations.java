@@ -19,15 +19,17 @@ import org.lorvik.storage.Storage;
 public record ResolvedLocations(String output, Map<String, ResolvedInput> inputs) {
   /** Accesses the storage, so this may block. */
   public static ResolvedLocations resolveJob(Storage storage, JobSpec spec) throws IOException {
+    return resolveLocations(storage, spec.getOutputLocation(), listInputs(spec));
+  }
+
+  /** Returns the locations of the graph and the tables, with "" for each that is not set. */
+  public static List<String> listInputs(JobSpec spec) {
     InputSpec input = spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
-    return resolveLocations(
-        storage,
-        spec.getOutputLocation(),
-        List.of(
-            input.getLocation(),
-            input.getVertexFileLocation(),
-            spec.getRun().getProgram().getSourceFile().getLocation(),
-            spec.getRun().getProgram().getVertexValues().getLocation()));
+    return List.of(
+        input.getLocation(),
+        input.getVertexFileLocation(),
+        spec.getRun().getProgram().getSourceFile().getLocation(),
+        spec.getRun().getProgram().getVertexValues().getLocation());
   }
 
   /** Like {@link #resolveJob}. Skips the empty elements of {@code inputLocations}. */

@@ -1,13 +1,10 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.lorvik.engine.proto.Command;
-import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.OutputManifest;
-import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
@@ -19,6 +16,7 @@ final class Leader {
   private final LeaderContext context;
   private final Membership membership;
   private final HistoryArchive archive;
+  private final MountRecorder mounts;
   private final Registrar registrar;
   private final JobScheduler jobs;
   private final StatusReports reports;
@@ -33,9 +31,7 @@ final class Leader {
     this.context =
         new LeaderContext(
             config, state::getClusterName, scheduler, network, storage, term, this::handleChange);
-    state
-        .getUnfinishedJobs()
-        .forEach(job -> storage.addMountPoints(job.getData().getMountPointsList()));
+    this.mounts = new MountRecorder(context, state);
     this.membership = new Membership(context, state, network);
     this.archive = new HistoryArchive(context, state);
     this.jobs = new JobScheduler(context, state, membership);
@@ -70,21 +66,12 @@ final class Leader {
   }
 
   void submitJob(JobSpec spec, Runnable onApplied) {
-    InputSpec input = spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
-    ProgramSpec program = spec.getRun().getProgram();
-    List<String> mountPoints =
-        Stream.of(
-                spec.getOutputLocation(),
-                input.getLocation(),
-                input.getVertexFileLocation(),
-                program.getJarLocation(),
-                program.getSourceFile().getLocation(),
-                program.getVertexValues().getLocation())
-            .flatMap(location -> context.getStorage().listMountPoints(location).stream())
-            .distinct()
-            .toList();
     context.proposeCommand(
-        Command.newBuilder().setSubmitJob(spec).addAllMountPoints(mountPoints), onApplied);
+        Command.newBuilder().setSubmitJob(spec).addAllMountPoints(mounts.listMountPoints(spec)),
+        () -> {
+          mounts.recordLinkTargets(spec);
+          onApplied.run();
+        });
   }
 
   /** Runs {@code onDecided} once the job has ended, or once it is certain to complete. */

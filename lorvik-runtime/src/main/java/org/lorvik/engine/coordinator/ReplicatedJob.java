@@ -147,6 +147,7 @@ final class ReplicatedJob {
   /** Returns whether {@code command} concerns the output. The first of each kind takes effect. */
   private boolean applyOutputCommand(Command command) {
     switch (command.getTypeCase()) {
+      case ADD_MOUNT_POINTS -> data.addAllMountPoints(command.getMountPointsList());
       case CLAIM_OUTPUT ->
           data.setClaim(data.hasClaim() ? data.getClaim() : command.getClaimOutput());
       case PREPARE_PUBLICATION ->

@@ -1,0 +1,100 @@
+package org.lorvik.engine.coordinator;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.lorvik.engine.job.ResolvedLocations;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.AbsentStorageException;
+import org.lorvik.storage.Storage;
+
+/** Replicates the mount points of each job's locations, for a leader that starts without them. */
+final class MountRecorder {
+  private final LeaderContext context;
+  private final ClusterState cluster;
+  private final Storage storage;
+  // Only the first job's links are being resolved, so a hung mount keeps at most one thread.
+  private final Queue<JobDataOrBuilder> unresolvedJobs = new ArrayDeque<>();
+
+  MountRecorder(LeaderContext context, ClusterState cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    this.storage = context.getStorage();
+    cluster
+        .getUnfinishedJobs()
+        .forEach(job -> storage.addMountPoints(job.getData().getMountPointsList()));
+  }
+
+  /** Returns the mount points that the paths of {@code spec} name. Does not block. */
+  List<String> listMountPoints(JobSpec spec) {
+    return listMountPoints(listFileLocations(spec));
+  }
+
+  private List<String> listMountPoints(List<String> locations) {
+    return locations.stream()
+        .flatMap(location -> storage.listMountPoints(location).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Adds, in the background, the mount points that a submitted job reaches through links. */
+  void recordLinkTargets(JobSpec spec) {
+    ReplicatedJob job = cluster.findSubmission(spec.getSubmissionKey());
+    if (job != null && !listFileLocations(spec).isEmpty()) {
+      unresolvedJobs.add(job.getData());
+      if (unresolvedJobs.size() == 1) {
+        resolveFirstJob();
+      }
+    }
+  }
+
+  private void resolveFirstJob() {
+    JobSpec spec = unresolvedJobs.element().getSpec();
+    context.submitWork(
+        Scheduler.ExecutorKind.CONCURRENT,
+        () -> listMountPoints(resolveLocations(spec)),
+        this::finishFirstJob,
+        _ -> finishFirstJob(List.of()));
+  }
+
+  private void finishFirstJob(List<String> mountPoints) {
+    JobDataOrBuilder job = unresolvedJobs.remove();
+    if (!job.getMountPointsList().containsAll(mountPoints)) {
+      context.proposeCommand(
+          Command.newBuilder()
+              .setJobId(job.getId())
+              .setAddMountPoints(true)
+              .addAllMountPoints(mountPoints),
+          () -> {});
+    }
+    if (!unresolvedJobs.isEmpty()) {
+      resolveFirstJob();
+    }
+  }
+
+  private List<String> resolveLocations(JobSpec spec) throws IOException {
+    List<String> targets = new ArrayList<>();
+    for (String location : listFileLocations(spec)) {
+      try {
+        targets.add(storage.resolveLocation(location));
+      } catch (AbsentStorageException exception) {
+        targets.add(exception.getLocation());
+      }
+    }
+    return targets;
+  }
+
+  private static List<String> listFileLocations(JobSpec spec) {
+    return Stream.concat(
+            Stream.of(spec.getOutputLocation(), spec.getRun().getProgram().getJarLocation()),
+            ResolvedLocations.listInputs(spec).stream())
+        .filter(location -> location.startsWith("file:"))
+        .toList();
+  }
+}
