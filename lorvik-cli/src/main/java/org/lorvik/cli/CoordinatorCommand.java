@@ -79,6 +79,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             dataDirectory.toAbsolutePath(),
             storage,
             file.secret(),
+            file.id(),
             Objects.requireNonNullElse(heartbeatTimeoutMillis, defaultTimeoutMillis),
             /* probesHosts= */ heartbeatTimeoutMillis == null && localTimeoutMillis == null,
             /* probesProcesses= */ heartbeatTimeoutMillis == null,

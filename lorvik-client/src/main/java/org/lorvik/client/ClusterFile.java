@@ -2,23 +2,33 @@ package org.lorvik.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.client.tls.HttpTls;
 
 /**
  * A cluster's addresses and credentials, stored as JSON.
  *
+ * @param id identifies the cluster's directories also after a change of the secret. If it is null,
+ *     coordinators derive it from the secret.
  * @param storage the location of the cluster's durable storage
  * @param tls whether connections are encrypted
  * @param plainFrames exempts the connections between workers from {@code tls}
  */
 public record ClusterFile(
     int formatVersion,
+    @Nullable String id,
     String secret,
     String storage,
     List<Coordinator> coordinators,
@@ -29,6 +39,10 @@ public record ClusterFile(
 
   /** The file's name inside a cluster directory. */
   public static final String FILE_NAME = "cluster.json";
+
+  private static final List<String> BOOLEAN_FIELDS = List.of("tls", "plain_frames");
+  private static final List<String> OTHER_FIELDS =
+      List.of("format_version", "id", "secret", "storage", "coordinators");
 
   /** One coordinator's listening addresses. */
   public record Coordinator(String id, String host, int workerPort, int raftPort, int httpPort) {
@@ -50,6 +64,9 @@ public record ClusterFile(
       throw new IllegalArgumentException(
           "format_version must be " + FORMAT_VERSION + ", but is " + formatVersion);
     }
+    if (id != null && !id.matches("[0-9a-f]{16}")) {
+      throw new IllegalArgumentException("id must have 16 lower-case hexadecimal digits");
+    }
     Objects.requireNonNull(storage, "storage is missing");
     coordinators = List.copyOf(Objects.requireNonNull(coordinators, "coordinators is missing"));
     if (Objects.requireNonNull(secret, "secret is missing").isBlank() || coordinators.isEmpty()) {
@@ -57,22 +74,40 @@ public record ClusterFile(
     }
   }
 
-  /** Creates a cluster file in which {@code tls} applies to every connection. */
+  /** Creates a cluster file without an id, in which {@code tls} applies to every connection. */
   public ClusterFile(
       int formatVersion,
       String secret,
       String storage,
       List<Coordinator> coordinators,
       boolean tls) {
-    this(formatVersion, secret, storage, coordinators, tls, false);
+    this(formatVersion, null, secret, storage, coordinators, tls, false);
+  }
+
+  /** Creates a cluster file without an id. */
+  public ClusterFile(
+      int formatVersion,
+      String secret,
+      String storage,
+      List<Coordinator> coordinators,
+      boolean tls,
+      boolean plainFrames) {
+    this(formatVersion, null, secret, storage, coordinators, tls, plainFrames);
+  }
+
+  public ClusterFile withCoordinators(List<Coordinator> newCoordinators) {
+    return new ClusterFile(formatVersion, id, secret, storage, newCoordinators, tls, plainFrames);
   }
 
   /** Reads a cluster file, or the one inside a cluster directory. */
   public static ClusterFile readFile(Path path) {
     Path file = Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
     try {
-      return Objects.requireNonNull(
-          Json.GSON.fromJson(Files.readString(file), ClusterFile.class), "the file is empty");
+      String text = Files.readString(file);
+      ClusterFile cluster =
+          Objects.requireNonNull(Json.GSON.fromJson(text, ClusterFile.class), "the file is empty");
+      checkFields(text);
+      return cluster;
     } catch (NoSuchFileException exception) {
       throw new LorvikException("no cluster at " + path + ": " + file + " is missing", exception);
     } catch (IOException exception) {
@@ -82,6 +117,29 @@ public record ClusterFile(
       Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
       String detail = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
       throw new LorvikException("invalid cluster file " + file + ": " + detail);
+    }
+  }
+
+  /**
+   * Gson skips unknown fields, keeps the last duplicate and reads "yes" as false, which would
+   * disable TLS.
+   */
+  private static void checkFields(String text) throws IOException {
+    try (var reader = new JsonReader(new StringReader(text))) {
+      reader.setStrictness(Strictness.LENIENT);
+      Set<String> names = new HashSet<>();
+      reader.beginObject();
+      while (reader.hasNext()) {
+        String name = reader.nextName();
+        if (!names.add(name)) {
+          throw new IllegalArgumentException("the field " + name + " is repeated");
+        } else if (!BOOLEAN_FIELDS.contains(name) && !OTHER_FIELDS.contains(name)) {
+          throw new IllegalArgumentException("the field " + name + " is unknown");
+        } else if (BOOLEAN_FIELDS.contains(name) && reader.peek() != JsonToken.BOOLEAN) {
+          throw new IllegalArgumentException(name + " must be true or false, without quotes");
+        }
+        reader.skipValue();
+      }
     }
   }
 

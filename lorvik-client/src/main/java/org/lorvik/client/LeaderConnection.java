@@ -115,13 +115,14 @@ final class LeaderConnection {
       }
       if (isProbed) {
         outageCheck.run();
-        checkRetryable(failures, elapsed, timeout);
+        checkRetryable(failures, /* hasLeader= */ target != null, elapsed, timeout);
         Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
-  private void checkRetryable(List<Response> failures, Duration elapsed, Duration timeout) {
+  private void checkRetryable(
+      List<Response> failures, boolean hasLeader, Duration elapsed, Duration timeout) {
     List<Integer> statuses = failures.stream().map(Response::status).toList();
     // One 401 may come from another cluster that has taken a dead member's port.
     boolean isRejected =
@@ -134,7 +135,10 @@ final class LeaderConnection {
       if (isRejected) {
         summary = "authentication failed: the cluster file's secret is wrong";
       } else if (statuses.contains(HttpURLConnection.HTTP_UNAVAILABLE)) {
-        summary = "the cluster has no leader; a majority of its coordinators must be running";
+        summary =
+            hasLeader
+                ? "the leader cannot serve the request"
+                : "the cluster has no leader; a majority of its coordinators must be running";
       } else {
         summary = "no coordinator answers; check that the cluster is running";
       }

@@ -15,6 +15,7 @@ import org.lorvik.client.ClusterFile;
 import org.lorvik.client.ClusterFile.Coordinator;
 import org.lorvik.client.Json;
 import org.lorvik.client.LorvikException;
+import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.storage.DirectorySync;
 
 /** Creates cluster files, and reads and writes the JSON files of a cluster's directory. */
@@ -26,9 +27,11 @@ public final class ClusterFiles {
       String storage, List<Coordinator> coordinators, boolean usesTls, boolean usesPlainFrames) {
     byte[] secret = new byte[32];
     new SecureRandom().nextBytes(secret);
+    String secretText = HexFormat.of().formatHex(secret);
     return new ClusterFile(
         ClusterFile.FORMAT_VERSION,
-        HexFormat.of().formatHex(secret),
+        new ClusterSecret(secretText).deriveClusterId(),
+        secretText,
         storage,
         coordinators,
         usesTls,

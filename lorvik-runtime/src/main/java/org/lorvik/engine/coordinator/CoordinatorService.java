@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lorvik.engine.program.JobMaster;
@@ -17,6 +18,15 @@ public interface CoordinatorService {
   <T> CompletableFuture<T> callLeader(Function<ClientRequests, CompletableFuture<T>> request);
 
   List<MemberStatus> listMembers();
+
+  /**
+   * Returns whether this member leads and can commit, or has caught up with such a leader whose
+   * quorum survives the restart of any member.
+   */
+  boolean isReady();
+
+  /** Returns the fault of storage or the local disk that keeps this member from committing. */
+  Optional<String> findCommitFailure();
 
   /** Creates a master that belongs to no job. The caller closes it. */
   JobMaster createMaster(ProgramSpec program);

@@ -18,12 +18,15 @@ record ConsensusFile(TermIndex entry, byte[] payload) {
   /** "LVHW". */
   static final int MARK_MAGIC = 0x4c564857;
 
-  private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
 
   byte[] encodeFile(int magic) {
     ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
-    output.putInt(magic).putInt(FORMAT_VERSION).putLong(entry.getTerm()).putLong(entry.getIndex());
+    output
+        .putInt(magic)
+        .putInt(getLatestVersion(magic))
+        .putLong(entry.getTerm())
+        .putLong(entry.getIndex());
     return output.put(payload).putInt(computeChecksum(output.array())).array();
   }
 
@@ -35,15 +38,26 @@ record ConsensusFile(TermIndex entry, byte[] payload) {
       throw new CorruptFileException(location, "it is truncated or has a wrong magic number");
     }
     int version = input.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > getLatestVersion(magic)) {
       throw new CorruptFileException(location, "format version " + version + " is not supported");
     }
-    if (input.getInt(payloadEnd) != computeChecksum(bytes)) {
+    if (!hasValidChecksum(bytes)) {
       throw new CorruptFileException(location, "the checksum does not match");
     }
     return new ConsensusFile(
         TermIndex.valueOf(input.getLong(), input.getLong()),
         Arrays.copyOfRange(bytes, HEADER_BYTES, payloadEnd));
+  }
+
+  static boolean hasValidChecksum(byte[] file) {
+    int payloadEnd = file.length - Integer.BYTES;
+    return payloadEnd >= HEADER_BYTES
+        && ByteBuffer.wrap(file).getInt(payloadEnd) == computeChecksum(file);
+  }
+
+  /** A snapshot of version 2 may have fields that a reader of version 1 would skip. */
+  private static int getLatestVersion(int magic) {
+    return magic == SNAPSHOT_MAGIC ? 2 : 1;
   }
 
   private static int computeChecksum(byte[] file) {

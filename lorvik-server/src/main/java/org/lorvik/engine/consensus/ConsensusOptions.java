@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param addressesById the Raft address of every member, this one included
  * @param directory the local directory of the log and the snapshots
- * @param markLocation the directory in durable storage for this cluster's high-water marks
+ * @param clusterId distinguishes the clusters that share {@code storageLocation}
  * @param snapshotInterval the number of log entries between snapshots
  */
 public record ConsensusOptions(
@@ -17,9 +17,15 @@ public record ConsensusOptions(
     Map<String, InetSocketAddress> addressesById,
     InetSocketAddress bindAddress,
     Path directory,
-    String markLocation,
+    String storageLocation,
+    String clusterId,
     int snapshotInterval) {
   public static final int DEFAULT_SNAPSHOT_INTERVAL = 4096;
+
+  /** Returns the directory in storage for this cluster's high-water marks. */
+  String getMarkLocation() {
+    return storageLocation + "/consensus/" + clusterId;
+  }
 
   int getMemberCount() {
     return addressesById.size();

@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.lorvik.engine.job.Failures;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +25,12 @@ final class HighWaterMarks implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HighWaterMarks.class);
   private static final long WRITE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long OUTAGE_SECONDS = 5;
 
   private final ConsensusOptions options;
   private final String directory;
   private final Storage storage;
+  private final CheckedRunnable<IOException> mountCheck;
   private final Thread writer =
       Thread.ofPlatform().name("high-water-mark").daemon().unstarted(this::writeMarks);
   private Runnable onWritten = () -> {};
@@ -33,11 +38,18 @@ final class HighWaterMarks implements AutoCloseable {
   private volatile TermIndex writtenMark = NO_ENTRY;
   private long nextWriteNanos = System.nanoTime();
   private boolean isUrgent;
-  private boolean isFailing;
+  private volatile @Nullable String writeError;
+  private volatile @Nullable Long writeStartNanos;
   private boolean isFenced;
   private boolean isClosed;
 
-  HighWaterMarks(ConsensusOptions options, Storage storage, String directory) {
+  /** {@code mountCheck} throws while {@code directory} is below an empty mount point. */
+  HighWaterMarks(
+      ConsensusOptions options,
+      Storage storage,
+      String directory,
+      CheckedRunnable<IOException> mountCheck) {
+    this.mountCheck = mountCheck;
     this.directory = directory;
     this.options = options;
     this.storage = storage;
@@ -48,34 +60,33 @@ final class HighWaterMarks implements AutoCloseable {
     writer.start();
   }
 
-  TermIndex readHighestMark() throws IOException {
+  /**
+   * Returns the highest intact mark, and passes the error of each other one to {@code onDamaged}.
+   */
+  TermIndex readHighestMark(Consumer<CorruptFileException> onDamaged) throws IOException {
+    mountCheck.run();
     TermIndex highestMark = NO_ENTRY;
     for (String memberId : options.addressesById().keySet()) {
-      highestMark = selectLater(highestMark, readMark(getLocation(memberId)));
+      try {
+        highestMark = selectLater(highestMark, readMark(getLocation(memberId)));
+      } catch (CorruptFileException exception) {
+        onDamaged.accept(exception);
+      }
     }
+    mountCheck.run();
     return highestMark;
   }
 
-  /** Like {@link #readHighestMark}, but waits while storage is unavailable. */
-  TermIndex awaitHighestMark() throws IOException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return readHighestMark();
-      } catch (IOException exception) {
-        if (!Failures.shouldRetry(Failures.classifyFailure(exception), attemptCount)) {
-          throw exception;
-        }
-        if (attemptCount == 1) {
-          LOGGER.warn("waiting for the high-water mark to be readable: {}", exception.toString());
-        }
-      }
-      try {
-        Thread.sleep(Failures.getRetryDelayMillis(attemptCount));
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while waiting for " + directory);
-      }
+  /**
+   * Returns the cause if the last write has failed, or the running one has not returned for long.
+   */
+  Optional<String> findOutage() {
+    Long startNanos = writeStartNanos;
+    if (startNanos != null && System.nanoTime() - startNanos > SECONDS.toNanos(OUTAGE_SECONDS)) {
+      return Optional.of(
+          "a write to %s has not returned for %d s".formatted(directory, OUTAGE_SECONDS));
     }
+    return Optional.ofNullable(writeError);
   }
 
   /** Writes {@code entry} or a later mark, at once or else within the write interval. */
@@ -138,13 +149,13 @@ final class HighWaterMarks implements AutoCloseable {
       long remainingNanos = nextWriteNanos - System.nanoTime();
       if (requestedMark.equals(writtenMark)) {
         wait();
-      } else if (remainingNanos > 0 && (!isUrgent || isFailing)) {
+      } else if (remainingNanos > 0 && (!isUrgent || writeError != null)) {
         NANOSECONDS.timedWait(this, remainingNanos);
       } else {
         return true;
       }
     }
-    return !isFailing && !requestedMark.equals(writtenMark);
+    return writeError == null && !requestedMark.equals(writtenMark);
   }
 
   private void writeRequestedMark() {
@@ -154,32 +165,37 @@ final class HighWaterMarks implements AutoCloseable {
       isUrgent = false;
       nextWriteNanos = System.nanoTime() + WRITE_INTERVAL_NANOS;
     }
+    writeStartNanos = System.nanoTime();
     try {
       fenceEarlierWrites();
       storage.replaceFile(
           getLocation(options.memberId()),
           new ConsensusFile(mark, new byte[0]).encodeFile(ConsensusFile.MARK_MAGIC));
-      isFailing = false;
+      mountCheck.run();
+      writeError = null;
       writtenMark = mark;
       onWritten.run();
     } catch (IOException | RuntimeException exception) {
-      if (!isFailing) {
+      if (writeError == null) {
         LOGGER.warn("cannot write the high-water mark, retrying: {}", exception.toString());
       }
-      isFailing = true;
+      writeError = String.valueOf(exception.getMessage());
       isFenced = false;
+    } finally {
+      writeStartNanos = null;
     }
   }
 
   /** Deletes the files of interrupted writes, whose delayed rename would lower the mark. */
   private void fenceEarlierWrites() throws IOException {
+    mountCheck.run();
     if (!isFenced) {
       storage.deleteUncommittedFiles(getMemberDirectory(options.memberId()));
       isFenced = true;
     }
   }
 
-  private static TermIndex selectLater(TermIndex first, TermIndex second) {
+  static TermIndex selectLater(TermIndex first, TermIndex second) {
     return first.compareTo(second) >= 0 ? first : second;
   }
 

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.protocol.NotLeaderException;
@@ -20,7 +21,8 @@ import org.lorvik.engine.protocol.NotLeaderException;
  */
 final class Leadership {
   /** A command, or a read that any later log entry confirms. */
-  private record Proposal(@Nullable Command command, Runnable onApplied, Runnable onAbandoned) {
+  private record Proposal(
+      @Nullable Command command, Runnable onApplied, Runnable onAbandoned, long startNanos) {
     boolean isRecord() {
       return command != null && command.hasAppendRecord();
     }
@@ -49,7 +51,7 @@ final class Leadership {
   }
 
   void proposeCommand(Command command, Runnable onApplied) {
-    addProposal(new Proposal(command, onApplied, () -> {}));
+    addProposal(new Proposal(command, onApplied, () -> {}, System.nanoTime()));
   }
 
   /** Completes {@code confirmation} once a quorum has accepted an entry submitted after now. */
@@ -58,7 +60,19 @@ final class Leadership {
         new Proposal(
             null,
             () -> confirmation.complete(null),
-            () -> confirmation.completeExceptionally(new NotLeaderException())));
+            () -> confirmation.completeExceptionally(new NotLeaderException()),
+            System.nanoTime()));
+  }
+
+  /** Confirms the reads that began before {@code nanos}, after which a quorum has answered. */
+  void confirmReads(long nanos) {
+    Predicate<Proposal> isConfirmed =
+        proposal -> proposal.command() == null && proposal.startNanos() < nanos;
+    for (Queue<Proposal> proposals : List.of(submittedProposals, queuedProposals)) {
+      List<Proposal> reads = proposals.stream().filter(isConfirmed).toList();
+      proposals.removeIf(isConfirmed);
+      reads.forEach(read -> read.onApplied().run());
+    }
   }
 
   /** Applies the batch in flight, which has been committed. */

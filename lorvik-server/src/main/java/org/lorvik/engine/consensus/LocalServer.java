@@ -3,6 +3,7 @@ package org.lorvik.engine.consensus;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -25,28 +26,30 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
-import org.lorvik.storage.DirectorySync;
 
 /** The configured Ratis server of this member. */
 final class LocalServer implements AutoCloseable {
   /** The limit of the commands in one log entry. */
   static final int MAX_BATCH_BYTES = 65 << 20;
 
-  /** Names the directory of the log, and so carries the format version of its entries. */
+  /** Names the directory of the log. */
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0x4c6f7276696bL, 1));
 
-  private static final int MAX_ENTRY_BYTES = MAX_BATCH_BYTES + (1 << 20);
+  static final int MAX_ENTRY_BYTES = MAX_BATCH_BYTES + (1 << 20);
   private static final long MIN_ELECTION_TIMEOUT_MILLIS = 500;
   static final long MAX_ELECTION_TIMEOUT_MILLIS = 2 * MIN_ELECTION_TIMEOUT_MILLIS;
 
   private final ConsensusOptions options;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final ElectionBackoff backoff;
   private final ClientId clientId = ClientId.randomId();
   private long lastCallId;
 
@@ -69,11 +72,11 @@ final class LocalServer implements AutoCloseable {
             .setStateMachine(stateMachine)
             .build();
     division = server.getDivision(GROUP_ID);
+    backoff = new ElectionBackoff(division);
   }
 
-  /** Makes the last vote durable. Ratis syncs the file that holds it, but not its rename. */
-  static void syncVote(ConsensusOptions options) throws IOException {
-    DirectorySync.syncPath(options.directory().resolve(GROUP_ID.getUuid() + "/current"));
+  ElectionBackoff getBackoff() {
+    return backoff;
   }
 
   void startServer() throws IOException {
@@ -105,6 +108,45 @@ final class LocalServer implements AutoCloseable {
               .setCandidateTerm(term)
               .build());
     }
+  }
+
+  long getTerm() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  boolean isCandidate() {
+    return division.getInfo().isCandidate();
+  }
+
+  /** Returns the last entry and the term that this member has. */
+  VoteGuard.Bounds getBounds() {
+    TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
+    if (entry == null) {
+      entry = division.getStateMachine().getLastAppliedTermIndex();
+    }
+    return new VoteGuard.Bounds(entry, getTerm());
+  }
+
+  /** Returns whether an entry waits for its flush, or a committed one for an earlier file write. */
+  boolean hasPendingWrites() {
+    RaftLog log = division.getRaftLog();
+    return log.getFlushIndex() < log.getNextIndex() - 1
+        || division.getInfo().getLastAppliedIndex() < log.getLastCommittedIndex();
+  }
+
+  /** Returns a number that changes whenever an entry is flushed or applied. */
+  long getWriteProgress() {
+    return division.getRaftLog().getFlushIndex() + division.getInfo().getLastAppliedIndex();
+  }
+
+  /** Returns whether Ratis has committed another entry at the index of {@code leaderEntry}. */
+  boolean hasConflictingCommit(TermIndex leaderEntry) {
+    RaftLog log = division.getRaftLog();
+    if (leaderEntry.getIndex() > log.getLastCommittedIndex()) {
+      return false;
+    }
+    TermIndex ownEntry = log.getTermIndex(leaderEntry.getIndex());
+    return ownEntry != null && !ownEntry.equals(leaderEntry);
   }
 
   boolean isLeader() {
@@ -147,9 +189,17 @@ final class LocalServer implements AutoCloseable {
   }
 
   private static RaftProperties createProperties(ConsensusOptions options) {
-    RaftProperties properties = new RaftProperties();
+    RaftProperties properties =
+        new RaftProperties() {
+          // Ratis would split a property's path at commas, and substitute variables in it.
+          @Override
+          public List<File> getFiles(String name, List<File> defaultValue) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(options.directory().toAbsolutePath().toFile())
+                : super.getFiles(name, defaultValue);
+          }
+        };
     RaftConfigKeys.Rpc.setType(properties, new RaftRpcType());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(options.directory().toFile()));
 
     Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
     Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));

@@ -3,14 +3,11 @@ package org.lorvik.engine.consensus;
 import static java.util.Objects.requireNonNull;
 import static org.lorvik.storage.DirectorySync.syncPath;
 
-import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -19,6 +16,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -27,17 +25,13 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
-import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.ClusterSnapshot;
-import org.lorvik.storage.CorruptFileException;
 
 /** Decodes Ratis's callbacks for a {@link Listener}, and stores the snapshots. */
 final class LogStateMachine extends BaseStateMachine {
-  /** Called on Ratis's threads. The first four methods are called in log order. */
+  /** Called on Ratis's threads. The first five methods are called in log order. */
   interface Listener {
     void onBatchCommitted(TermIndex entry, CommandBatch batch);
 
@@ -45,6 +39,9 @@ final class LogStateMachine extends BaseStateMachine {
     void onLeaderReady(TermIndex entry);
 
     void onSnapshotLoaded(TermIndex entry, ClusterSnapshot snapshot);
+
+    /** Returns whether a later leader may still replace {@code entry}, which was delivered. */
+    boolean isReplaceable(TermIndex entry);
 
     /** Returns the state after the entries delivered so far. */
     ClusterSnapshot takeSnapshot();
@@ -68,8 +65,6 @@ final class LogStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, storage);
     directory = storage.getStorageDir();
-    restoreSnapshotDirectory(directory.getStateMachineDir().toPath());
-    deletePartialSnapshots(directory);
     snapshots.init(storage);
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
@@ -116,14 +111,13 @@ final class LogStateMachine extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex entry = requireNonNull(getLastAppliedTermIndex());
-    byte[] state = listener.takeSnapshot().toByteArray();
-    File file = snapshots.getSnapshotFile(entry.getTerm(), entry.getIndex());
-    try (OutputStream output = new AtomicFileOutputStream(file)) {
-      output.write(new ConsensusFile(entry, state).encodeFile(ConsensusFile.SNAPSHOT_MAGIC));
+    if (listener.isReplaceable(entry)) {
+      return RaftLog.INVALID_LOG_INDEX;
     }
-    FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-    // Ratis purges the log next, so the renames must be durable.
-    syncPath(file.getParentFile().toPath());
+    byte[] state = listener.takeSnapshot().toByteArray();
+    Path path = snapshots.getSnapshotFile(entry.getTerm(), entry.getIndex()).toPath();
+    FileInfo info =
+        new FileInfo(path, SnapshotFiles.writeSnapshot(path, new ConsensusFile(entry, state)));
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(info, entry));
     return entry.getIndex();
   }
@@ -155,48 +149,12 @@ final class LogStateMachine extends BaseStateMachine {
     listener.onFailure(new IOException("the Raft server has stopped"));
   }
 
-  /**
-   * Undoes the first of the two renames that install a snapshot, if a crash prevented the second.
-   * The purged log cannot be applied without the old snapshots.
-   */
-  private static void restoreSnapshotDirectory(Path snapshotDirectory) throws IOException {
-    try (var paths =
-        Files.newDirectoryStream(
-            requireNonNull(snapshotDirectory.getParent()),
-            snapshotDirectory.getFileName() + ".tmp*")) {
-      for (Path path : paths) {
-        if (Files.notExists(snapshotDirectory)) {
-          Files.move(path, snapshotDirectory);
-        }
-      }
-    }
-  }
-
-  /** Ratis never deletes the snapshots that it was replacing or writing during a crash. */
-  private static void deletePartialSnapshots(RaftStorageDirectory directory) throws IOException {
-    FileUtils.deleteFully(directory.getTmpDir());
-    FileUtils.createDirectories(directory.getStateMachineDir());
-    for (File parent : List.of(directory.getRoot(), directory.getStateMachineDir())) {
-      try (var paths = Files.newDirectoryStream(parent.toPath(), "*.tmp*")) {
-        for (Path path : paths) {
-          FileUtils.deleteFully(path);
-        }
-      }
-    }
-  }
-
   private void loadSnapshot() throws IOException {
     SingleFileSnapshotInfo info = snapshots.loadLatestSnapshot();
     if (info == null) {
       return;
     }
-    Path path = info.getFile().getPath();
-    ConsensusFile file =
-        ConsensusFile.decodeFile(
-            path.toString(), ConsensusFile.SNAPSHOT_MAGIC, Files.readAllBytes(path));
-    if (!file.entry().equals(info.getTermIndex())) {
-      throw new CorruptFileException(path.toString(), "it is the snapshot at " + file.entry());
-    }
+    ConsensusFile file = SnapshotFiles.readSnapshot(info.getFile().getPath());
     listener.onSnapshotLoaded(file.entry(), ClusterSnapshot.parseFrom(file.payload()));
     setLastAppliedTermIndex(file.entry());
   }

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls the other members for their pid, role and version, on connections that carry no log
- * entries.
+ * Polls the other members for their pid, role, version and {@link MemberState}, on connections that
+ * carry no log entries.
  */
 final class MemberMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberMonitor.class);
@@ -30,6 +31,7 @@ final class MemberMonitor {
   private final RaftRpc rpc;
   private final BooleanSupplier isLeader;
   private final Map<String, MemberStatus> statusesById = new ConcurrentSkipListMap<>();
+  private final Map<String, MemberState> statesById = new ConcurrentHashMap<>();
 
   MemberMonitor(String localId, RaftRpc rpc, BooleanSupplier isLeader) {
     this.localId = localId;
@@ -45,6 +47,7 @@ final class MemberMonitor {
       if (!memberId.equals(localId)) {
         RpcClient client = new RpcClient(transport, addressesById.get(memberId));
         executor.execute(() -> pollMember(memberId, client));
+        executor.execute(() -> pollState(memberId, client));
       }
     }
   }
@@ -64,6 +67,11 @@ final class MemberMonitor {
                         status.isAlive(),
                         status.version()))
         .toList();
+  }
+
+  /** Returns the states of the other members that answered their last poll. */
+  List<MemberState> listStates() {
+    return List.copyOf(statesById.values());
   }
 
   byte[] encodeLocalStatus() {
@@ -104,6 +112,28 @@ final class MemberMonitor {
                   memberId, newStatus.version(), localId, ProductVersion.CURRENT));
         }
         status = newStatus;
+      }
+    } catch (InterruptedException _) {
+      // The member is closed.
+    }
+  }
+
+  /**
+   * Has its own thread, because the reply may wait for the member's log and must delay no
+   * heartbeat.
+   */
+  private void pollState(String memberId, RpcClient client) {
+    try {
+      while (true) {
+        try {
+          statesById.put(
+              memberId,
+              MemberState.decodeState(
+                  client.callMethod(RaftRpc.GET_STATE, new byte[0], POLL_TIMEOUT_MILLIS)));
+        } catch (IOException _) {
+          statesById.remove(memberId);
+        }
+        Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     } catch (InterruptedException _) {
       // The member is closed.

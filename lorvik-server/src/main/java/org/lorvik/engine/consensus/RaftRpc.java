@@ -9,6 +9,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -28,6 +31,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
@@ -42,8 +46,11 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   static final int GET_STATUS = 0;
 
   static final int REQUEST_VOTE = 1;
-  private static final int APPEND_ENTRIES = 2;
+  static final int APPEND_ENTRIES = 2;
   private static final int INSTALL_SNAPSHOT = 3;
+
+  /** The method code that returns a {@link MemberState}. */
+  static final int GET_STATE = 4;
 
   /**
    * Precedes every Raft request, because members of different versions could apply one command
@@ -63,14 +70,25 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private final Map<String, LogAppender> appendersByMember = new ConcurrentHashMap<>();
   private final Map<String, AppendEntriesRequestProto> outstandingAppendsByMember =
       new ConcurrentHashMap<>();
+  private final RaftDirectory directory;
+  private final StallDetector stallDetector;
+  private final Consumer<IOException> onFailure;
+  private final AtomicLong voteRequestCount = new AtomicLong();
   private volatile @Nullable RaftServer server;
+  private volatile @Nullable LocalServer localServer;
+  private volatile boolean hasCaughtUp;
 
   RaftRpc(
       ConsensusOptions options,
       Transport transport,
       VoteGuard voteGuard,
       CandidacyGuard candidacyGuard,
-      CommitGuard commitGuard) {
+      CommitGuard commitGuard,
+      StallDetector stallDetector,
+      Consumer<IOException> onFailure) {
+    this.directory = new RaftDirectory(options);
+    this.stallDetector = stallDetector;
+    this.onFailure = onFailure;
     this.options = options;
     this.voteGuard = voteGuard;
     this.candidacyGuard = candidacyGuard;
@@ -78,6 +96,19 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     options
         .addressesById()
         .forEach((id, address) -> clientsByMember.put(id, new RpcClient(transport, address)));
+  }
+
+  void setLocalServer(LocalServer newServer) {
+    localServer = newServer;
+  }
+
+  /** Returns whether this process has ever had all entries that a leader had committed. */
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  long getVoteRequestCount() {
+    return voteRequestCount.get();
   }
 
   void sendHeartbeats() {
@@ -120,7 +151,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     return reply.toByteArray();
   }
 
-  private static void consumeVersionPrefix(ByteBuffer request) throws IOException {
+  static void consumeVersionPrefix(ByteBuffer request) throws IOException {
     int length = Math.min(VERSION_PREFIX.size(), request.remaining());
     if (!ByteString.copyFrom(request, length).equals(VERSION_PREFIX)) {
       throw new IOException(
@@ -130,6 +161,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   private Message handleVote(RequestVoteRequestProto request) throws IOException {
     voteGuard.checkCandidate(request);
+    prepareVote(request);
     RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
     syncGrantedVote(request, reply);
     // A Ratis candidate ignores the vote of a member whose reply shows an empty log. The guard has
@@ -137,27 +169,84 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     return reply.toBuilder().clearLastEntry().build();
   }
 
+  private void prepareVote(RequestVoteRequestProto request) throws IOException {
+    if (request.getPreVote()) {
+      prepareTerm(request.getCandidateTerm() + 1);
+    } else {
+      prepareTerm(request.getCandidateTerm());
+      requireNonNull(localServer).getBackoff().recordElection(request.getCandidateTerm());
+    }
+  }
+
+  /** Ends this member if Ratis would have to store {@code term} on a full disk. */
+  void prepareTerm(long term) throws IOException {
+    if (term > requireNonNull(localServer).getTerm()) {
+      try {
+        directory.checkWritable();
+      } catch (IOException exception) {
+        onFailure.accept(exception);
+        throw exception;
+      }
+    }
+  }
+
   /** Before a vote counts, the voter's and the candidate's own vote must survive a power loss. */
   private void syncGrantedVote(RequestVoteRequestProto request, RequestVoteReplyProto reply)
       throws IOException {
     if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
-      LocalServer.syncVote(options);
+      directory.syncVote();
     }
   }
 
   private Message handleAppend(AppendEntriesRequestProto request) throws IOException {
     voteGuard.checkRestored();
-    return requireNonNull(server).appendEntries(request);
+    prepareTerm(request.getLeaderTerm());
+    AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
+    if (reply.getResult() == AppendResult.INCONSISTENCY) {
+      checkCommittedEntries(request);
+    } else if (reply.getResult() == AppendResult.SUCCESS && request.getLeaderCommit() >= 0) {
+      requireNonNull(localServer).getBackoff().recordLeader();
+      if (getLastIndex(request) >= request.getLeaderCommit()) {
+        hasCaughtUp = true;
+      }
+    }
+    return reply;
+  }
+
+  /**
+   * Ends a former leader if its successor has replaced an entry that Ratis had committed but {@link
+   * CommitGuard} had held back. Only a restart lets Ratis truncate that entry.
+   */
+  private void checkCommittedEntries(AppendEntriesRequestProto request) {
+    Stream<TermIndex> previous =
+        request.hasPreviousLog()
+            ? Stream.of(TermIndex.valueOf(request.getPreviousLog()))
+            : Stream.empty();
+    Stream.concat(previous, request.getEntriesList().stream().map(TermIndex::valueOf))
+        .filter(requireNonNull(localServer)::hasConflictingCommit)
+        .findFirst()
+        .ifPresent(
+            entry ->
+                onFailure.accept(
+                    new IOException(
+                        "the leader has replaced the unconfirmed entry %d; restart this coordinator"
+                            .formatted(entry.getIndex()))));
   }
 
   private Message handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
     voteGuard.checkRestored();
+    prepareTerm(request.getLeaderTerm());
     return requireNonNull(server).installSnapshot(request);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    voteRequestCount.incrementAndGet();
     voteGuard.checkCandidate(request);
+    if (stallDetector.isDiskStalled()) {
+      throw new IOException("a coordinator with a stalled disk does not campaign");
+    }
+    prepareVote(request);
     RequestVoteReplyProto reply =
         candidacyGuard.requestVote(
             request,
@@ -171,6 +260,15 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    if (stallDetector.isDiskStalled()
+        && commitGuard.listCurrentFollowers(request.getLeaderTerm()).size()
+            > options.getMemberCount() / 2) {
+      // Without heartbeats this member steps down, and the followers elect one of them.
+      throw new IOException("the leader's disk has stalled");
+    }
+    // No follower may commit an entry that a later leader can still replace.
+    long commitIndex =
+        Math.min(request.getLeaderCommit(), commitGuard.getProtectedEntry().getIndex());
     String memberId = request.getServerRequest().getReplyId().toStringUtf8();
     FollowerInfo follower = getFollower(memberId);
     long sendNanos = System.nanoTime();
@@ -179,7 +277,10 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     try {
       reply =
           AppendEntriesReplyProto.parseFrom(
-              callMember(request.getServerRequest(), APPEND_ENTRIES, request));
+              callMember(
+                  request.getServerRequest(),
+                  APPEND_ENTRIES,
+                  request.toBuilder().setLeaderCommit(commitIndex).build()));
     } finally {
       outstandingAppendsByMember.remove(memberId, request);
     }
@@ -187,7 +288,10 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
       commitGuard.recordAcknowledgement(
           memberId,
           new CommitGuard.Acknowledgement(
-              request.getLeaderTerm(), getLastIndex(request), sendNanos));
+              request.getLeaderTerm(),
+              getLastIndex(request),
+              request.getLeaderCommit(),
+              sendNanos));
     } else if (reply.getResult() == AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
       // The follower lost entries. Ratis does not go back below the match index, and this is its

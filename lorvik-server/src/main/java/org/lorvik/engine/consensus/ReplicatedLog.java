@@ -3,15 +3,25 @@ package org.lorvik.engine.consensus;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.consensus.StallDetector.Activity;
+import org.lorvik.engine.consensus.StallDetector.Sample;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.protocol.CoordinatorEvents;
@@ -19,6 +29,8 @@ import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.engine.transport.RpcServer;
 import org.lorvik.engine.transport.Transport;
+import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +39,17 @@ import org.slf4j.LoggerFactory;
 public final class ReplicatedLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
 
+  /** Bounds the threads that wait for Ratis while its disk hangs. */
+  private static final int MAX_CONCURRENT_CALL_COUNT = 64;
+
   private final ConsensusOptions options;
   private final Transport transport;
   private final Executor eventThread;
   private final ExecutorService rpcThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-rpc-", 0).daemon().factory());
+  private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALL_COUNT);
+  private final StallDetector stallDetector = new StallDetector();
+  private final ClusterIdentity identity;
   private final HighWaterMarks marks;
   private final HighWaterMarks candidacies;
   private final VoteGuard voteGuard;
@@ -45,8 +63,8 @@ public final class ReplicatedLog implements AutoCloseable {
   private volatile boolean isStarted;
   private volatile boolean isClosed;
 
-  /** Confined to the event thread. */
-  private @Nullable Leadership leadership;
+  /** Changed only on the event thread. */
+  private volatile @Nullable Leadership leadership;
 
   public ReplicatedLog(
       ConsensusOptions options, Transport transport, Storage storage, Executor eventThread)
@@ -54,13 +72,25 @@ public final class ReplicatedLog implements AutoCloseable {
     this.options = options;
     this.transport = transport;
     this.eventThread = eventThread;
-    marks = new HighWaterMarks(options, storage, options.markLocation());
-    candidacies = new HighWaterMarks(options, storage, options.markLocation() + "/candidacies");
+    identity = new ClusterIdentity(options, storage);
+    String markLocation = options.getMarkLocation();
+    marks = new HighWaterMarks(options, storage, markLocation, identity::checkMounted);
+    candidacies =
+        new HighWaterMarks(options, storage, markLocation + "/candidacies", identity::checkMounted);
     voteGuard = new VoteGuard(marks, candidacies);
     var candidacyGuard = new CandidacyGuard(options.getMemberCount(), candidacies);
     commitGuard = new CommitGuard(options.getMemberCount(), marks);
-    rpc = new RaftRpc(options, transport, voteGuard, candidacyGuard, commitGuard);
+    rpc =
+        new RaftRpc(
+            options,
+            transport,
+            voteGuard,
+            candidacyGuard,
+            commitGuard,
+            stallDetector,
+            this::failMember);
     server = new LocalServer(options, rpc, new LogStateMachine(new LogListener()));
+    rpc.setLocalServer(server);
     monitor = new MemberMonitor(options.memberId(), rpc, server::isLeader);
   }
 
@@ -73,27 +103,62 @@ public final class ReplicatedLog implements AutoCloseable {
       throws IOException {
     events = stateMachine;
     onLeadershipChanged = leadershipListener;
+    identity.checkDirectory();
+    RaftDirectory.Content content = new RaftDirectory(options).recoverFiles();
+    identity.setClusterName(content.clusterName());
+    boolean isOnlyMember = options.getMemberCount() == 1;
+    if (isOnlyMember) {
+      checkOwnLog(content.lastBatchIndex());
+    }
     try {
       server.startServer();
-      if (options.getMemberCount() == 1) {
+      rpcThreads.execute(this::monitorProgress);
+      if (isOnlyMember) {
         firstLeadership.join();
-      } else {
-        rpcThreads.execute(() -> voteGuard.restoreBounds(server));
       }
     } catch (CompletionException exception) {
       throw new IOException(
           "cannot start from " + options.directory() + ": " + exception.getCause(), exception);
     }
     isStarted = true;
-    RpcServer.startServer(
-        transport,
-        options.bindAddress(),
-        rpcThreads,
-        (method, request) ->
-            method == RaftRpc.GET_STATUS
-                ? monitor.encodeLocalStatus()
-                : rpc.handleCall(method, request));
+    RpcServer.startServer(transport, options.bindAddress(), rpcThreads, this::handleCall);
     monitor.startPolling(options.addressesById(), transport, rpcThreads);
+    if (!isOnlyMember) {
+      rpcThreads.execute(this::restoreBounds);
+    }
+  }
+
+  /**
+   * Returns the fault that keeps this member from committing or from being elected. Thread-safe.
+   */
+  public Optional<String> findCommitFailure() {
+    if (stallDetector.isDiskStalled()) {
+      return Optional.of(
+          "coordinator %s has not completed a write to %s for %d s"
+              .formatted(
+                  options.memberId(), options.directory(), StallDetector.DISK_TIMEOUT_SECONDS));
+    }
+    Optional<String> outage = Optional.empty();
+    if (commitGuard.isAwaitingMark()) {
+      outage = marks.findOutage();
+    } else if (listMembers().stream().noneMatch(MemberStatus::isLeader)) {
+      outage = candidacies.findOutage();
+    }
+    return outage.map(cause -> "a coordinator is missing while storage is unavailable: " + cause);
+  }
+
+  /**
+   * Returns whether this member leads and can commit, or has caught up with such a leader whose
+   * quorum survives the restart of any member. Thread-safe.
+   */
+  public boolean isReady() {
+    int quorumSize = options.getMemberCount() / 2 + 1;
+    return !listCurrentMembers().isEmpty()
+        || (rpc.hasCaughtUp()
+            && !stallDetector.isDiskStalled()
+            && monitor.listStates().stream()
+                .map(MemberState::currentIds)
+                .anyMatch(ids -> ids.contains(options.memberId()) && ids.size() > quorumSize));
   }
 
   /** Returns whether the state machine leads. Called on the event thread. */
@@ -153,6 +218,166 @@ public final class ReplicatedLog implements AutoCloseable {
     }
   }
 
+  private byte[] handleCall(int method, ByteBuffer request) throws IOException {
+    if (method == RaftRpc.GET_STATUS) {
+      return monitor.encodeLocalStatus();
+    }
+    if (!callPermits.tryAcquire()) {
+      throw new IOException("coordinator " + options.memberId() + " has too many blocked requests");
+    }
+    try {
+      return method == RaftRpc.GET_STATE
+          ? new MemberState(
+                  identity.hasJoined(),
+                  voteGuard.raiseBounds(server.getBounds()),
+                  listCurrentMembers())
+              .encodeState()
+          : rpc.handleCall(method, request);
+    } finally {
+      callPermits.release();
+    }
+  }
+
+  /** Returns the members that have caught up, or none unless this one leads and can commit. */
+  private Set<String> listCurrentMembers() {
+    Leadership current = leadership;
+    if (current == null
+        || !server.isLeaderInTerm(current.getTerm())
+        || findCommitFailure().isPresent()) {
+      return Set.of();
+    }
+    List<String> followerIds = commitGuard.listCurrentFollowers(current.getTerm());
+    return listMembers().stream()
+        .filter(MemberStatus::isAlive)
+        .map(MemberStatus::id)
+        .filter(id -> id.equals(options.memberId()) || followerIds.contains(id))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * A single member has no peer from which to recover entries, so it refuses an old disk. It does
+   * so before Ratis appends to the log.
+   */
+  private void checkOwnLog(long lastBatchIndex) throws IOException {
+    long markIndex;
+    try {
+      markIndex =
+          voteGuard
+              .awaitBounds(
+                  () -> identity.joinStorage(() -> true),
+                  Optional::empty,
+                  failure ->
+                      isConfigurationError(failure) || failure instanceof CorruptFileException)
+              .entry()
+              .getIndex();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(
+          "interrupted while waiting for " + options.storageLocation());
+    }
+    if (lastBatchIndex < markIndex) {
+      throw new IOException(
+          ("cannot start from %s: the log ends at entry %d, but entry %d was committed; restore the"
+                  + " latest directory, or delete %s to accept the loss")
+              .formatted(
+                  options.directory(), lastBatchIndex, markIndex, options.getMarkLocation()));
+    }
+  }
+
+  /** Storage that has worked for this member is waited for, also if it rejects requests. */
+  private boolean isConfigurationError(IOException failure) {
+    return failure instanceof ClusterIdentity.ForeignDirectoryException
+        || (!identity.hasJoined()
+            && (failure instanceof PermanentStorageException
+                || failure.getCause() instanceof AccessDeniedException));
+  }
+
+  private void restoreBounds() {
+    try {
+      VoteGuard.Bounds bounds =
+          voteGuard.awaitBounds(
+              () -> identity.joinStorage(this::isFirstStart),
+              this::findClusterBounds,
+              this::isConfigurationError);
+      rpc.prepareTerm(bounds.term());
+      voteGuard.restoreBounds(bounds, server);
+    } catch (IOException exception) {
+      failMember(exception);
+    } catch (InterruptedException _) {
+      // The member is closed.
+    }
+  }
+
+  /** A majority keeps its disks, so a majority of empty directories means a new cluster. */
+  private boolean isFirstStart() {
+    List<MemberState> states = monitor.listStates();
+    return 1 + states.size() > options.getMemberCount() / 2
+        && states.stream().noneMatch(MemberState::hasJoined);
+  }
+
+  private Optional<VoteGuard.Bounds> findClusterBounds() {
+    List<MemberState> states = monitor.listStates();
+    return 1 + states.size() < options.getMemberCount()
+        ? Optional.empty()
+        : Optional.of(
+            states.stream()
+                .map(MemberState::bounds)
+                .reduce(server.getBounds(), VoteGuard.Bounds::selectLater));
+  }
+
+  private void monitorProgress() {
+    try {
+      while (!isClosed) {
+        boolean wasStalled = stallDetector.isDiskStalled();
+        stallDetector.addSample(sampleProgress());
+        if (!wasStalled && stallDetector.isDiskStalled()) {
+          findCommitFailure().ifPresent(cause -> LOGGER.error("{}", cause));
+        }
+        if (stallDetector.isElectionStalled()) {
+          failMember(
+              new IOException(
+                  "cannot store a new Raft term within %d s"
+                      .formatted(StallDetector.ELECTION_TIMEOUT_SECONDS)));
+          return;
+        }
+        Thread.sleep(StallDetector.SAMPLE_INTERVAL_MILLIS);
+      }
+    } catch (InterruptedException _) {
+      // The member is closed.
+    }
+  }
+
+  private Sample sampleProgress() {
+    if (server.hasPendingWrites() && !commitGuard.isAwaitingMark()) {
+      return new Sample(Activity.DISK, server.getWriteProgress());
+    }
+    return new Sample(
+        server.isCandidate() ? Activity.ELECTION : Activity.NONE, rpc.getVoteRequestCount());
+  }
+
+  /** Fails the start, or else halts the process. */
+  private void failMember(IOException failure) {
+    firstLeadership.completeExceptionally(failure);
+    if (isStarted && !isClosed) {
+      eventThread.execute(
+          () -> {
+            throw new UncheckedIOException(options.directory().toString(), failure);
+          });
+    }
+  }
+
+  private void confirmReads(long term, long nanos) {
+    Leadership current = leadership;
+    if (current != null && current.getTerm() == term) {
+      current.confirmReads(nanos);
+    }
+  }
+
+  /** Returns whether {@code command} accepts or ends a job. */
+  private static boolean isJobBoundary(Command command) {
+    return command.hasSubmitJob() || command.hasDecideOutcome() || command.hasFinishJob();
+  }
+
   private void acquireLeadership(long term) {
     checkLeadership();
     if (server.isLeaderInTerm(term)) {
@@ -187,39 +412,35 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   private final class LogListener implements LogStateMachine.Listener {
-    private long lastBatchIndex = HighWaterMarks.NO_ENTRY.getIndex();
-
     @Override
     public void onBatchCommitted(TermIndex entry, CommandBatch batch) {
-      lastBatchIndex = entry.getIndex();
       if (batch.term() == entry.getTerm()) {
-        awaitProtection(entry);
+        awaitProtection(entry, batch.commands().stream().anyMatch(ReplicatedLog::isJobBoundary));
         eventThread.execute(() -> applyBatch(batch));
       }
     }
 
     @Override
     public void onLeaderReady(TermIndex entry) {
-      try {
-        if (options.getMemberCount() == 1) {
-          checkOwnLog();
-        } else {
-          awaitProtection(entry);
-        }
-        eventThread.execute(() -> acquireLeadership(entry.getTerm()));
-      } catch (IOException exception) {
-        onFailure(exception);
+      server.getBackoff().recordLeader();
+      if (options.getMemberCount() > 1) {
+        awaitProtection(entry, false);
       }
+      eventThread.execute(() -> acquireLeadership(entry.getTerm()));
     }
 
     @Override
     public void onSnapshotLoaded(TermIndex entry, ClusterSnapshot snapshot) {
-      lastBatchIndex = entry.getIndex();
       eventThread.execute(
           () -> {
             checkLeadership();
             requireNonNull(events).restoreSnapshot(snapshot);
           });
+    }
+
+    @Override
+    public boolean isReplaceable(TermIndex entry) {
+      return commitGuard.isUnprotected(entry);
     }
 
     @Override
@@ -236,38 +457,25 @@ public final class ReplicatedLog implements AutoCloseable {
 
     @Override
     public void onFailure(IOException failure) {
-      firstLeadership.completeExceptionally(failure);
-      if (isStarted && !isClosed) {
-        eventThread.execute(
-            () -> {
-              throw new UncheckedIOException(options.directory().toString(), failure);
-            });
-      }
+      failMember(failure);
     }
 
-    private void awaitProtection(TermIndex entry) {
-      if (server.isLeaderInTerm(entry.getTerm())) {
+    private void awaitProtection(TermIndex entry, boolean needsMark) {
+      BooleanSupplier isLeader = () -> server.isLeaderInTerm(entry.getTerm());
+      if (isLeader.getAsBoolean()) {
         try {
           commitGuard.awaitProtection(
-              entry, () -> server.isLeaderInTerm(entry.getTerm()), rpc::sendHeartbeats);
+              entry,
+              isLeader,
+              rpc::sendHeartbeats,
+              nanos -> eventThread.execute(() -> confirmReads(entry.getTerm(), nanos)));
+          if (needsMark) {
+            commitGuard.awaitMark(entry, isLeader);
+          }
         } catch (InterruptedException exception) {
           Thread.currentThread().interrupt();
           throw new IllegalStateException("interrupted before applying " + entry, exception);
         }
-      }
-    }
-
-    /**
-     * A single member has no peer from which to recover entries, so it refuses to serve from an old
-     * disk.
-     */
-    private void checkOwnLog() throws IOException {
-      long markIndex = marks.awaitHighestMark().getIndex();
-      if (lastBatchIndex < markIndex) {
-        throw new IOException(
-            ("the log ends at entry %d, but entry %d was committed; restore the latest directory,"
-                    + " or delete %s to accept the loss")
-                .formatted(lastBatchIndex, markIndex, options.markLocation()));
       }
     }
   }

@@ -3,10 +3,18 @@ package org.lorvik.engine.consensus;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.storage.CorruptFileException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +27,15 @@ final class VoteGuard {
   private static final long RETRY_DELAY_MILLIS = 250;
   private static final int ATTEMPTS_PER_WARNING = 240;
 
+  /** The members of a new cluster need a few attempts to find each other. */
+  private static final int FIRST_WARNING_ATTEMPT = 8;
+
   /** The last entry and term for which others may rely on an earlier process of this member. */
-  private record Bounds(TermIndex entry, long term) {}
+  record Bounds(TermIndex entry, long term) {
+    Bounds selectLater(Bounds other) {
+      return new Bounds(HighWaterMarks.selectLater(entry, other.entry), Math.max(term, other.term));
+    }
+  }
 
   private final HighWaterMarks marks;
   private final HighWaterMarks candidacies;
@@ -32,27 +47,62 @@ final class VoteGuard {
     this.candidacies = candidacies;
   }
 
-  /** Retries until it succeeds or is interrupted. Until then this member refuses all requests. */
-  void restoreBounds(LocalServer server) {
-    try {
-      for (int attemptCount = 1; bounds == null; attemptCount++) {
-        try {
-          TermIndex entry = marks.readHighestMark();
-          long term = Math.max(entry.getTerm(), candidacies.readHighestMark().getTerm());
-          // Ratis then rejects the leaders of earlier terms.
-          server.raiseTerm(term);
-          bounds = new Bounds(entry, term);
-        } catch (IOException | RuntimeException exception) {
-          if (attemptCount % ATTEMPTS_PER_WARNING == 1) {
-            LOGGER.warn(
-                "waiting for the high-water marks to be readable: {}", exception.toString());
-          }
-          Thread.sleep(RETRY_DELAY_MILLIS);
+  /**
+   * Waits until storage is available, and returns the bounds in it.
+   *
+   * @param joinStorage throws unless the storage is this cluster's
+   * @param findClusterBounds returns the maximum over all members, if all of them answer
+   */
+  Bounds awaitBounds(
+      CheckedRunnable<IOException> joinStorage,
+      Supplier<Optional<Bounds>> findClusterBounds,
+      Predicate<IOException> isFatal)
+      throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        joinStorage.run();
+        return readBounds(findClusterBounds);
+      } catch (IOException | RuntimeException exception) {
+        if (exception instanceof IOException failure
+            && isFatal.test(failure)
+            && attemptCount >= Failures.DAMAGE_ATTEMPT_COUNT) {
+          throw failure;
         }
+        if (attemptCount % ATTEMPTS_PER_WARNING == FIRST_WARNING_ATTEMPT) {
+          LOGGER.warn("waiting for the high-water marks to be readable: {}", exception.toString());
+        }
+        Thread.sleep(RETRY_DELAY_MILLIS);
       }
-    } catch (InterruptedException _) {
-      // The member is closed.
     }
+  }
+
+  private Bounds readBounds(Supplier<Optional<Bounds>> findClusterBounds) throws IOException {
+    List<CorruptFileException> errors = new ArrayList<>();
+    TermIndex entry = marks.readHighestMark(errors::add);
+    long term = Math.max(entry.getTerm(), candidacies.readHighestMark(errors::add).getTerm());
+    Bounds intact = new Bounds(entry, term);
+    if (errors.isEmpty()) {
+      return intact;
+    }
+    // A majority keeps its disks, so some member has each committed entry and each leader's term.
+    Bounds substitute = findClusterBounds.get().orElseThrow(errors::getFirst).selectLater(intact);
+    LOGGER.warn("using the logs of all coordinators, because {}", errors.getFirst().getMessage());
+    marks.requestWrite(substitute.entry(), true);
+    candidacies.requestWrite(TermIndex.valueOf(substitute.term(), 0), true);
+    return substitute;
+  }
+
+  /** Until this call, the member refuses all requests. */
+  void restoreBounds(Bounds restored, LocalServer server) throws IOException {
+    // Ratis then rejects the leaders of earlier terms.
+    server.raiseTerm(restored.term());
+    bounds = restored;
+  }
+
+  /** Returns {@code logBounds}, raised to the restored ones. */
+  Bounds raiseBounds(Bounds logBounds) {
+    Bounds restored = bounds;
+    return restored == null ? logBounds : logBounds.selectLater(restored);
   }
 
   /** Throws unless this member may support the candidate, which may be itself. */

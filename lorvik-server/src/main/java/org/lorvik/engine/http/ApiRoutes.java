@@ -36,6 +36,7 @@ import org.lorvik.engine.coordinator.SubmissionConflictException;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.storage.Storage;
@@ -87,9 +88,9 @@ final class ApiRoutes {
     return Set.copyOf(handlersByRoute.keySet());
   }
 
-  /** Returns whether this member leads or reaches the leader. Does not block. */
+  /** Does not block. */
   boolean isReady() {
-    return service.listMembers().stream().anyMatch(member -> member.isAlive() && member.isLeader());
+    return service.isReady();
   }
 
   /** Returns the response's document. */
@@ -111,7 +112,12 @@ final class ApiRoutes {
       throw new HttpStatusException(
           HTTP_NOT_FOUND, "no route for " + method + " " + uri.getRawPath());
     }
-    return handler.handleRequest(exchange, id);
+    try {
+      return handler.handleRequest(exchange, id);
+    } catch (NotLeaderException exception) {
+      checkCommitFailure();
+      throw exception;
+    }
   }
 
   String formatMetrics() throws InterruptedException {
@@ -147,7 +153,10 @@ final class ApiRoutes {
   }
 
   private Object listJobs() throws InterruptedException {
-    return readLeader(ClientRequests::listJobs).stream().map(StatusDocuments::convertJob).toList();
+    return readLeader(ClientRequests::listJobs).stream()
+        .map(this::addCommitFailure)
+        .map(StatusDocuments::convertJob)
+        .toList();
   }
 
   private Object getJob(HttpExchange exchange, String jobId) throws InterruptedException {
@@ -193,7 +202,7 @@ final class ApiRoutes {
       }
     }
     try {
-      return Map.of("id", awaitResult(service.callLeader(requests -> requests.submitJob(spec))));
+      return Map.of("id", writeLeader(requests -> requests.submitJob(spec)));
     } catch (SubmissionConflictException exception) {
       throw new HttpStatusException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
     }
@@ -205,7 +214,19 @@ final class ApiRoutes {
         readLeader(
             requests ->
                 includesPartitions ? requests.getJobStatus(jobId) : findOverview(requests, jobId));
-    return status.orElseThrow(() -> createNotFound("job", jobId));
+    return addCommitFailure(status.orElseThrow(() -> createNotFound("job", jobId)));
+  }
+
+  /** Shows a started job as paused while the leader can commit nothing, not even that state. */
+  private JobStatus addCommitFailure(JobStatus job) {
+    if (job.getState() == JobState.QUEUED
+        || StatusDocuments.convertState(job.getState()).isTerminal()) {
+      return job;
+    }
+    return service
+        .findCommitFailure()
+        .map(cause -> job.toBuilder().setState(JobState.PAUSED).setReason(cause).build())
+        .orElse(job);
   }
 
   private static Optional<JobStatus> findOverview(ClientRequests requests, String jobId) {
@@ -214,7 +235,7 @@ final class ApiRoutes {
 
   private Object cancelJob(String jobId) throws InterruptedException {
     getJobStatus(jobId, false);
-    awaitResult(service.callLeader(requests -> requests.cancelJob(jobId)));
+    writeLeader(requests -> requests.cancelJob(jobId));
     return Map.of();
   }
 
@@ -223,7 +244,7 @@ final class ApiRoutes {
         .noneMatch(worker -> worker.getAlive() && worker.getInfo().getId().equals(workerId))) {
       throw createNotFound("live worker", workerId);
     }
-    awaitResult(service.callLeader(requests -> requests.drainWorker(workerId)));
+    writeLeader(requests -> requests.drainWorker(workerId));
     return Map.of();
   }
 
@@ -290,10 +311,24 @@ final class ApiRoutes {
     return awaitResult(service.callLeader(requests -> completedFuture(query.apply(requests))));
   }
 
-  private static <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
+  private <T> T writeLeader(Function<ClientRequests, CompletableFuture<T>> request)
+      throws InterruptedException {
+    checkCommitFailure();
+    return awaitResult(service.callLeader(request));
+  }
+
+  private void checkCommitFailure() {
+    Optional<String> cause = service.findCommitFailure();
+    if (cause.isPresent()) {
+      throw new HttpStatusException(HTTP_UNAVAILABLE, cause.get());
+    }
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
     try {
       return future.get(LEADER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (TimeoutException exception) {
+      checkCommitFailure();
       throw new HttpStatusException(
           HTTP_UNAVAILABLE, "no quorum answered within " + LEADER_TIMEOUT_SECONDS + " s");
     } catch (ExecutionException exception) {

@@ -150,7 +150,10 @@ public final class HttpApiServer implements AutoCloseable {
     }
     if (isRead && (path.equals("/healthz") || path.equals("/readyz"))) {
       if (path.equals("/readyz") && !routes.isReady()) {
-        throw new HttpStatusException(HTTP_UNAVAILABLE, "this coordinator reaches no leader");
+        throw new HttpStatusException(
+            HTTP_UNAVAILABLE,
+            "this coordinator reaches no leader that can commit, or a coordinator has not caught"
+                + " up");
       }
       return HttpResponse.createJson(HTTP_OK, Map.of());
     }

@@ -3,9 +3,10 @@ package org.lorvik.engine.process;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -140,14 +141,13 @@ public final class CoordinatorProcess implements AutoCloseable {
       addressesById.put(
           member.id(), InetSocketAddress.createUnresolved(member.host(), member.raftPort()));
     }
-    // Clusters may share a storage location, and only the secret tells them apart.
-    String clusterId = HexFormat.of().formatHex(secret.computeDigest("cluster id"), 0, 8);
     return new ConsensusOptions(
         options.id(),
         addressesById,
         new InetSocketAddress(options.bindHost(), address.raftPort()),
         options.dataDirectory().resolve("raft"),
-        options.storageLocation() + "/consensus/" + clusterId,
+        options.storageLocation(),
+        Objects.requireNonNullElseGet(options.clusterId(), secret::deriveClusterId),
         ConsensusOptions.DEFAULT_SNAPSHOT_INTERVAL);
   }
 
@@ -215,6 +215,16 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public List<MemberStatus> listMembers() {
       return log.listMembers();
+    }
+
+    @Override
+    public boolean isReady() {
+      return log.isReady();
+    }
+
+    @Override
+    public Optional<String> findCommitFailure() {
+      return log.findCommitFailure();
     }
   }
 }

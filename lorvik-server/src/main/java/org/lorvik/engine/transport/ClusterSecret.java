@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ public final class ClusterSecret {
       mac.update(input);
     }
     return mac.doFinal();
+  }
+
+  /** Returns the id of a cluster that is created with this secret. */
+  public String deriveClusterId() {
+    return HexFormat.of().formatHex(computeDigest("cluster id"), 0, 8);
   }
 
   /** Returns null if the connections of {@code protocol} are not encrypted. */

@@ -20,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.storage.FileStorage;
@@ -44,7 +45,7 @@ class CandidacyGuardTest {
           .requestVote(
               createRequest("c1"),
               () -> {
-                recordedTerms.add(candidacies.readHighestMark().getTerm());
+                recordedTerms.add(candidacies.readHighestMark(Assertions::fail).getTerm());
                 return GRANTED;
               });
       assertThat(recordedTerms).containsExactly(0L, TERM);
@@ -57,7 +58,7 @@ class CandidacyGuardTest {
       var request = createRequest("c1").toBuilder().setPreVote(true).build();
       var singleReply = List.of(GRANTED).iterator();
       new CandidacyGuard(3, candidacies).requestVote(request, singleReply::next);
-      assertThat(candidacies.readHighestMark().getTerm()).isEqualTo(TERM + 1);
+      assertThat(candidacies.readHighestMark(Assertions::fail).getTerm()).isEqualTo(TERM + 1);
     }
   }
 
@@ -107,8 +108,8 @@ class CandidacyGuardTest {
   private HighWaterMarks createMarks(Storage storage, Path directory) {
     var address = InetSocketAddress.createUnresolved("localhost", 1);
     var options =
-        new ConsensusOptions("c0", Map.of("c0", address), address, root, "file:" + directory, 1);
-    return new HighWaterMarks(options, storage, options.markLocation());
+        new ConsensusOptions("c0", Map.of("c0", address), address, root, "file:" + root, "id", 1);
+    return new HighWaterMarks(options, storage, "file:" + directory, () -> {});
   }
 
   private static RequestVoteRequestProto createRequest(String voterId) {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.engine.consensus.ConsensusFile.SNAPSHOT_MAGIC;
 import static org.lorvik.engine.process.RuntimeFixtures.encodeTexts;
 
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Positive;
@@ -37,6 +40,33 @@ class ConsensusCodecTest {
       assertThatThrownBy(() -> ConsensusFile.decodeFile("name", SNAPSHOT_MAGIC, damaged))
           .isInstanceOf(CorruptFileException.class);
     }
+  }
+
+  @Property(tries = 20, seed = "1")
+  void writesVersionsThatEarlierReleasesRefuse(@ForAll @Positive long term) throws IOException {
+    byte[] snapshot =
+        new ConsensusFile(TermIndex.valueOf(term, 0), new byte[0]).encodeFile(SNAPSHOT_MAGIC);
+    assertThat(ByteBuffer.wrap(snapshot).getInt(Integer.BYTES)).isEqualTo(2);
+
+    // The steps of a reader of version 1.
+    var input =
+        CodedInputStream.newInstance(new CommandBatch(term, List.of()).encodeBatch().toByteArray());
+    input.readInt64();
+    assertThat(input.isAtEnd()).isFalse();
+    assertThatThrownBy(input::readByteArray).isInstanceOf(IOException.class);
+  }
+
+  @Property(tries = 100, seed = "1")
+  void decodesEncodedState(
+      @ForAll boolean hasJoined,
+      @ForAll long term,
+      @ForAll long index,
+      @ForAll @Size(max = 5) Set<String> ids)
+      throws IOException {
+    var state =
+        new MemberState(
+            hasJoined, new VoteGuard.Bounds(TermIndex.valueOf(term, index), term + 1), ids);
+    assertThat(MemberState.decodeState(ByteBuffer.wrap(state.encodeState()))).isEqualTo(state);
   }
 
   @Property(tries = 100, seed = "1")

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.consensus.TestCluster.Member;
+import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobSpec;
 
 class DamagedDiskTest {
   /** An election sends one request to each of the two other members, so this spans several. */
@@ -181,16 +183,37 @@ class DamagedDiskTest {
   @Test
   void singleMemberRefusesEmptyDiskEveryTime() throws Exception {
     try (var cluster = new TestCluster(root)) {
+      // If a refused start appended an entry, a snapshot would soon pass the mark.
+      cluster.snapshotInterval = 4;
       cluster.startMembers(1);
       cluster.commitEntries(2);
       cluster.stopMembers();
       cluster.deleteDirectory("c0");
 
-      for (int attempt = 0; attempt < 5; attempt++) {
+      for (int attempt = 0; attempt < 8; attempt++) {
         assertThatThrownBy(() -> cluster.startMember("c0"))
             .hasMessageContaining("entry 2 was committed");
         cluster.stopMembers();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void marksSubmissionBeforeAcceptingIt(int memberCount) throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(memberCount);
+      cluster.commitEntries(2);
+      cluster.storageDelayMillis = 20;
+
+      cluster.commitCommand(
+          Command.newBuilder().setSubmitJob(JobSpec.getDefaultInstance()).build());
+
+      String location = cluster.getMarkLocation(cluster.awaitLeader().id());
+      var mark =
+          ConsensusFile.decodeFile(
+              location, ConsensusFile.MARK_MAGIC, cluster.volume.readFile(location));
+      assertThat(mark.entry().getIndex()).isGreaterThanOrEqualTo(3);
     }
   }
 
@@ -241,16 +264,19 @@ class DamagedDiskTest {
     try (var cluster = new TestCluster(root)) {
       cluster.snapshotInterval = 8;
       cluster.startMembers(1);
-      cluster.commitEntries(10);
+      // Enough entries to purge the first log segment.
+      cluster.commitEntries(90);
       cluster.stopMembers();
-      Path snapshot = cluster.listFiles("c0", "snapshot\\.\\d+_\\d+").getFirst();
-      byte[] content = Files.readAllBytes(snapshot);
-      content[content.length / 2] ^= 1;
-      Files.write(snapshot, content);
+      List<Path> snapshots = cluster.listFiles("c0", "snapshot\\.\\d+_\\d+");
+      for (Path snapshot : snapshots) {
+        byte[] content = Files.readAllBytes(snapshot);
+        content[content.length / 2] ^= 1;
+        Files.write(snapshot, content);
+      }
 
       assertThatThrownBy(() -> cluster.startMember("c0"))
           .isInstanceOf(IOException.class)
-          .hasMessageContaining(snapshot + " is damaged");
+          .hasMessageContaining(snapshots.getLast() + " is damaged");
     }
   }
 }

@@ -78,15 +78,23 @@ final class TestCluster implements AutoCloseable {
   /** The texts that were confirmed as applied. */
   final List<String> committedTexts = new ArrayList<>();
 
+  final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger failedReadCount = new AtomicInteger();
-  private final List<String> failedWriteLocations = new CopyOnWriteArrayList<>();
+  private final List<String> failedWriterIds = new CopyOnWriteArrayList<>();
   volatile boolean isStorageDown;
   volatile long storageDelayMillis;
   volatile Predicate<String> isUnwritable = _ -> false;
   int snapshotInterval = 1000;
+  String clusterId = "own";
+
+  /** While set, the members see {@link #mountPoint} instead of {@link #volume}. */
+  volatile boolean isUnmounted;
+
+  final AtomicInteger unmountedCallCount = new AtomicInteger();
+  final Storage volume = new InMemoryStorage();
+  final Storage mountPoint = new InMemoryStorage();
 
   private final Path root;
-  private final Storage storage = createFailingStorage();
   final Map<String, InetSocketAddress> addressesById = new TreeMap<>();
   private final Map<String, Member> membersById = new TreeMap<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -118,12 +126,39 @@ final class TestCluster implements AutoCloseable {
             addressesById.get(id),
             getDirectory(id),
             "file:/m",
+            clusterId,
             snapshotInterval);
-    var log = new ReplicatedLog(options, transport, storage, eventThread);
+    var log = new ReplicatedLog(options, transport, createFailingStorage(id), eventThread);
     var member = new Member(id, eventThread, transport, log, new RecordingCoordinator());
     membersById.put(id, member);
     log.joinCluster(member.state(), () -> {});
     return member;
+  }
+
+  /** Starts c0 and c1 of three members, and returns the leader. */
+  Member startQuorum() throws IOException, InterruptedException {
+    assignAddresses(3);
+    startMember("c0");
+    startMember("c1");
+    return awaitLeader();
+  }
+
+  /** Lets a member with an empty directory join without a majority. */
+  void writeMarker() throws IOException {
+    volume.writeFile("file:/m/identities/" + clusterId, new byte[0]);
+  }
+
+  Member getMember(String id) {
+    return membersById.get(id);
+  }
+
+  /** Returns the first failure that would halt a process, and stops the member {@code id}. */
+  Throwable awaitFailure(String id) throws InterruptedException {
+    waitUntil("a member fails", () -> !failures.isEmpty());
+    stopMember(id);
+    Throwable failure = failures.getFirst();
+    failures.clear();
+    return failure;
   }
 
   void stopMember(String id) {
@@ -170,7 +205,7 @@ final class TestCluster implements AutoCloseable {
    * the term.
    */
   Vote electLeaderAndDeleteVote() throws IOException, InterruptedException {
-    isUnwritable = location -> location.matches("file:/m/c\\d/mark");
+    isUnwritable = location -> location.matches(getMarkLocation("c\\d"));
     assignAddresses(3);
     Member first = startMember("c0");
     startMember("c1");
@@ -206,12 +241,25 @@ final class TestCluster implements AutoCloseable {
     committedTexts.addAll(texts);
   }
 
+  void commitCommand(Command command) throws Exception {
+    Member leader = awaitLeader();
+    CompletableFuture<Void> applied = new CompletableFuture<>();
+    leader
+        .eventThread()
+        .execute(() -> leader.log().proposeCommand(command, () -> applied.complete(null)));
+    applied.get(TIMEOUT_SECONDS, SECONDS);
+  }
+
   void awaitConvergence() throws InterruptedException {
     for (Member member : membersById.values()) {
       waitUntil(
           member.id() + " has exactly the committed commands",
           () -> member.state().getTexts().equals(committedTexts));
     }
+  }
+
+  String getMarkLocation(String memberId) {
+    return "file:/m/consensus/" + clusterId + "/" + memberId + "/mark";
   }
 
   Path getDirectory(String id) {
@@ -240,9 +288,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   long countFailedWrites(Member member) {
-    return failedWriteLocations.stream()
-        .filter(location -> location.startsWith("file:/m/" + member.id()))
-        .count();
+    return failedWriterIds.stream().filter(member.id()::equals).count();
   }
 
   @Override
@@ -251,8 +297,7 @@ final class TestCluster implements AutoCloseable {
     assertThat(failures).isEmpty();
   }
 
-  private Storage createFailingStorage() {
-    Storage delegate = new InMemoryStorage();
+  private Storage createFailingStorage(String memberId) {
     return (Storage)
         Proxy.newProxyInstance(
             Storage.class.getClassLoader(),
@@ -264,18 +309,26 @@ final class TestCluster implements AutoCloseable {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
               }
+              if (method.getName().equals("readFile")) {
+                readCount.incrementAndGet();
+              }
               if (isStorageDown
                   || (method.getName().equals("replaceFile")
                       && isUnwritable.test((String) arguments[0]))) {
-                if (method.getName().equals("readFile")) {
-                  failedReadCount.incrementAndGet();
+                // A write of a mark starts with a read.
+                if (Thread.currentThread().getName().equals("high-water-mark")) {
+                  failedWriterIds.add(memberId);
                 } else {
-                  failedWriteLocations.add((String) arguments[0]);
+                  failedReadCount.incrementAndGet();
                 }
                 throw new IOException("storage is down");
               }
               try {
-                return method.invoke(delegate, arguments);
+                if (isUnmounted) {
+                  unmountedCallCount.incrementAndGet();
+                  return method.invoke(mountPoint, arguments);
+                }
+                return method.invoke(volume, arguments);
               } catch (InvocationTargetException exception) {
                 throw exception.getCause();
               }

@@ -47,6 +47,7 @@ class VoteRequestTest {
     try (var cluster = new TestCluster(root);
         var transport = new Transport(new ClusterSecret(SECRET), 1)) {
       cluster.assignAddresses(3);
+      cluster.writeMarker();
       cluster.startMember("c0");
       var client = new RpcClient(transport, cluster.addressesById.get("c0"));
       waitUntil("c0 grants a vote", () -> isGranted(client, createRequest("c0", 1)));

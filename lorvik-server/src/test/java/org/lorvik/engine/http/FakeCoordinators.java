@@ -52,6 +52,7 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   volatile boolean dropsNextResponse;
 
   private final Map<String, JobStatus> jobs = new LinkedHashMap<>();
+  volatile Optional<String> commitFailure = Optional.empty();
   private final List<JobEvent> events = new ArrayList<>();
   private final List<ClusterFile.Coordinator> addresses = new ArrayList<>();
   private CompletableFuture<Void> nextEvent = new CompletableFuture<>();
@@ -82,6 +83,16 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
       return new InProcessMaster(
           ProgramSpec.newBuilder().setClassName(ConnectedComponents.class.getName()).build(),
           storage);
+    }
+
+    @Override
+    public boolean isReady() {
+      return leaderIndex >= 0;
+    }
+
+    @Override
+    public Optional<String> findCommitFailure() {
+      return commitFailure;
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerStatus;
 
@@ -83,6 +85,19 @@ final class HttpApiTest {
 
     assertThat(refusal.statusCode()).isEqualTo(409);
     assertThat(refusal.body()).contains("differs in output_location;");
+  }
+
+  @Test
+  void namesCommitFailureInRefusalAndJobStatus() throws Exception {
+    coordinators.putJob(JobStatus.newBuilder().setId("j").setState(JobState.RUNNING).build());
+    coordinators.commitFailure = Optional.of("storage is down");
+
+    HttpResponse<String> refusal = sendRequest("POST", "/api/v1/jobs/j/cancel", "", TOKEN);
+
+    assertThat(refusal.statusCode()).isEqualTo(503);
+    assertThat(refusal.body()).contains("storage is down");
+    assertThat(sendRequest("GET", "/api/v1/jobs/j", "", TOKEN).body())
+        .contains("PAUSED", "storage is down");
   }
 
   @Test

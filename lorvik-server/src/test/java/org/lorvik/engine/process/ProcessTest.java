@@ -82,6 +82,7 @@ class ProcessTest {
             root.resolve("c0"),
             "file:" + root,
             SECRET,
+            /* clusterId= */ null,
             4000,
             /* probesHosts= */ true,
             /* probesProcesses= */ true,
