@@ -20,7 +20,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeeds while this coordinator leads or reaches the leader
+      summary: Succeeds on a leader that can commit, and on a follower once any coordinator may restart
       security: []
       responses:
         "200": {$ref: "#/components/responses/Empty"}

@@ -131,3 +131,12 @@ def test_omits_secret_from_cluster_file_error(tmp_path: Path) -> None:
     with pytest.raises(lorvik.LorvikError, match="format_version") as error:
         lorvik.Client(tmp_path)
     assert SECRET not in "".join(traceback.format_exception(error.value))
+
+
+@pytest.mark.usefixtures("servers")
+@pytest.mark.parametrize(("name", "value"), [("TLS", True), ("tls", "no")])
+def test_refuses_ambiguous_tls_field(tmp_path: Path, name: str, value: object) -> None:
+    file = tmp_path / "cluster.json"
+    file.write_text(json.dumps({**json.loads(file.read_text()), name: value}))
+    with pytest.raises(lorvik.LorvikError, match=f"json: {name}: "):
+        lorvik.Client(tmp_path)

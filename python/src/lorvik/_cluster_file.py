@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Literal
 
 from cryptography.hazmat.primitives.asymmetric import ec
-from pydantic import BaseModel, Field, SecretStr, ValidationError
+from pydantic import BaseModel, Field, SecretStr, StrictBool, ValidationError
 
 from lorvik._errors import LorvikError
 
@@ -16,11 +16,14 @@ class Coordinator(BaseModel, frozen=True):
     http_port: int = Field(ge=1, le=65535)
 
 
-class ClusterFile(BaseModel, frozen=True):
+class ClusterFile(BaseModel, frozen=True, extra="forbid"):
     format_version: Literal[1]
+    id: str | None = None
+    storage: str | None = None
     secret: SecretStr
     coordinators: list[Coordinator] = Field(min_length=1)
-    tls: bool = False
+    tls: StrictBool = False
+    plain_frames: StrictBool = False
 
     def derive_token(self) -> str:
         return self._hash_secret("lorvik-http:").hex()

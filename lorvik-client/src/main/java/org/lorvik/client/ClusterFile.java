@@ -84,17 +84,6 @@ public record ClusterFile(
     this(formatVersion, null, secret, storage, coordinators, tls, false);
   }
 
-  /** Creates a cluster file without an id. */
-  public ClusterFile(
-      int formatVersion,
-      String secret,
-      String storage,
-      List<Coordinator> coordinators,
-      boolean tls,
-      boolean plainFrames) {
-    this(formatVersion, null, secret, storage, coordinators, tls, plainFrames);
-  }
-
   public ClusterFile withCoordinators(List<Coordinator> newCoordinators) {
     return new ClusterFile(formatVersion, id, secret, storage, newCoordinators, tls, plainFrames);
   }

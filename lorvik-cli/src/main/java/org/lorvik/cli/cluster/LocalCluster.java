@@ -158,14 +158,7 @@ public final class LocalCluster {
       ProcessIdentity.killProcesses(directory.findLiveProcesses().values());
       List<Coordinator> coordinators =
           old.coordinators().stream().map(ports::replaceTakenPorts).toList();
-      cluster =
-          new ClusterFile(
-              old.formatVersion(),
-              old.secret(),
-              old.storage(),
-              coordinators,
-              old.tls(),
-              old.plainFrames());
+      cluster = old.withCoordinators(coordinators);
     } else {
       cluster =
           ClusterFiles.createCluster(

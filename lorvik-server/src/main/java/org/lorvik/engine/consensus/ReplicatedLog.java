@@ -132,11 +132,11 @@ public final class ReplicatedLog implements AutoCloseable {
    * Returns the fault that keeps this member from committing or from being elected. Thread-safe.
    */
   public Optional<String> findCommitFailure() {
-    if (stallDetector.isDiskStalled()) {
+    if (stallDetector.hasDiskFailed()) {
       return Optional.of(
           "coordinator %s has not completed a write to %s for %d s"
               .formatted(
-                  options.memberId(), options.directory(), StallDetector.DISK_TIMEOUT_SECONDS));
+                  options.memberId(), options.directory(), StallDetector.DISK_FAILURE_SECONDS));
     }
     Optional<String> outage = Optional.empty();
     if (commitGuard.isAwaitingMark()) {
@@ -153,7 +153,7 @@ public final class ReplicatedLog implements AutoCloseable {
    */
   public boolean isReady() {
     int quorumSize = options.getMemberCount() / 2 + 1;
-    return !listCurrentMembers().isEmpty()
+    return listCurrentMembers().size() >= quorumSize
         || (rpc.hasCaughtUp()
             && !stallDetector.isDiskStalled()
             && monitor.listStates().stream()
@@ -331,7 +331,10 @@ public final class ReplicatedLog implements AutoCloseable {
         boolean wasStalled = stallDetector.isDiskStalled();
         stallDetector.addSample(sampleProgress());
         if (!wasStalled && stallDetector.isDiskStalled()) {
-          findCommitFailure().ifPresent(cause -> LOGGER.error("{}", cause));
+          LOGGER.warn(
+              "no write to {} has completed for {} s",
+              options.directory(),
+              StallDetector.DISK_TIMEOUT_SECONDS);
         }
         if (stallDetector.isElectionStalled()) {
           failMember(

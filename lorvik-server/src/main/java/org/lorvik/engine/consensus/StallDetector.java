@@ -6,7 +6,13 @@ package org.lorvik.engine.consensus;
  */
 final class StallDetector {
   static final long SAMPLE_INTERVAL_MILLIS = 250;
+
+  /** A leader then yields to followers whose disks work. */
   static final long DISK_TIMEOUT_SECONDS = 10;
+
+  /** Clients are then told. An overloaded disk may exceed the shorter timeout. */
+  static final long DISK_FAILURE_SECONDS = 25;
+
   static final long ELECTION_TIMEOUT_SECONDS = 60;
 
   /** What the server is waiting for. */
@@ -29,6 +35,10 @@ final class StallDetector {
 
   boolean isDiskStalled() {
     return isStalled(Activity.DISK, DISK_TIMEOUT_SECONDS);
+  }
+
+  boolean hasDiskFailed() {
+    return isStalled(Activity.DISK, DISK_FAILURE_SECONDS);
   }
 
   /** Ratis's election thread ends if it cannot store a term, and leaves the member a candidate. */

@@ -102,7 +102,6 @@ class AvailabilityTest {
 
     try {
       assertThat(cluster.awaitLeader().id()).isNotEqualTo(hung.id());
-      waitUntil("the fault is reported", () -> hung.log().findCommitFailure().isPresent());
       assertThat(hung.log().isReady()).isFalse();
     } finally {
       unblockWrites(getConfigurationFile(hung.id()));

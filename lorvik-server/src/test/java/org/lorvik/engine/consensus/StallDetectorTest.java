@@ -19,6 +19,9 @@ class StallDetectorTest {
     }
     addSamples(new Sample(Activity.DISK, 20), 2);
     assertThat(detector.isDiskStalled()).isTrue();
+    assertThat(detector.hasDiskFailed()).isFalse();
+    addSamples(new Sample(Activity.DISK, 20), 15);
+    assertThat(detector.hasDiskFailed()).isTrue();
   }
 
   @Test
