@@ -160,7 +160,14 @@ public final class FileStorage implements Storage {
   @Override
   public void deleteRecursively(String location) throws IOException {
     try {
-      deleteTree(toPath(location));
+      Path path = toPath(location);
+      deleteTree(path);
+      // A claim that returned after a power loss would block its output.
+      if (FencedDirectories.isFencedName(String.valueOf(path.getFileName()))) {
+        DirectorySync.syncPath(Objects.requireNonNull(path.getParent()));
+      }
+    } catch (NoSuchFileException _) {
+      // The parent has been deleted too.
     } catch (IOException exception) {
       throw wrapException("delete", location, exception);
     }

@@ -11,6 +11,8 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,22 @@ class FileStorageTest extends StorageContract {
   void discardLeavesNoTemporaryFile(@TempDir Path root) throws IOException {
     storage.createFile("file:" + root + "/file", Durability.DURABLE).close();
     assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void deletionOfClaimSyncsItsParent(@TempDir Path root) throws IOException {
+    String claim = "file:" + root + "/output/_staging-job.claim";
+    FencedDirectories.createDirectory(storage, claim);
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      FencedDirectories.deleteDirectory(storage, claim);
+      recording.stop();
+      recording.dump(root.resolve("events.jfr"));
+    }
+    assertThat(RecordingFile.readAllEvents(root.resolve("events.jfr")))
+        .map(event -> event.getString("path"))
+        .contains(root + "/output");
   }
 
   @Test

@@ -177,7 +177,9 @@ final class AccessFailures {
   private boolean canReadAny(List<String> locations) throws IOException {
     Storage storage = context.getStorage();
     for (String location : locations) {
-      Optional<FileStatus> status = storage.getStatus(location);
+      // A permanent error outside a backend, such as a cycle of links, has no location.
+      Optional<FileStatus> status =
+          location.isEmpty() ? Optional.empty() : storage.getStatus(location);
       if (status.isPresent() && !status.get().isDirectory()) {
         try (InputStream input = storage.openStream(location, 0)) {
           input.readNBytes(1);

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -138,6 +139,11 @@ final class JobDriver {
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    Failure failure =
+        message.hasTaskResult() ? message.getTaskResult().getFailure() : message.getFailure();
+    if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
+      claimer.checkClaim();
+    }
     if (message.hasJobEnded()) {
       finisher.confirmStopped(worker.getIncarnation());
     } else if (job.isOutcomeProposed()) {

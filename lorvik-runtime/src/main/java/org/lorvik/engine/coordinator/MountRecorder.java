@@ -26,9 +26,10 @@ final class MountRecorder {
     this.context = context;
     this.cluster = cluster;
     this.storage = context.getStorage();
-    cluster
-        .getUnfinishedJobs()
-        .forEach(job -> storage.addMountPoints(job.getData().getMountPointsList()));
+    for (ReplicatedJob job : cluster.getUnfinishedJobs()) {
+      storage.addMountPoints(job.getData().getMountPointsList());
+      recordLinkTargets(job.getData().getSpec());
+    }
   }
 
   /** Returns the mount points that the paths of {@code spec} name. Does not block. */

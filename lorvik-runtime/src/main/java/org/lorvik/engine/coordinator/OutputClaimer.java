@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FencedDirectories;
 
 /** Claims the active job's output location and commits the claim, before any worker writes. */
 final class OutputClaimer {
@@ -26,6 +27,7 @@ final class OutputClaimer {
   private final OutputClaim claim;
   private boolean isStarted;
   private boolean isWriting;
+  private boolean isChecking;
   private long writeStartMillis;
   private int conflictCount;
   private int failureCount;
@@ -58,6 +60,29 @@ final class OutputClaimer {
               + job.getData().getSpec().getOutputLocation());
     }
     return !needsClaim() && (!isWriting || isOverdue);
+  }
+
+  /** Fails the job if its claim was deleted, which a worker cannot tell from an outage. */
+  void checkClaim() {
+    if (isChecking || !job.getData().hasClaim()) {
+      return;
+    }
+    isChecking = true;
+    String directory = job.getLocations().stagingDirectory();
+    context.submitWork(
+        Scheduler.ExecutorKind.CONCURRENT,
+        () -> FencedDirectories.hasMarker(context.getStorage(), directory),
+        hasMarker -> {
+          isChecking = false;
+          if (!hasMarker) {
+            job.failJob(describeDeletedClaim(directory));
+          }
+        },
+        _ -> isChecking = false);
+  }
+
+  static String describeDeletedClaim(String directory) {
+    return "the job's claim " + directory + " was deleted";
   }
 
   /** Only release 0.1.0 decides that a job completes before it has a claim. */

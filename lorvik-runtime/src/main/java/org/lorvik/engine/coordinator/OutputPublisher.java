@@ -140,7 +140,7 @@ final class OutputPublisher {
 
   private void checkClaim() throws IOException {
     if (!FencedDirectories.hasMarker(storage, stagingDirectory)) {
-      throw new JobFailedException("the job's claim " + stagingDirectory + " was deleted");
+      throw new JobFailedException(OutputClaimer.describeDeletedClaim(stagingDirectory));
     }
   }
 

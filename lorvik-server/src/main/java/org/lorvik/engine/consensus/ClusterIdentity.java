@@ -116,7 +116,8 @@ final class ClusterIdentity {
   private void checkFile(String location) throws IOException {
     if (storage.getStatus(location).isEmpty()) {
       throw new IOException(
-          "%s is missing: the storage is not mounted, or is not that of the cluster in %s"
+          ("%s is missing: the storage is not mounted, or is not that of the cluster in %s; to move"
+                  + " or replace it, see docs/storage.md")
               .formatted(location, options.directory()));
     }
   }

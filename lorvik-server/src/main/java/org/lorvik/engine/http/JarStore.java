@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.Sha256;
@@ -33,7 +34,10 @@ final class JarStore {
     this.storage = storage;
     // Clusters may share a storage location, and each knows only its own jobs.
     String clusterId =
-        Sha256.computeHex(("lorvik-jars:" + cluster.secret()).getBytes(UTF_8)).substring(0, 16);
+        Objects.requireNonNullElse(
+            cluster.id(),
+            Sha256.computeHex(("lorvik-jars:" + cluster.secret()).getBytes(UTF_8))
+                .substring(0, 16));
     this.directory = Locations.normalizeLocation(cluster.storage()) + "/jars/" + clusterId;
   }
 

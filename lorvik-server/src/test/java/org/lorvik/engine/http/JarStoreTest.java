@@ -72,10 +72,22 @@ final class JarStoreTest {
     assertThat(uncommittedFile).doesNotExist();
   }
 
+  @Test
+  void jarKeepsItsLocationAfterChangeOfSecret() throws IOException {
+    String id = "0123456789abcdef";
+    assertThat(uploadJar(createStore(id, "new"), 1))
+        .isEqualTo(uploadJar(createStore(id, "old"), 1));
+  }
+
   private JarStore createStore(String secret) {
+    return createStore(null, secret);
+  }
+
+  private JarStore createStore(String id, String secret) {
     var coordinator = new ClusterFile.Coordinator("c0", "127.0.0.1", 1, 2, 3);
     return new JarStore(
-        storage, new ClusterFile(1, secret, "file:" + root, List.of(coordinator), false));
+        storage,
+        new ClusterFile(1, id, secret, "file:" + root, List.of(coordinator), false, false));
   }
 
   private static String uploadJar(JarStore store, int size) throws IOException {

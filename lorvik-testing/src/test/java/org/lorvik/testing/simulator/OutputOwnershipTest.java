@@ -77,6 +77,14 @@ class OutputOwnershipTest {
   }
 
   @Test
+  void failsIfClaimIsDeletedBeforeWorkersWrite() {
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim());
+    files.deleteRecursively(OUTPUT);
+    assertThat(awaitEnd().getReason()).contains("claim", "was deleted");
+  }
+
+  @Test
   void cancellationReleasesClaim() {
     submitJob();
     runEventsUntil(() -> !files.listDirectory(OUTPUT).isEmpty());

@@ -1,0 +1,72 @@
+"""After an idle cluster's `storage` is changed to a new, empty location, the errors must name it.
+
+The coordinator must write nothing there, and the steps of docs/storage.md must make the cluster work again.
+
+--control restarts without the change.
+"""
+
+import json
+import re
+
+from harness import IS_CONTROL, SMALL_WORKER, Cluster, find_free_base_port, run_check, run_lorvik, wait_until
+
+
+def check_promise(workspace):
+    root = workspace.root
+    (root / "edges.txt").write_text("1 2\n2 3\n")
+    cluster = Cluster(root / "cluster.json")
+    run_lorvik(
+        "cluster",
+        "init",
+        "--file",
+        cluster.path,
+        "--hosts",
+        "127.0.0.1",
+        "--storage",
+        root / "storage",
+        "--base-port",
+        find_free_base_port(3),
+    )
+
+    def start_processes():
+        return [
+            workspace.start_process(
+                name, role, "--cluster", cluster.path, "--id", name, "--data-directory", root / name, *options
+            )
+            for name, role, options in [("c0", "coordinator", []), ("w0", "worker", SMALL_WORKER)]
+        ]
+
+    processes = start_processes()
+    wait_until(cluster.list_live_workers, 40, "the worker's registration")
+    for process in processes:
+        process.kill()
+        process.wait()
+    if not IS_CONTROL:
+        (root / "new-storage").mkdir()
+        document = json.loads(cluster.path.read_text())
+        cluster.path.write_text(json.dumps({**document, "storage": f"file:{root}/new-storage"}))
+    start_processes()
+    if not IS_CONTROL:
+        marker = root / "new-storage/identities" / document["id"]
+        wait_until(lambda: f"{marker} is missing" in (root / "c0.log").read_text(), 40, "the coordinator's error")
+        if list((root / "new-storage").iterdir()):
+            return ["the coordinator wrote to what may be a bare mount point"]
+        marker.parent.mkdir()
+        marker.touch()
+    cluster.call_api("leader")
+    job_id = cluster.submit_job("run", "wcc", "--input", root / "edges.txt", "--output", root / "components")
+    if not IS_CONTROL:
+        wait_until(lambda: cluster.get_job(job_id)["reason"], 30, "the job's pause")
+        reason = cluster.get_job(job_id)["reason"]
+        match = re.search(r"new-storage/(cluster-\w+)/nonce is missing", reason)
+        if not match:
+            return [f"the job's reason does not name the storage: {reason}"]
+        (root / "new-storage" / match[1]).mkdir()
+        (root / "new-storage" / match[1] / "nonce").write_text(match[1])
+    job = cluster.wait_for_end(job_id, 35)
+    if job["state"] == "COMPLETED":
+        return []
+    return [f"the running worker is never admitted, and the job stays {job['state']}: {job['reason']}"]
+
+
+run_check(check_promise)
