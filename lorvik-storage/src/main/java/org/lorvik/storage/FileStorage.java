@@ -26,6 +26,7 @@ import java.util.Optional;
 /** The {@code file:} scheme: a local or shared POSIX file system. */
 public final class FileStorage implements Storage {
   private static final String PREFIX = "file:";
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
   private static final int MAX_DELETE_ATTEMPTS = 8;
 
   private final DirectorySync directorySync = new DirectorySync();
@@ -34,7 +35,8 @@ public final class FileStorage implements Storage {
   public Optional<FileStatus> getStatus(String location) throws IOException {
     try {
       var attributes =
-          Files.readAttributes(toPath(location), "unix:isDirectory,size,lastModifiedTime,ctime");
+          Files.readAttributes(
+              toPath(location), "unix:isDirectory,isOther,size,lastModifiedTime,ctime");
       if (Boolean.TRUE.equals(attributes.get("isDirectory"))) {
         return Optional.of(new FileStatus(location, 0, true));
       }
@@ -42,7 +44,10 @@ public final class FileStorage implements Storage {
       String version =
           "mtime " + attributes.get("lastModifiedTime") + ", ctime " + attributes.get("ctime");
       long size = (long) Objects.requireNonNull(attributes.get("size"));
-      return Optional.of(new FileStatus(location, size, false, version));
+      boolean isSpecial =
+          Boolean.TRUE.equals(attributes.get("isOther")) && !location.equals("file:/dev/null");
+      String defect = isSpecial ? "it is a pipe, socket or device; write its data to a file" : "";
+      return Optional.of(new FileStatus(location, size, false, version, defect));
     } catch (NoSuchFileException exception) {
       return Optional.empty();
     } catch (IOException exception) {
@@ -75,6 +80,12 @@ public final class FileStorage implements Storage {
         // Omitting a dangling link would silently drop part of an input.
         if (child.isEmpty() && Files.isSymbolicLink(toPath(location).resolve(name))) {
           throw createMissingFileException(location + "/" + name);
+        }
+        if (child.isEmpty() && name.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+          // No location reaches this entry, which may be a directory.
+          children.add(
+              new FileStatus(
+                  location + "/" + name, 0, true, "", "its name is not UTF-8; rename it"));
         }
         child.ifPresent(children::add);
       }

@@ -109,6 +109,10 @@ public final class Locations {
       throw new IllegalArgumentException(
           "location " + path + " is invalid: " + exception.getMessage(), exception);
     }
+    if (normalized.toString().matches("/dev/std(in|out|err)|/(dev|proc/self)/fd/.*")) {
+      throw new IllegalArgumentException(
+          "location " + path + " is a file descriptor, which workers cannot open; use a file");
+    }
     return "file:" + normalized;
   }
 

@@ -62,7 +62,16 @@ class LocationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "file://data/x", "file://", "s3:///k", "s3://b/../k"})
+  @ValueSource(
+      strings = {
+        "",
+        "file://data/x",
+        "file://",
+        "s3:///k",
+        "s3://b/../k",
+        "/dev/stdin",
+        "/dev/fd/63"
+      })
   void rejectsMalformedLocation(String userText) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> normalizeLocation(userText))

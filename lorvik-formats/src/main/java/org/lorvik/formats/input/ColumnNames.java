@@ -62,7 +62,7 @@ final class ColumnNames {
     return separateWords(name).replace(" ", "");
   }
 
-  private static String separateWords(String name) {
+  static String separateWords(String name) {
     String words = WORD_BOUNDARY.matcher(ANNOTATION.matcher(name).replaceAll("")).replaceAll(" ");
     return words.strip().toLowerCase(Locale.ROOT);
   }

@@ -85,6 +85,7 @@ final class InputLister {
   }
 
   private void addTree(FileStatus root) throws IOException {
+    checkReadable(root);
     if (root.isDirectory()) {
       addChildren(root.location(), List.of());
     } else {
@@ -110,6 +111,7 @@ final class InputLister {
         continue;
       }
       if (child.isDirectory()) {
+        checkReadable(child);
         addChildren(child.location(), globs.stream().skip(1).toList());
       } else if (globs.size() <= 1) {
         addTree(child);
@@ -123,6 +125,13 @@ final class InputLister {
       checkCommitted(directory, names);
     }
     openDirectoryTargets.remove(target);
+  }
+
+  private static void checkReadable(FileStatus file) {
+    if (!file.defect().isEmpty()) {
+      throw new InvalidInputException(
+          "cannot read the input " + file.location() + ": " + file.defect());
+    }
   }
 
   private static Predicate<String> compileGlob(String directory, List<String> globs) {

@@ -166,9 +166,13 @@ final class ParquetFile implements Closeable {
         RowGroupPredicate range,
         BatchConsumer consumer,
         ReadPlan plan) {
+      String[] paths =
+          columns.stream()
+              .map(column -> column.fieldPath().toString())
+              .distinct()
+              .toArray(String[]::new);
       projection =
-          ColumnProjection.columns(
-              columns.stream().map(column -> column.fieldPath().toString()).toArray(String[]::new));
+          paths.length < columns.size() ? ColumnProjection.all() : ColumnProjection.columns(paths);
       this.range = range;
       this.consumer = consumer;
       limitBytes = plan.pageBytes + plan.lookaheadBytes;

@@ -14,15 +14,21 @@ import java.util.stream.Stream;
 final class ParquetTable {
   private static final Pattern LIST_LEVELS =
       Pattern.compile("\\.(list\\.(element|item)|bag\\.array(_element)?|array)(?=\\.|$)");
-  private static final Pattern IN_LINKS_NAME =
+  private static final Pattern IN_LINKS_WORDS =
       Pattern.compile(
-          "(?i)(in|incoming|inbound|back)_?(links|edges|neighbou?rs)?|predecessors|sources|followers|referrers|.*_by");
+          "\\b((in|incoming|inbound|back|reverse)"
+              + " ?(link|edge|neighbou?r)s?|incoming|inbound|predecessors?|followers|referr?ers?)\\b|(^(links"
+              + " |edges )?in|^sources| by)( ids?| urls?)?$");
   private static final Pattern LINKS_NAME =
       Pattern.compile("(?i).*(links|edges|neighbou?rs)|successors|predecessors|targets|sources");
   private static final Pattern PAGE_NAME = Pattern.compile("(?i)(page|node|vertex)?_?(id|url)?");
 
   private final InputFile file;
   private final List<ColumnSchema> storedColumns;
+
+  /** The library selects columns by path, so such a file's columns are all read, by index. */
+  private final boolean hasDuplicatePaths;
+
   private final List<PartitionColumn> partitionColumns = new ArrayList<>();
 
   /** The names of the stored columns, then those of the partition columns. */
@@ -38,6 +44,9 @@ final class ParquetTable {
   ParquetTable(InputFile file, List<ColumnSchema> storedColumns) {
     this.file = file;
     this.storedColumns = storedColumns;
+    hasDuplicatePaths =
+        storedColumns.stream().map(column -> column.fieldPath().toString()).distinct().count()
+            < storedColumns.size();
     for (ColumnSchema column : storedColumns) {
       String path = column.fieldPath().toString();
       names.add(column.maxRepetitionLevel() == 0 ? path : LIST_LEVELS.matcher(path).replaceAll(""));
@@ -48,6 +57,11 @@ final class ParquetTable {
       throw file.createError("expected at least 2 columns, but found " + names.size());
     }
     columns = Columns.resolve(file, nameAdjacencyColumns(), this::isNumber);
+    if (!file.options.hasIdColumnOption() && isInLinkList(columns.target())) {
+      throw file.createError(
+          "the list '%s' would hold the targets, but has a name for sources; set the options source_column and target_column"
+              .formatted(names.get(columns.target())));
+    }
     direction = DirectionColumn.findColumn(names, columns, file.options);
     HivePartitions.checkDirectionKey(file, names);
     selectedIndexes =
@@ -86,18 +100,23 @@ final class ParquetTable {
   private List<String> nameAdjacencyColumns() {
     boolean isPair = names.size() == 2;
     int links = findOnlyColumn(index -> isList(index) && (isPair || hasName(index, LINKS_NAME)));
+    if (links == Columns.NONE
+        && IntStream.range(0, names.size())
+            .noneMatch(index -> isList(index) && hasName(index, LINKS_NAME))) {
+      links = findOnlyColumn(this::isInLinkList);
+    }
     int page = findOnlyColumn(index -> !isList(index) && (isPair || hasName(index, PAGE_NAME)));
     if (links == Columns.NONE
         || page == Columns.NONE
         || file.options.isVertexFile()
         || file.options.hasIdColumnOption()
         || Columns.isSelectedName(names.get(page), file.options)
-        || Columns.isSelectedName(names.get(links), file.options)
+        || (Columns.isSelectedName(names.get(links), file.options) && !isInLinkList(links))
         || Columns.hasKnownNames(names, file.options)) {
       return names;
     }
     List<String> roleNames = new ArrayList<>(names);
-    boolean isReversed = hasName(links, IN_LINKS_NAME);
+    boolean isReversed = isInLinkList(links);
     roleNames.set(isReversed ? links : page, "source");
     roleNames.set(isReversed ? page : links, "target");
     return roleNames;
@@ -110,6 +129,11 @@ final class ParquetTable {
 
   private boolean hasName(int index, Pattern pattern) {
     return pattern.matcher(names.get(index)).matches();
+  }
+
+  private boolean isInLinkList(int index) {
+    return isList(index)
+        && IN_LINKS_WORDS.matcher(ColumnNames.separateWords(names.get(index))).find();
   }
 
   private boolean isStored(int index) {
@@ -174,6 +198,9 @@ final class ParquetTable {
 
   /** Returns the stored columns to read, of which one is always needed to count the rows. */
   List<ColumnSchema> getProjection() {
+    if (hasDuplicatePaths) {
+      return storedColumns;
+    }
     List<ColumnSchema> projection =
         Stream.of(
                 IntStream.of(selectedIndexes),
@@ -197,7 +224,10 @@ final class ParquetTable {
   ColumnValues openColumn(ColumnReaders readers, int index) {
     return isStored(index)
         ? new ParquetColumn(
-            readers.getColumnReader(storedColumns.get(index).fieldPath().toString()), file.options)
+            hasDuplicatePaths
+                ? readers.getColumnReader(index)
+                : readers.getColumnReader(storedColumns.get(index).fieldPath().toString()),
+            file.options)
         : getPartitionColumn(index);
   }
 }

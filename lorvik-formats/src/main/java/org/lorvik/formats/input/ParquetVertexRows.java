@@ -4,6 +4,7 @@ import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -101,6 +102,10 @@ final class ParquetVertexRows {
         continue;
       }
       ColumnSchema column = stored.get(columns.get(index));
+      if (Collections.frequency(names, column.fieldPath().toString()) > 1) {
+        throw file.createError(
+            "several columns are named '" + column.fieldPath() + "'; rename them");
+      }
       if (column.maxRepetitionLevel() > 0
           || !(index == 0 ? ParquetColumn.isId(column) : ParquetColumn.isNumber(column))) {
         throw file.createError(

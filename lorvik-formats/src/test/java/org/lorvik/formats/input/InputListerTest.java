@@ -92,6 +92,25 @@ class InputListerTest {
     assertThat(readEdges("in", "")).containsExactly("1>2", "1>2");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "mkfifo b, in/b, is a pipe",
+    "mkfifo b, in, is a pipe",
+    "echo 3 4 > $(printf 'caf\\351'), in, not UTF-8",
+    "mkdir $(printf 'caf\\351'), in/*/a, not UTF-8"
+  })
+  void refusesOnlySelectedEntryThatCannotBeRead(String command, String input, String expectedCause)
+      throws Exception {
+    writeText("in/a/a", "1 2\n");
+    runShell("cd in && " + command);
+    try {
+      assertThatThrownBy(() -> readEdges(input, "")).hasMessageContaining(expectedCause);
+      assertThat(readEdges("in/a*", "")).containsExactly("1>2");
+    } finally {
+      runShell("rm -r in");
+    }
+  }
+
   @Test
   void needsNoPermissionForAncestors() throws IOException {
     Storage files = storage;
@@ -135,6 +154,11 @@ class InputListerTest {
     writeText("in/_SUCCESS", "");
 
     assertThat(readEdges("in", "")).containsExactly("1>2");
+  }
+
+  private void runShell(String command) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", command).directory(root.toFile()).start().waitFor())
+        .isZero();
   }
 
   private String getLocation(String path) {

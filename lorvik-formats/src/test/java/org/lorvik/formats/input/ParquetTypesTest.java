@@ -6,6 +6,7 @@ import static dev.hardwood.metadata.PhysicalType.DOUBLE;
 import static dev.hardwood.metadata.PhysicalType.INT64;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +20,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.formats.output.ResultColumn;
 import org.lorvik.formats.output.ResultWriter;
@@ -182,6 +185,46 @@ class ParquetTypesTest {
         .containsExactly("2>1", "3>1:0.5", "1>5:2.0");
     assertThatThrownBy(() -> readEdges(writeLists("links", 0, 2, 3, 3), ""))
         .hasMessageContaining("row 2: the row lists 0 ids, but 1 weights");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cited_by, 2>1", "followedBy, 2>1", "in-links, 2>1", "Incoming Links, 2>1", "inlink_ids, 2>1",
+    "backlink_urls, 2>1", "predecessor_ids, 2>1", "domain_links, 1>2", "links_in_body, 1>2",
+        "links_by_rank, 1>2"
+  })
+  void wordsOfListNameDecideDirection(String name, String expectedEdge) throws IOException {
+    assertThat(readEdges(writeList("page", name), "")).containsExactly(expectedEdge);
+  }
+
+  @Test
+  void rejectsInLinksOfSource() throws IOException {
+    byte[] content = writeList("source", "inlinks");
+
+    assertThatThrownBy(() -> readEdges(content, "")).hasMessageContaining("source_column");
+    assertThat(readEdges(content, "source_column=2 target_column=1")).containsExactly("2>1");
+  }
+
+  @Test
+  void readsColumnsWithOneName() throws IOException {
+    byte[] content =
+        new String(ParquetFiles.writeRow("Person.id,Person.xx,year", 1, 2, 3), ISO_8859_1)
+            .replace("Person.xx", "Person.id")
+            .getBytes(ISO_8859_1);
+
+    assertThat(readEdges(content, "")).containsExactly("1>2");
+    assertThat(readEdges(content, "source_column=2 target_column=3")).containsExactly("2>3");
+  }
+
+  private static byte[] writeList(String pageName, String listName) throws IOException {
+    return ParquetFiles.writeBatch(
+        createSchema(pageName)
+            .list(listName, OPTIONAL, element -> element.primitive(INT64, REQUIRED)),
+        batch ->
+            batch
+                .longs(0, new long[] {1})
+                .list(listName, new int[] {0, 1})
+                .longs(1, new long[] {2}));
   }
 
   @Test
