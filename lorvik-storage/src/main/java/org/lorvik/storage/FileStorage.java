@@ -57,7 +57,9 @@ public final class FileStorage implements Storage {
 
   @Override
   public String resolveLocation(String location) throws IOException {
-    return PREFIX + SymbolicLinks.resolvePath(toPath(location));
+    return location.equals(PREFIX)
+        ? location
+        : PREFIX + SymbolicLinks.resolvePath(toPath(location));
   }
 
   @Override
@@ -263,6 +265,10 @@ public final class FileStorage implements Storage {
   }
 
   private static Path toPath(String location) {
+    if (location.equals(PREFIX)) {
+      // The parent of file:/name, which a glob in its first component lists.
+      return Path.of("/");
+    }
     if (!location.startsWith(PREFIX + "/")) {
       throw new IllegalArgumentException("location " + location + " does not start with file:/");
     }

@@ -48,13 +48,10 @@ public final class StorageExceptions {
     return new EndOfFileException("file " + location + " ends before offset " + endOffset);
   }
 
-  /** Returns whether the backend has refused the request, as opposed to being unavailable. */
+  /** Returns whether the request lacked a permission. */
   public static boolean isAccessDenied(IOException failure) {
     return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-        .anyMatch(
-            cause ->
-                cause instanceof AccessDeniedException
-                    || cause instanceof RejectedRequestException);
+        .anyMatch(AccessDeniedException.class::isInstance);
   }
 
   /** Converts any failure of {@code call} to an IOException that names the location. */

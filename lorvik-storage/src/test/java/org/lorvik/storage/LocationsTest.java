@@ -56,6 +56,12 @@ class LocationsTest {
   }
 
   @Test
+  void globInFirstComponentStartsAtRootDirectory() throws IOException {
+    assertThat(new FileStorage().getStatus(InputNames.getFixedPrefix("file:/disk*/edges")))
+        .contains(new FileStatus("file:", 0, true));
+  }
+
+  @Test
   void relativePathStartsAtWorkingDirectory() {
     assertThat(normalizeLocation("run:1/out"))
         .isEqualTo("file:" + Path.of("").toAbsolutePath() + "/run:1/out");

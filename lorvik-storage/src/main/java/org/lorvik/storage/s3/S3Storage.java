@@ -119,7 +119,16 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
-  protected List<FileStatus> fetchChildren(String location, String namePrefix) {
+  protected List<FileStatus> fetchChildren(String location, String namePrefix) throws IOException {
+    try {
+      return listChildren(location, namePrefix);
+    } catch (S3Exception exception) {
+      checkNotDenied(location, exception);
+      throw exception;
+    }
+  }
+
+  private List<FileStatus> listChildren(String location, String namePrefix) {
     ObjectName name = ObjectName.parseLocation(location);
     String root = "s3://" + name.bucket() + "/";
     List<FileStatus> children = new ArrayList<>();

@@ -105,7 +105,7 @@ class S3ResponsesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"403, AccessDenied, true", "400, ExpiredToken, false"})
+  @CsvSource({"403, AccessDenied, true", "400, InvalidRequest, false"})
   void distinguishesDenialFromOutage(int status, String code, boolean isDenied) {
     server.createContext(
         "/bucket" + status,
