@@ -105,32 +105,34 @@ public final class GraphInput {
     if (file.size() <= targetBytes
         || file.location().matches(".*\\.(gz|zst|bz2)")
         || !new InputFile(storage, file.location(), options).isSplittable()) {
-      String format = options.withValue("is_whole_file", "true").encodeText();
+
       if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|deflate|parquet|graph)")) {
         throw new InvalidInputException(file.location() + ": the file is truncated to 0 bytes");
       }
       return file.size() == 0
           ? List.of()
-          : List.of(new InputSplit(file.location(), 0, file.size(), format));
+          : List.of(
+              InputSplit.create(
+                  file.location(), 0, file.size(), options.withValue("is_whole_file", "true")));
     }
-    String format = options.encodeText();
+
     List<InputSplit> splits = new ArrayList<>();
     for (long offset = 0; offset < file.size(); offset += targetBytes) {
       splits.add(
-          new InputSplit(
-              file.location(), offset, Math.min(targetBytes, file.size() - offset), format));
+          InputSplit.create(
+              file.location(), offset, Math.min(targetBytes, file.size() - offset), options));
     }
     return splits;
   }
 
   /** Returns the id type, which is the same for all splits of one input. */
   public static IdType getIdType(InputSplit split) {
-    return InputOptions.decodeText(split.format()).getIdType();
+    return split.decodeOptions().getIdType();
   }
 
   /** Returns the options with which a vertex file's ids are read like those of {@code split}. */
   public static Map<String, String> getIdOptions(InputSplit split) {
-    Map<String, String> options = InputOptions.decodeText(split.format()).values();
+    Map<String, String> options = split.decodeOptions().values();
     options
         .keySet()
         .retainAll(
@@ -168,8 +170,7 @@ public final class GraphInput {
       @Nullable EdgeSink sink,
       @Nullable StringEdgeSink stringSink)
       throws IOException {
-    InputFile file =
-        new InputFile(storage, split.location(), InputOptions.decodeText(split.format()));
+    InputFile file = new InputFile(storage, split.location(), split.decodeOptions());
     long endOffset =
         file.options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
     SplitOutput output = new SplitOutput(sink, stringSink, file.options);

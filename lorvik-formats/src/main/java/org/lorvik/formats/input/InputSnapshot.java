@@ -84,7 +84,7 @@ public final class InputSnapshot {
     Set<String> plannedLocations = new TreeSet<>();
     InputOptions options = new InputOptions(Map.of());
     for (InputSplit split : splits) {
-      InputOptions splitOptions = InputOptions.decodeText(split.format());
+      InputOptions splitOptions = split.decodeOptions();
       if (splitOptions.isVertexFile() == isVertexFile) {
         if (HivePartitions.isTableFile(splitOptions)) {
           return;
@@ -147,7 +147,7 @@ public final class InputSnapshot {
   private static List<String> listLocations(InputSplit split) {
     String location = split.location();
     return location.endsWith(BvGraphReader.EXTENSION)
-            || InputOptions.decodeText(split.format()).getValue("format").equals("bvgraph")
+            || split.decodeOptions().getValue("format").equals("bvgraph")
         ? List.of(location, BvGraphReader.getPropertiesLocation(location))
         : List.of(location);
   }

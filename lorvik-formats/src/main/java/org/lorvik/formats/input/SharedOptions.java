@@ -60,8 +60,7 @@ public final class SharedOptions {
 
   private static List<String> listApplicableOptions(Storage storage, InputSplit split)
       throws IOException {
-    InputFile file =
-        new InputFile(storage, split.location(), InputOptions.decodeText(split.format()));
+    InputFile file = new InputFile(storage, split.location(), split.decodeOptions());
     boolean isText = !file.isParquet() && !file.isBvGraph();
     List<String> names = new ArrayList<>();
     for (String name : NAMES) {

@@ -70,7 +70,7 @@ public record VertexTableInput(
    */
   public @Nullable InputReading readSplit(Storage storage, InputSplit split, RowSink sink)
       throws IOException {
-    InputOptions options = InputOptions.decodeText(split.format());
+    InputOptions options = split.decodeOptions();
 
     InputFile file = new InputFile(storage, split.location(), options);
     long endOffset =

@@ -167,6 +167,15 @@ class DroppedRowsTest {
   }
 
   @Test
+  void storedFormatOfSplitOmitsTheFilter() throws IOException {
+    Storage storage = new InMemoryStorage();
+    storage.writeFile("file:/t", "src,dst\na,b".getBytes(UTF_8));
+    Map<String, String> options = Map.of("filter", "dst!~" + "x".repeat(9000));
+    assertThat(GraphInput.planSplits(storage, "file:/t", false, options, 99).getFirst().format())
+        .hasSizeLessThan(300);
+  }
+
+  @Test
   void numericFilterColumnIsNoCandidateForWeights() throws IOException {
     RecordedGraph graph =
         readText("source,target,STATUS\n1,2,200\n1,3,404", "filter=status=200", 99);

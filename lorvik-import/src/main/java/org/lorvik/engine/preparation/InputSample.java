@@ -55,6 +55,7 @@ final class InputSample implements EdgeSink, StringEdgeSink {
     boolean hasStringIds = state.getPhase() == PreparationPhase.READ_STRING_INPUT;
     try {
       InputSplits.readSplit(
+          context,
           context.storage(),
           Collections.max(
               InputSplits.joinAdjacentSplits(state.getSplitsList()),

@@ -113,7 +113,7 @@ final class InputSplits {
     for (PreparationSplit planned :
         joinAdjacentSplits(
             task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem()))) {
-      SplitSummary summary = readSplit(task.getStorage(), planned, reader);
+      SplitSummary summary = readSplit(task.getContext(), task.getStorage(), planned, reader);
       if (summary.declaredEdgeCount() >= 0) {
         result
             .addDeclaredSplitsBuilder()
@@ -155,17 +155,23 @@ final class InputSplits {
   }
 
   /** Reads the version of a split that was planned. */
-  static <T> T readSplit(Storage storage, PreparationSplit planned, SplitReader<T> reader)
+  static <T> T readSplit(
+      TaskContext context, Storage storage, PreparationSplit planned, SplitReader<T> reader)
       throws IOException {
     InputSnapshot snapshot = new InputSnapshot(storage);
-    InputSplit split = pinSplit(snapshot, planned);
+    InputSplit split = pinSplit(context, snapshot, planned);
     return snapshot.readFiles(pinned -> reader.readSplit(pinned, split));
   }
 
-  private static InputSplit pinSplit(InputSnapshot snapshot, PreparationSplit planned) {
+  private static InputSplit pinSplit(
+      TaskContext context, InputSnapshot snapshot, PreparationSplit planned) {
     InputSplit split =
         new InputSplit(
-            planned.getLocation(), planned.getOffset(), planned.getLength(), planned.getFormat());
+            planned.getLocation(),
+            planned.getOffset(),
+            planned.getLength(),
+            planned.getFormat(),
+            InputStage.getOptions(context).getOrDefault("filter", ""));
     snapshot.pinVersions(split, planned.getFileVersionsList());
     return split;
   }
@@ -192,7 +198,7 @@ final class InputSplits {
           location,
           isVertexFile,
           planner.getState().getSplitsList().stream()
-              .map(split -> pinSplit(snapshot, split))
+              .map(split -> pinSplit(planner.getContext(), snapshot, split))
               .toList());
     }
   }

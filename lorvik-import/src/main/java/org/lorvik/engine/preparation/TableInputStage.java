@@ -58,6 +58,7 @@ final class TableInputStage implements PreparationStage {
       task.forEachItem(
           index ->
               InputSplits.readSplit(
+                  task.getContext(),
                   task.getStorage(),
                   task.getState().getSplits(index),
                   (storage, split) -> {
