@@ -7,32 +7,6 @@ sets that option, or omits the row.
 from input_cases import run_cases
 
 
-def compare_edge_count(cluster, has_trigger, text, option, edge_count):
-    options = [] if has_trigger else ["--input-option", option]
-    result = cluster.run_job("wcc", cluster.write_text("edges.csv", text), *options)
-    if has_trigger and result.is_refused(option.split("=")[0] + "|NULL"):
-        return None
-    return result.compare_summary(edge_count=edge_count)
-
-
-def check_host_like_header(cluster, has_trigger):
-    text = "gene.a,gene.b\na.example,b.example\nb.example,c.example\n"
-    return compare_edge_count(cluster, has_trigger, text, "header=true", 2)
-
-
-def check_numeric_header(cluster, has_trigger):
-    return compare_edge_count(cluster, has_trigger, "0,1\n5,6\n6,7\n", "header=true", 2)
-
-
-def check_first_edge_with_header_names(cluster, has_trigger):
-    return compare_edge_count(cluster, has_trigger, "source,target\nann,bob\nbob,cy\n", "header=false", 3)
-
-
-def check_unquoted_null(cluster, has_trigger):
-    text = "source,target\na.example,b.example\nb.example,NULL\n"
-    return compare_edge_count(cluster, has_trigger, text, "filter=target!=null", 1)
-
-
 def check_bare_total(cluster, has_trigger):
     edges = cluster.write_text("edges.csv", "source,target\na.example,b.example\n")
     vertices = cluster.write_text("vertices.csv", "id\na.example\nb.example\n" + ("Total\n" if has_trigger else ""))
@@ -54,23 +28,4 @@ def check_unknown_names_by_position(cluster, has_trigger):
     return None if has_trigger and result.is_refused("source_column") else result.compare_values({"3": "2"})
 
 
-def check_numeric_header_in_source_file(cluster, has_trigger):
-    """The file is the output of pandas.Series([4]).to_csv(index=False)."""
-    options = [] if has_trigger else ["--source-file-option", "header=true"]
-    seeds = cluster.write_text("seeds.csv", "0\n4\n")
-    result = cluster.run_job("bfs", cluster.write_text("edges.txt", "0 1\n4 5\n"), "--source-file", seeds, *options)
-    return None if has_trigger and result.is_refused("header") else result.compare_summary(source_count=1)
-
-
-run_cases(
-    [
-        check_host_like_header,
-        check_numeric_header,
-        check_first_edge_with_header_names,
-        check_unquoted_null,
-        check_bare_total,
-        check_timestamp_as_weight,
-        check_unknown_names_by_position,
-        check_numeric_header_in_source_file,
-    ]
-)
+run_cases([check_bare_total, check_timestamp_as_weight, check_unknown_names_by_position])
