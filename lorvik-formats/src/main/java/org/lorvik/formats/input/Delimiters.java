@@ -16,6 +16,9 @@ final class Delimiters {
   private static final Pattern STARTS_WITH_IDS =
       Pattern.compile("[-+]?\\d++(\\s++([-+]?\\d++(\\s|$)|#)|$)");
 
+  private static final Pattern NUMBERS = Pattern.compile("[-+.\\deE\\s]++(#.*)?");
+  private static final Pattern TAB_SEPARATED_FIELDS = Pattern.compile("\\S++(\t\\S++)++\t?");
+
   private Delimiters() {}
 
   /** Returns the value of the option delimiter that selects {@code delimiter}. */
@@ -66,7 +69,7 @@ final class Delimiters {
     } else if (!lines.isEmpty() && !format.equals("edges") && !format.equals("snap")) {
       layout.delimiterSample = lines;
       String first = lines.getFirst().trim();
-      if (!options.hasStringIds()
+      if ((!options.hasStringIds() || arePaddedNumbers(options, lines))
           && STARTS_WITH_IDS.matcher(first).lookingAt()
           && !(options.hasColumnOption()
               && first.contains("\t")
@@ -95,6 +98,14 @@ final class Delimiters {
         ? "; but if the delimiter is not '%c', set the option %s"
             .formatted(layout.delimiter, options.getUserOptionName("delimiter"))
         : "";
+  }
+
+  /** Returns whether id_type=string was set for numbers that more than single tabs separate. */
+  private static boolean arePaddedNumbers(InputOptions options, List<String> lines) {
+    return !options.isTrue(InputOptions.ID_TYPE_DETECTED)
+        && !options.isVertexFile()
+        && lines.stream().allMatch(NUMBERS.asMatchPredicate())
+        && !lines.stream().allMatch(TAB_SEPARATED_FIELDS.asMatchPredicate());
   }
 
   private static int countTabSeparatedFields(List<String> lines) {

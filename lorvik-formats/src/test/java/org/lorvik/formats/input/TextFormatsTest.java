@@ -66,6 +66,7 @@ class TextFormatsTest {
           1;2;0,5 ! '' ! 1>2:0.5
           '#x,#y/#y,z' ! comments=false ! #x>#y #y>z
           007 7 ! id_type=string ! 007>7
+          1 2~3/2~~3 # a,b ! id_type=string ! 1>2:3.0 2>3
           src,dst,note/1,2,"a/3,4,b"/5,6,c ! multiline=true ! 1>2 5>6
           1 2 3/4/5 1 ! format=adjacency ! 1>2 1>3 5>1
           x y z/w ! format=adjacency ! x>y x>z
