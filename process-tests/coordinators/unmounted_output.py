@@ -3,7 +3,20 @@
 With --control, the share stays mounted. Needs unshare, mount and ip.
 """
 
-from process_cluster import *
+import hashlib
+import os
+
+from process_cluster import (
+    FINAL_STATES,
+    IS_CONTROL,
+    Cluster,
+    Share,
+    create_run_spec,
+    describe_job,
+    enter_namespaces,
+    run_cases,
+    write_edges,
+)
 
 
 def run_queued_job(directory, has_power_loss, uses_link=False):

@@ -2,6 +2,7 @@
 
 Needs root and a loop device: it mounts an ext4 image in a private mount namespace. A copy of the image, which has only
 the writes that reached the device, stands for the disk after a power loss. --control syncs the file system first.
+Imports the unchanged harness.py of the area `operator`.
 """
 
 import os

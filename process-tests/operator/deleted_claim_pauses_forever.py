@@ -2,6 +2,7 @@
 
 By default the output directory is deleted while the job runs. With --restore, nothing is deleted by hand:
 a backup of the stopped cluster's directory is restored after its job was cancelled.
+Imports the unchanged harness.py of the area `operator`.
 """
 
 import shutil
@@ -53,7 +54,9 @@ def check_promise(workspace):
     job = cluster.get_job(job_id)
     print(job["state"], job["reason"])
     if job["state"] not in FINAL_STATES or next_job["state"] != "COMPLETED":
-        return [f"the job stays {job['state']} on healthy storage, and the next job stays {next_job['state']}"]
+        return [
+            f"the job stays {job['state']} on healthy storage, and the next job stays {next_job['state']}: {job['reason']}"
+        ]
     if (job["state"] == "COMPLETED") != (root / "ranks/_SUCCESS").exists():
         return [f"_SUCCESS does not match the state {job['state']}"]
     return []

@@ -2,7 +2,7 @@
 
 The old jars are deleted only while docs/operations.md says so without a condition.
 
---control restarts with the same secret.
+Imports the unchanged harness.py of the area `operator`. --control restarts with the same secret.
 """
 
 import json

@@ -6,6 +6,7 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import org.lorvik.engine.proto.JobOutcome;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.StateChanged;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.InMemoryStorage;
 
@@ -81,6 +83,11 @@ class OutputOwnershipTest {
     submitJob();
     runEventsUntil(() -> getJob().hasClaim());
     files.deleteRecursively(OUTPUT);
+    // FileStorage reports a missing parent as a failed request, and not as a missing file.
+    IOException error = new NoSuchFileException(OUTPUT);
+    cluster.storage.errorInjector =
+        location ->
+            Optional.of(error).filter(_ -> FencedDirectories.findFence(location).isPresent());
     assertThat(awaitEnd().getReason()).contains("claim", "was deleted");
   }
 
