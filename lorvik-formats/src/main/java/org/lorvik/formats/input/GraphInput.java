@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,33 +105,42 @@ public final class GraphInput {
     if (file.size() <= targetBytes
         || file.location().matches(".*\\.(gz|zst|bz2)")
         || !new InputFile(storage, file.location(), options).isSplittable()) {
-      String format = options.withValue("is_whole_file", "true").encodeText();
+
       if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|deflate|parquet|graph)")) {
         throw new InvalidInputException(file.location() + ": the file is truncated to 0 bytes");
       }
       return file.size() == 0
           ? List.of()
-          : List.of(new InputSplit(file.location(), 0, file.size(), format));
+          : List.of(
+              InputSplit.create(
+                  file.location(), 0, file.size(), options.withValue("is_whole_file", "true")));
     }
-    String format = options.encodeText();
+
     List<InputSplit> splits = new ArrayList<>();
     for (long offset = 0; offset < file.size(); offset += targetBytes) {
       splits.add(
-          new InputSplit(
-              file.location(), offset, Math.min(targetBytes, file.size() - offset), format));
+          InputSplit.create(
+              file.location(), offset, Math.min(targetBytes, file.size() - offset), options));
     }
     return splits;
   }
 
   /** Returns the id type, which is the same for all splits of one input. */
   public static IdType getIdType(InputSplit split) {
-    return InputOptions.decodeText(split.format()).getIdType();
+    return split.decodeOptions().getIdType();
   }
 
   /** Returns the options with which a vertex file's ids are read like those of {@code split}. */
   public static Map<String, String> getIdOptions(InputSplit split) {
-    Map<String, String> options = InputOptions.decodeText(split.format()).values();
-    options.keySet().retainAll(List.of("id_type", "binary_ids", InputOptions.ID_TYPE_DETECTED));
+    Map<String, String> options = split.decodeOptions().values();
+    options
+        .keySet()
+        .retainAll(
+            List.of(
+                "id_type",
+                "binary_ids",
+                InputOptions.ID_TYPE_DETECTED,
+                InputOptions.BINARY_IDS_DETECTED));
     return options;
   }
 
@@ -160,8 +170,7 @@ public final class GraphInput {
       @Nullable EdgeSink sink,
       @Nullable StringEdgeSink stringSink)
       throws IOException {
-    InputFile file =
-        new InputFile(storage, split.location(), InputOptions.decodeText(split.format()));
+    InputFile file = new InputFile(storage, split.location(), split.decodeOptions());
     long endOffset =
         file.options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
     SplitOutput output = new SplitOutput(sink, stringSink, file.options);
@@ -187,9 +196,29 @@ public final class GraphInput {
         output.droppedRows);
   }
 
-  /** Refuses the options of a vertex file if the input has none. */
-  public static void checkVertexOptions(Map<String, String> options, boolean hasVertexFile) {
-    for (String name : List.of("vertex_column", "vertex_header")) {
+  /**
+   * Returns {@code userOptions} with those that tell readers whether the job {@code isUndirected}.
+   */
+  public static Map<String, String> addDirectionOptions(
+      Map<String, String> userOptions, boolean isUndirected) {
+    Map<String, String> options = new HashMap<>(userOptions);
+    if (isUndirected) {
+      options.put("undirected", "true");
+    } else if (options.containsKey("undirected")) {
+      options.put(InputOptions.DIRECTED_JOB, "true");
+    }
+    return options;
+  }
+
+  /** Refuses the options that are invalid for any file. */
+  public static void checkOptions(
+      Map<String, String> options, boolean hasVertexFile, boolean isUndirected) {
+    var _ = RowCondition.parseFilter(InputOptions.create(options, false));
+    if (isUndirected && "false".equals(options.get("undirected"))) {
+      throw new InvalidInputException(
+          "the option undirected=false contradicts --undirected; remove one of them");
+    }
+    for (String name : List.of("vertex_column", "vertex_header", "vertex_delimiter")) {
       if (!hasVertexFile && options.containsKey(name)) {
         throw new InvalidInputException(
             "the option " + name + " does not apply without a vertex file; remove it");
