@@ -55,9 +55,9 @@ class ParquetMemoryTest {
             path,
             WriterConfig.builder().defaultEncoding(ColumnEncoding.PLAIN).pageTargetRows(1000),
             801_000,
-            row -> row < 800_000 ? 1 + row % 7 : 40_000);
+            row -> row < 800_000 ? 1 + row % 7 : 130_000);
 
-    assertThat(runInHeap(256, IdSum.class, path))
+    assertThat(runInHeap(640, IdSum.class, path))
         .endsWith((expectedSum + "\n").repeat(READER_COUNT));
   }
 
