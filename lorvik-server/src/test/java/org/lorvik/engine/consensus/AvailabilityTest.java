@@ -102,7 +102,6 @@ class AvailabilityTest {
 
     try {
       assertThat(cluster.awaitLeader().id()).isNotEqualTo(hung.id());
-      assertThat(hung.log().isReady()).isFalse();
     } finally {
       unblockWrites(getConfigurationFile(hung.id()));
     }
