@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.MemoryLimitException;
@@ -98,11 +100,27 @@ final class SpillFile {
     }
   }
 
-  @SuppressWarnings("MustBeClosedChecker") // deleteIfUnused closes the arena.
   private void mapRegion(long size, long maxFileSize) {
     if (size > maxFileSize - fileSize) {
       throw createException(size, "its limit is " + maxFileSize + " bytes");
     }
+    try {
+      // An interrupt of the writing thread would close the channel for every thread.
+      nextAddress =
+          CompletableFuture.supplyAsync(
+                  () -> appendRegion(size), Thread.ofPlatform().name("spill").daemon()::start)
+              .join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+    endAddress = nextAddress + size;
+    regions.put(nextAddress, endAddress);
+    fileSize += size;
+  }
+
+  /** Extends the file by {@code size} bytes, and returns their address. */
+  @SuppressWarnings("MustBeClosedChecker") // deleteIfUnused closes the arena.
+  private long appendRegion(long size) {
     try {
       if (channel == null || arena == null) {
         // The suffix keeps the name apart from other programs' files. Linux unlinks it at once.
@@ -117,13 +135,10 @@ final class SpillFile {
         zeros.clear().limit((int) Math.min(ZERO_BYTES, size - offset));
         offset += channel.write(zeros, fileSize + offset);
       }
-      nextAddress = channel.map(FileChannel.MapMode.READ_WRITE, fileSize, size, arena).address();
+      return channel.map(FileChannel.MapMode.READ_WRITE, fileSize, size, arena).address();
     } catch (IOException exception) {
       throw createException(size, exception.toString());
     }
-    endAddress = nextAddress + size;
-    regions.put(nextAddress, endAddress);
-    fileSize += size;
   }
 
   private MemoryLimitException createException(long size, String cause) {

@@ -45,4 +45,17 @@ class SpillFileTest {
     file.deleteIfUnused();
     assertThat(directory).isEmptyDirectory();
   }
+
+  @Test
+  void growsOnAnInterruptedThread(@TempDir Path directory) {
+    SpillFile file = new SpillFile(directory.resolve("spill"), 1 << 20);
+    Thread.currentThread().interrupt();
+    try {
+      assertThat(file.recycleBlock(file.acquireBlock(256), 256)).isTrue();
+      assertThat(Thread.currentThread().isInterrupted()).isTrue();
+    } finally {
+      var _ = Thread.interrupted();
+      file.deleteIfUnused();
+    }
+  }
 }
