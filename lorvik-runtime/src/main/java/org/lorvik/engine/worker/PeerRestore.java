@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore.BlockKey;
 import org.lorvik.engine.checkpoint.PeerChains;
@@ -66,15 +67,19 @@ final class PeerRestore {
     this.checkpoint = checkpoint;
   }
 
-  /** Starts the fetch in the first call. Returns whether {@link #getStates} has its result. */
-  boolean fetchStates() {
+  /**
+   * Starts the fetch in the first call. Returns whether {@link #getStates} has its result.
+   *
+   * @param backgroundShards the shards that load in the background, and so reuse no partition
+   */
+  boolean fetchStates(Set<ShardAssignment> backgroundShards) {
     if (state == State.NOT_STARTED) {
-      startFetch();
+      startFetch(List.copyOf(backgroundShards));
     }
     return state == State.READY;
   }
 
-  private void startFetch() {
+  private void startFetch(List<ShardAssignment> backgroundShards) {
     state = State.FETCHING;
     BitSet partitions = new BitSet();
     for (ShardAssignment shard : peers.getOwnShards()) {
@@ -88,6 +93,10 @@ final class PeerRestore {
       steps.runStep(
           () -> shardSet.findReusableStates(peers.getOwnShards(), checkpoint.getSuperstep()),
           reusablePartitions -> {
+            backgroundShards.forEach(
+                shard ->
+                    reusablePartitions.clear(
+                        shard.getFirstPartition(), PartitionRange.of(shard).end()));
             partitions.andNot(reusablePartitions);
             if (!steps.isClosed()) {
               requestStates(partitions);

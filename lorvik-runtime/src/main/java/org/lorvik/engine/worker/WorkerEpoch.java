@@ -257,7 +257,7 @@ final class WorkerEpoch {
       return;
     }
     if (phase instanceof Fetching) {
-      if ((job.move().getStates() != null || restore.fetchStates())
+      if ((job.move().getStates() != null || restore.fetchStates(job.loader().getShards()))
           && job.loader().canSubscribe()) {
         configureShards();
       }

@@ -216,9 +216,13 @@ final class WorkerJob {
     List<ShardAssignment> oldShards = announcedShards;
     announceShards(newEpoch.getPeers().getOwnShards());
     retainSubscriptions(newEpoch.getPeers().getShardIds());
-    // Dropped shards must first free their memory, or hand over their partitions.
+    // Dropped shards must first free their memory, or hand over their partitions. They include
+    // those of an epoch that ended before it had configured its shards.
     boolean loadsInBackground =
-        move.getStates() == null && !oldShards.isEmpty() && announcedShards.containsAll(oldShards);
+        move.getStates() == null
+            && !oldShards.isEmpty()
+            && announcedShards.containsAll(oldShards)
+            && !shards.dropsShard(newEpoch.getPeers().getShardIds());
     for (ShardAssignment shard : announcedShards) {
       if (!oldShards.contains(shard) && !preloader.transferPreload(shard) && loadsInBackground) {
         loader.startLoad(shard, message.getConfigure());

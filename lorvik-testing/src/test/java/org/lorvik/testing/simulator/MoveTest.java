@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -135,6 +136,39 @@ class MoveTest {
 
       assertThat(runJob(seed, 5, faults)).containsKey(fault.name());
     }
+  }
+
+  /**
+   * The owners then skip the move's epoch, and still have the shards that it would have dropped.
+   */
+  @Test
+  void joinerIsLostBeforeOwnersHaveConfiguredTheMove() {
+    Consumer<Cluster> faults =
+        cluster -> {
+          List<WorkerNode> owners = List.copyOf(cluster.workers);
+          cluster.addWorker();
+          WorkerNode joiner = cluster.workers.getLast();
+          // The advance round times out, so the move has no handover.
+          runAfterEvent(
+              cluster,
+              "advance subscription",
+              () ->
+                  owners.forEach(
+                      owner ->
+                          cluster.links.blockLink(owner.host, joiner.host, 5000 * MILLISECOND)));
+          runAfterEvent(
+              cluster,
+              MOVE,
+              () -> {
+                owners.forEach(owner -> owner.process.pauseProcess(200 * MILLISECOND));
+                joiner.killProcess();
+              });
+        };
+
+    // With some thread counts, one more worker causes no move.
+    assertThat(listSeeds().mapToObj(seed -> runJob(seed, 3, faults)))
+        .anySatisfy(counts -> assertThat(counts).containsKeys(MOVE_FROM_PEERS, "recovery"))
+        .allSatisfy(counts -> assertThat(counts).doesNotContainKey(FALLBACK));
   }
 
   /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
