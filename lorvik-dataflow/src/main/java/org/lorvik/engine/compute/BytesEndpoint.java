@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.lorvik.api.BytesMessages;
+import org.lorvik.api.Schema;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.memory.NativeMemory;
@@ -64,6 +65,10 @@ final class BytesEndpoint implements BytesMessages {
         if (messageCount == messageOffsets.length) {
           messageOffsets = Arrays.copyOf(messageOffsets, 2 * messageCount);
         }
+        Objects.checkFromIndexSize(
+            0,
+            NativeMemory.getLong(receivedWords, offset),
+            Math.min(Schema.MAX_BYTES_LENGTH, (wordCount - offset - 1L) * Long.BYTES));
         messageOffsets[messageCount++] = offset;
       }
     }

@@ -3,6 +3,7 @@ package org.lorvik.engine.exchange;
 import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 
+import java.util.Objects;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 
@@ -11,8 +12,9 @@ import org.lorvik.engine.memory.NativeBuffer;
  *
  * @param offset the position of the first value in the target shard's inbox
  * @param data the address after the header
+ * @param dataBytes the size of the data. A reader checks every length in the data against it.
  */
-public record Chunk(Type type, int channel, int offset, int count, long data) {
+public record Chunk(Type type, int channel, int offset, int count, long data, long dataBytes) {
   public static final int HEADER_BYTES = 16;
 
   /** The most values in a chunk, chosen so that it fits in a 256 KiB buffer. */
@@ -67,14 +69,44 @@ public record Chunk(Type type, int channel, int offset, int count, long data) {
     NativeBuffer buildPayload();
   }
 
+  /** Reads the header, or throws IndexOutOfBoundsException if it is truncated or out of range. */
   public static Chunk parsePayload(NativeBuffer payload) {
+    Objects.checkFromIndexSize(0, HEADER_BYTES, payload.getSize());
     long address = payload.getAddress();
+    int count = getInt(address, 3);
     return new Chunk(
         TYPES[getInt(address, 0)],
         getInt(address, 1),
-        getInt(address, 2),
-        getInt(address, 3),
-        address + HEADER_BYTES);
+        Objects.checkFromIndexSize(getInt(address, 2), count, Integer.MAX_VALUE),
+        count,
+        address + HEADER_BYTES,
+        payload.getSize() - HEADER_BYTES);
+  }
+
+  /** Throws IndexOutOfBoundsException unless the data has at least {@code minBytes}. */
+  public void checkSize(long minBytes) {
+    if (dataBytes < minBytes) {
+      throw new IndexOutOfBoundsException(
+          "a %s chunk with count %d has %d bytes of data, expected at least %d"
+              .formatted(type, count, dataBytes, minBytes));
+    }
+  }
+
+  /** Throws IndexOutOfBoundsException unless the data has {@code count} ascending slots. */
+  public void checkSlots() {
+    checkSize((Objects.checkIndex(count - 1, MAX_VALUE_COUNT) + 1L) * Integer.BYTES);
+    // Slots are truncated to 32 bits, so they are compared by their difference.
+    int firstSlot = getInt(data, 0);
+    int signBits = 0;
+    for (int index = 1, previous = firstSlot; index < count; index++) {
+      int slot = getInt(data, index);
+      signBits |= (slot - previous) | (slot - firstSlot);
+      previous = slot;
+    }
+    if (signBits < 0) {
+      throw new IndexOutOfBoundsException(
+          "the slots of a subscription to channel " + channel + " do not ascend");
+    }
   }
 
   /** Returns a payload with its header written and capacity for {@code dataBytes}. */

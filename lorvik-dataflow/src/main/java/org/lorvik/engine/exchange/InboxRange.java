@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setInt;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -47,6 +48,7 @@ public record InboxRange(int round, int channel, int offset, int count) {
     for (int index = 0;
         chunk.type() == Chunk.Type.RETAINED_RANGES && index < chunk.count();
         index++) {
+      chunk.checkSize((index + 1L) * ENCODED_BYTES);
       long source = chunk.data() + (long) index * ENCODED_BYTES;
       ranges.add(
           new InboxRange(
@@ -76,8 +78,16 @@ public record InboxRange(int round, int channel, int offset, int count) {
 
   private static void addSlots(Chunk chunk, int start, int end, List<Chunk> chunks) {
     if (start < end) {
+      Objects.checkFromIndexSize((long) start - chunk.offset(), (long) end - start, chunk.count());
       long slots = chunk.data() + (long) (start - chunk.offset()) * Integer.BYTES;
-      chunks.add(new Chunk(chunk.type(), chunk.channel(), start, end - start, slots));
+      chunks.add(
+          new Chunk(
+              chunk.type(),
+              chunk.channel(),
+              start,
+              end - start,
+              slots,
+              (long) (end - start) * Integer.BYTES));
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
@@ -104,7 +105,10 @@ public final class IndexLookup {
     for (MessageRun run : messages) {
       for (int index = 0; index < run.count(); ) {
         long id = getLong(run.keys(), index);
-        long vertexIndex = getLong(response.getAddress(), idCount++);
+        long vertexIndex =
+            getLong(
+                response.getAddress(),
+                Objects.checkIndex(idCount++, response.getSize() / Long.BYTES));
         if (vertexIndex < 0) {
           throw context.graph.createUnknownTargetException(id);
         }

@@ -50,7 +50,13 @@ class InboxRangeTest {
         offset += count;
       }
       subscription.add(
-          new Chunk(Chunk.Type.SLOTS, 0, start, offset - start, (long) start * Integer.BYTES));
+          new Chunk(
+              Chunk.Type.SLOTS,
+              0,
+              start,
+              offset - start,
+              (long) start * Integer.BYTES,
+              (long) (offset - start) * Integer.BYTES));
     }
 
     List<Chunk> remainder = InboxRange.subtractRanges(subscription, ranges);

@@ -4,6 +4,8 @@ import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.Objects;
+
 /**
  * Packs a column of 64-bit differences, most of which are 0, as a list of the others.
  *
@@ -74,11 +76,21 @@ public final class ChangeCodec {
   /**
    * Writes each change's position plus {@code firstPosition} as int32, and its difference as int64.
    * Returns their count.
+   *
+   * @throws IndexOutOfBoundsException if the list exceeds {@code maxSize} bytes or {@code
+   *     columnLength} positions
    */
-  public static int decodeList(long list, int firstPosition, long positions, long differences) {
+  public static int decodeList(
+      long list,
+      long maxSize,
+      int columnLength,
+      int firstPosition,
+      long positions,
+      long differences) {
     long source = list;
-    int position = firstPosition;
+    long position = 0;
     for (int count = 0; ; count++) {
+      Objects.checkIndex(source - list, maxSize);
       long header = getLong(source, 0);
       int width = (int) header & 15;
       if (width == 0) {
@@ -89,9 +101,10 @@ public final class ChangeCodec {
         source += gap == SHORT_GAP_CODE ? Character.BYTES : Integer.BYTES;
         gap = (int) (header >>> Byte.SIZE) & (gap == SHORT_GAP_CODE ? Character.MAX_VALUE : -1);
       }
-      position += gap;
+      position = Objects.checkIndex(position + Integer.toUnsignedLong(gap), columnLength);
+      Objects.checkIndex(source + width - list, maxSize);
       int unusedBits = Long.SIZE - width * Byte.SIZE;
-      NativeMemory.setInt(positions, count, position++);
+      NativeMemory.setInt(positions, count, firstPosition + (int) position++);
       setLong(differences, count, getLong(source + 1, 0) << unusedBits >> unusedBits);
       source += 1 + width;
     }
@@ -103,7 +116,8 @@ public final class ChangeCodec {
     long differences = scratch.reserveLongs(4L * count) + 2L * count * Long.BYTES;
     long positions = differences + (long) count * Long.BYTES;
     ChangeColumn column = ChangeColumn.createEmpty(scratch, count);
-    for (int index = decodeList(list, 0, positions, differences) - 1; index >= 0; index--) {
+    int changeCount = decodeList(list, getMaxEncodedSize(count), count, 0, positions, differences);
+    for (int index = changeCount - 1; index >= 0; index--) {
       column.addChange(getInt(positions, index), getLong(differences, index));
     }
     return column;

@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
+import java.util.Objects;
 import org.lorvik.engine.job.JobFailedException;
 
 /**
@@ -27,6 +28,26 @@ public final class ColumnCodec {
   /** Returns the capacity that encoding needs, or fails the job if {@code count} is too large. */
   public static long getMaxEncodedSize(int count) {
     return getDataOffset(checkCount(count)) + (long) count * Long.BYTES;
+  }
+
+  /**
+   * Returns the size of a column that no checksum has verified.
+   *
+   * @throws IndexOutOfBoundsException if decoding would exceed {@code maxSize} bytes or {@code
+   *     count} values
+   */
+  public static int checkColumn(long source, int count, long maxSize) {
+    long offset =
+        Objects.checkIndex(getDataOffset(Objects.checkIndex(count, MAX_COUNT + 1)), maxSize + 1);
+    long header = source;
+    for (int start = 0; start < count; start += BLOCK_LENGTH, header += HEADER_BYTES) {
+      Objects.checkFromToIndex(offset, getInt(header, 0), maxSize);
+      offset = getInt(header, 0);
+      int maskLength = Long.SIZE - Long.numberOfLeadingZeros(getLong(header + Integer.BYTES, 0));
+      Objects.checkFromIndexSize(start, maskLength, count);
+    }
+    Objects.checkFromToIndex(offset, getInt(header, 0), maxSize);
+    return getInt(header, 0);
   }
 
   /** Reverses {@link #encodeColumn}, and returns the encoded size. */

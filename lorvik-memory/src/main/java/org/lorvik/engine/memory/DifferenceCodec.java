@@ -7,6 +7,8 @@ import static org.lorvik.engine.memory.NativeMemory.setInt;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 import static org.lorvik.engine.memory.NativeMemory.setLongAtOffset;
 
+import java.util.Objects;
+
 /**
  * Losslessly packs 64-bit differences, so that a subset can be copied out without decoding.
  *
@@ -115,6 +117,18 @@ public final class DifferenceCodec {
       int word = count / WORD_LENGTH;
       setLong(column, word, getLong(column, word) >>> -count * WIDTH_BITS);
     }
+  }
+
+  /**
+   * Throws IndexOutOfBoundsException unless a column of {@code count} values has {@code maxSize}
+   * bytes or fewer.
+   */
+  public static void checkColumn(long column, int count, long maxSize) {
+    long size = Objects.checkIndex(getDataOffset(count), maxSize + 1);
+    for (int word = 0; word < Math.ceilDiv(count, WORD_LENGTH); word++) {
+      size += sumWidths(getLong(column, word));
+    }
+    Objects.checkFromIndexSize(0, size, maxSize);
   }
 
   /** Writes the {@code count} differences or values of {@code column} to {@code target}. */

@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 
@@ -20,7 +21,8 @@ record BatchEntry(
   /** Adds each entry of a frame's payload to {@code entries}, as a slice that the caller closes. */
   static void readEntries(NativeBuffer batch, List<BatchEntry> entries) {
     for (long offset = 0; offset < batch.getSize(); ) {
-      long header = batch.getAddress() + offset;
+      long header =
+          batch.getAddress() + Objects.checkFromIndexSize(offset, HEADER_BYTES, batch.getSize());
       int size = getInt(header, 3);
       BatchEntry entry =
           new BatchEntry(

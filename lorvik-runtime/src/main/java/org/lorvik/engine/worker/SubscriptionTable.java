@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -28,6 +29,7 @@ final class SubscriptionTable {
       if (getSubscriptions(chunk.targetShard()).containsKey(chunk.sourceShard())) {
         payload.close();
       } else {
+        Chunk.parsePayload(payload).checkSlots();
         addedByExporter
             .computeIfAbsent(chunk.targetShard(), id -> new HashMap<>(getSubscriptions(id)))
             .computeIfAbsent(chunk.sourceShard(), _ -> new ArrayList<>(1))

@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
@@ -91,8 +92,8 @@ final class SparseInbox {
             ScratchBuffer scratch = context.scratches[threadIndex];
             MessageRun run =
                 copiesMessages
-                    ? MessageList.decodeRun(chunk.data(), scratch)
-                    : MessageList.decodeKeys(chunk.data(), scratch);
+                    ? MessageList.decodeRun(chunk.data(), chunk.dataBytes(), scratch)
+                    : MessageList.decodeKeys(chunk.data(), chunk.dataBytes(), scratch);
             CompilationBarrier.runSeparately(() -> scanRun(run, positions[group], copiesMessages));
           }
         });
@@ -100,8 +101,15 @@ final class SparseInbox {
 
   private void scanRun(MessageRun run, int[] positions, boolean copiesMessages) {
     int partitionIndex = 0;
+    // An id is looked up later, but an index becomes an offset in the partition's columns.
+    boolean checksKeys = keySpace == KeySpace.INDEX && !copiesMessages;
+    long firstKey = firstKeys[firstPartition];
+    long keyCount = checksKeys ? firstKeys[firstPartition + lists.length] - firstKey : 0;
     for (int index = 0; index < run.count(); index++) {
       long key = getLong(run.keys(), index);
+      if (checksKeys) {
+        Objects.checkIndex(key - firstKey, keyCount);
+      }
       partitionIndex = findPartitionIndex(key, partitionIndex);
       int position = positions[partitionIndex]++;
       if (copiesMessages) {

@@ -4,6 +4,7 @@ import static org.lorvik.engine.memory.NativeMemory.getInt;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -139,6 +140,7 @@ final class DenseInbox implements AutoCloseable {
     hasValues = !chunks.isEmpty();
     List<List<Chunk>> blocks =
         List.copyOf(chunks.stream().collect(Collectors.groupingBy(this::getBlock)).values());
+    blocks.forEach(this::checkBlock);
     context.executor.runLoop(
         blocks.size(),
         (threadIndex, index) ->
@@ -177,6 +179,23 @@ final class DenseInbox implements AutoCloseable {
 
   private int getBlock(Chunk chunk) {
     return chunk.offset() / getBlockLength();
+  }
+
+  /** Requires that {@code chunks} fill each entry of their block once. */
+  private void checkBlock(List<Chunk> chunks) {
+    long start = (long) getBlock(chunks.getFirst()) * getBlockLength();
+    long end = Math.min(start + getBlockLength(), firstWindowEntries[getWindowCount()]);
+    long nextOffset = start;
+    boolean isContiguous = true;
+    for (Chunk chunk : chunks.stream().sorted(Comparator.comparingInt(Chunk::offset)).toList()) {
+      isContiguous &= chunk.offset() == nextOffset && chunk.count() > 0;
+      nextOffset += chunk.count();
+    }
+    if (!isContiguous || nextOffset != end) {
+      throw new IndexOutOfBoundsException(
+          "the chunks of channel '%s' do not fill the inbox entries [%d, %d) exactly"
+              .formatted(channel.getSpec().name(), start, end));
+    }
   }
 
   private void closeGhostLists() {

@@ -30,6 +30,11 @@ final class StagedGhostStore implements GhostStore {
       int block, List<Chunk> chunks, boolean hadValues, ScratchBuffer scratch) {
     BitSet isKeyframeValue = new BitSet();
     for (Chunk chunk : chunks) {
+      if (chunk.type() == Chunk.Type.PLAIN_VALUES) {
+        chunk.checkSize((long) chunk.count() * Long.BYTES);
+      } else {
+        DifferenceCodec.checkColumn(chunk.data(), chunk.count(), chunk.dataBytes());
+      }
       int offset = chunk.offset() % GhostStage.BLOCK_LENGTH;
       isKeyframeValue.set(offset, offset + chunk.count(), chunk.type() != Chunk.Type.DIFFERENCES);
     }

@@ -3,6 +3,7 @@ package org.lorvik.engine.channel.histogram;
 import static org.lorvik.engine.channel.histogram.ModeGather.ABSENT_BITS;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 
+import java.util.Objects;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.PlainRows;
@@ -54,11 +55,15 @@ final class CountedPartials {
   static void readWords(long words, int wordCount, ModeMerger merger) {
     for (int index = 0; index < wordCount; ) {
       long value = getLong(words, index++);
-      long runWordCount = value == ABSENT_BITS ? getLong(words, index++) : ABSENT_BITS;
+      long runWordCount =
+          value == ABSENT_BITS
+              ? getLong(words, Objects.checkIndex(index++, wordCount))
+              : ABSENT_BITS;
       if (runWordCount == ABSENT_BITS) {
         merger.addValue(value);
       } else {
-        merger.addRun(words + (long) index * Long.BYTES);
+        Objects.checkFromIndexSize(index, runWordCount, wordCount);
+        merger.addRun(words + (long) index * Long.BYTES, runWordCount * Long.BYTES);
         index += (int) runWordCount;
       }
     }

@@ -3,6 +3,7 @@ package org.lorvik.engine.channel.histogram;
 import static org.lorvik.engine.graph.DeltaCoding.writeNumber;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
@@ -17,14 +18,19 @@ final class CountedRun {
 
   private static final int MAX_NUMBER_BYTES = 10;
 
-  private long address;
+  private final long address;
+  private final long size;
+  private long offset;
   private int remainingCount;
   private long value;
   private long count;
 
-  /** Creates a cursor before the first value of the run at {@code address}. */
-  CountedRun(long address) {
+  /**
+   * Creates a cursor before the first value of the run in {@code size} bytes at {@code address}.
+   */
+  CountedRun(long address, long size) {
     this.address = address;
+    this.size = size;
     this.remainingCount = (int) readNumber();
   }
 
@@ -95,8 +101,8 @@ final class CountedRun {
     remainingCount--;
     value += readNumber();
     count = 1;
-    if (NativeMemory.getByte(address, 0) == 0) {
-      address++;
+    if (peekByte() == 0) {
+      offset++;
       count = readNumber();
     }
     return true;
@@ -115,12 +121,17 @@ final class CountedRun {
     return count;
   }
 
+  private byte peekByte() {
+    return NativeMemory.getByte(address, Objects.checkIndex(offset, size));
+  }
+
   private long readNumber() {
     long number = 0;
     byte next;
     int shift = 0;
     do {
-      next = NativeMemory.getByte(address++, 0);
+      next = peekByte();
+      offset++;
       number |= (next & 127L) << shift;
       shift += 7;
     } while (next < 0);

@@ -61,8 +61,16 @@ final class ModeGhosts implements GhostStore {
       long chunkOffsets = offsets + (long) count * Integer.BYTES;
       long chunkDifferences = differences + (long) count * Long.BYTES;
       if (chunk.type() == Chunk.Type.CHANGES) {
-        count += ChangeCodec.decodeList(chunk.data(), firstOffset, chunkOffsets, chunkDifferences);
+        count +=
+            ChangeCodec.decodeList(
+                chunk.data(),
+                chunk.dataBytes(),
+                chunk.count(),
+                firstOffset,
+                chunkOffsets,
+                chunkDifferences);
       } else {
+        DifferenceCodec.checkColumn(chunk.data(), chunk.count(), chunk.dataBytes());
         CompilationBarrier.runSeparately(
             () -> DifferenceCodec.decodeValues(chunk.data(), chunk.count(), chunkDifferences));
         count +=

@@ -23,6 +23,7 @@ final class ModeMerger implements AutoCloseable {
   private final ScratchBuffer scratch = new ScratchBuffer();
   private final List<NativeBuffer> ownRuns = new ArrayList<>();
   private long[] runAddresses = new long[16];
+  private long[] runSizes = new long[16];
   private int runCount;
   // The single values in the counter.
   private int listLength;
@@ -76,10 +77,12 @@ final class ModeMerger implements AutoCloseable {
   }
 
   /** Adds a run, whose memory must stay valid until {@link #takeMode}. */
-  void addRun(long address) {
+  void addRun(long address, long size) {
     if (runCount == runAddresses.length) {
       runAddresses = Arrays.copyOf(runAddresses, 2 * runCount);
+      runSizes = Arrays.copyOf(runSizes, 2 * runCount);
     }
+    runSizes[runCount] = size;
     runAddresses[runCount++] = address;
   }
 
@@ -87,7 +90,7 @@ final class ModeMerger implements AutoCloseable {
   long takeMode() {
     long pairCount = listLength;
     for (int index = 0; index < runCount; index++) {
-      pairCount += new CountedRun(runAddresses[index]).getRemainingCount();
+      pairCount += openRun(index).getRemainingCount();
     }
     long[] maxValues = {Long.MAX_VALUE};
     if (pairCount > maxListLength) {
@@ -98,7 +101,7 @@ final class ModeMerger implements AutoCloseable {
     // Every range tests every run, so it reads this array instead of the cursors.
     long[] nextValues = new long[runCount];
     for (int index = 0; index < runCount; index++) {
-      CountedRun run = new CountedRun(runAddresses[index]);
+      CountedRun run = openRun(index);
       runs[index] = run.moveToNext() ? run : null;
       nextValues[index] = run.getValue();
     }
@@ -133,6 +136,10 @@ final class ModeMerger implements AutoCloseable {
     scratch.close();
   }
 
+  private CountedRun openRun(int index) {
+    return new CountedRun(runAddresses[index], runSizes[index]);
+  }
+
   private void clearRuns() {
     ownRuns.forEach(NativeBuffer::close);
     ownRuns.clear();
@@ -150,7 +157,7 @@ final class ModeMerger implements AutoCloseable {
       NativeBuffer run = NativeBuffer.allocate((long) wordCount * Long.BYTES);
       ownRuns.add(run);
       NativeMemory.copyBytes(words, run.getAddress(), run.getSize());
-      addRun(run.getAddress());
+      addRun(run.getAddress(), run.getSize());
     }
   }
 
@@ -160,7 +167,7 @@ final class ModeMerger implements AutoCloseable {
     LongStream.Builder samples = LongStream.builder();
     int skippedCount = 0;
     for (int index = 0; index < runCount; index++) {
-      for (CountedRun run = new CountedRun(runAddresses[index]); run.moveToNext(); ) {
+      for (CountedRun run = openRun(index); run.moveToNext(); ) {
         if (++skippedCount == stride) {
           skippedCount = 0;
           samples.add(run.getValue());

@@ -53,6 +53,11 @@ final class BitmapStream implements ChunkStream, AutoCloseable {
         new boolean[type == MonotoneChunks.FRONTIER ? 1 : context.executor.getThreadCount()];
   }
 
+  /** Throws IndexOutOfBoundsException unless a received chunk has its value and its words. */
+  static void checkChunk(Chunk chunk) {
+    chunk.checkSize((1L + chunk.count()) * Long.BYTES);
+  }
+
   /** Offers one partition's share of {@code chunks}, merging consecutive ones with equal values. */
   static void offerChunks(
       List<Chunk> chunks,

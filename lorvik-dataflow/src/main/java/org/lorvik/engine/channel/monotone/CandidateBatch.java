@@ -60,7 +60,12 @@ final class CandidateBatch {
       int end = Math.min(run.count(), start + MAX_APPEND_COUNT);
       long entry = appendCandidates(end - start);
       for (int index = start; index < end; index++, entry += ENTRY_BYTES) {
-        setLong(entry, 0, getLong(run.keys(), index));
+        long target = getLong(run.keys(), index);
+        if (!table.containsIndex(target)) {
+          throw new IndexOutOfBoundsException(
+              "a received message names vertex index " + target + ", which is not in its shard");
+        }
+        setLong(entry, 0, target);
         setLong(entry, 1, channel.toRank(getLong(run.values(), index)));
       }
     }

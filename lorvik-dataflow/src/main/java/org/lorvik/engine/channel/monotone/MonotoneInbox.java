@@ -48,6 +48,8 @@ final class MonotoneInbox implements ChannelInput.NeighborValues, AutoCloseable 
     List<Chunk> candidateChunks = chunks.apply(MonotoneChunks.CANDIDATES);
     List<Chunk> frontierChunks = chunks.apply(MonotoneChunks.FRONTIER);
     receivedTargets = chunks.apply(MonotoneChunks.TARGETS);
+    frontierChunks.forEach(BitmapStream::checkChunk);
+    receivedTargets.forEach(BitmapStream::checkChunk);
     receivedFrontier =
         frontierChunks.isEmpty()
             ? null
@@ -58,9 +60,10 @@ final class MonotoneInbox implements ChannelInput.NeighborValues, AutoCloseable 
           CandidateBatch batch =
               new CandidateBatch(
                   channel, table, /* otherMessages= */ null, context.scratches[threadIndex]);
+          Chunk chunk = candidateChunks.get(index);
           batch.addMessages(
               MessageList.decodeRun(
-                  candidateChunks.get(index).data(), context.secondScratches[threadIndex]));
+                  chunk.data(), chunk.dataBytes(), context.secondScratches[threadIndex]));
           batch.flushCandidates();
         });
   }

@@ -6,6 +6,7 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.BufferPool;
@@ -103,9 +104,12 @@ public final class MessageList {
     return decodeColumns(source, getRun(0, count));
   }
 
-  /** Decodes the result of {@link #encodeMessages} into {@code scratch}. */
-  public static MessageRun decodeRun(long source, ScratchBuffer scratch) {
-    int count = (int) getLong(source, 0);
+  /**
+   * Decodes the result of {@link #encodeMessages}, of at most {@code maxSize} bytes, into {@code
+   * scratch}.
+   */
+  public static MessageRun decodeRun(long source, long maxSize, ScratchBuffer scratch) {
+    int count = checkMessages(source, maxSize);
     long keys = scratch.reserveLongs(2L * count);
     MessageRun run = new MessageRun(keys, keys + (long) count * Long.BYTES, count);
     decodeColumns(source, run);
@@ -113,8 +117,8 @@ public final class MessageList {
   }
 
   /** Like {@link #decodeRun}, but the run has no values. */
-  public static MessageRun decodeKeys(long source, ScratchBuffer scratch) {
-    int count = (int) getLong(source, 0);
+  public static MessageRun decodeKeys(long source, long maxSize, ScratchBuffer scratch) {
+    int count = checkMessages(source, maxSize);
     long keys = scratch.reserveLongs(count);
     ColumnCodec.decodeColumn(source + Long.BYTES, count, 0, keys);
     return new MessageRun(keys, 0, count);
@@ -128,6 +132,15 @@ public final class MessageList {
     }
     capacity = 0;
     count = 0;
+  }
+
+  /** Returns the count of encoded messages, after checking both columns against {@code maxSize}. */
+  private static int checkMessages(long source, long maxSize) {
+    long size = Objects.checkIndex(Long.BYTES, maxSize);
+    int count = (int) Objects.checkIndex(getLong(source, 0), MAX_COUNT + 1L);
+    size += ColumnCodec.checkColumn(source + size, count, maxSize - size);
+    ColumnCodec.checkColumn(source + size, count, maxSize - size);
+    return count;
   }
 
   private static long decodeColumns(long source, MessageRun target) {

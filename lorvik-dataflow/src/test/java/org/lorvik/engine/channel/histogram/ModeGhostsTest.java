@@ -84,7 +84,12 @@ class ModeGhostsTest {
           }
           chunks.add(
               new Chunk(
-                  isKeyframe ? Chunk.Type.VALUES : Chunk.Type.CHANGES, 0, start, count, data));
+                  isKeyframe ? Chunk.Type.VALUES : Chunk.Type.CHANGES,
+                  0,
+                  start,
+                  count,
+                  data,
+                  Long.BYTES + ChangeCodec.getMaxEncodedSize(count)));
           if (isKeyframe) {
             data += DifferenceCodec.encodeValues(column, count, column, 0, data);
           } else {

@@ -32,7 +32,7 @@ class ModeMergerTest {
             Arrays.stream(values).forEach(merger::addValue);
           } else {
             runs.add(encodeRun(values, 0));
-            merger.addRun(runs.getLast().getAddress());
+            merger.addRun(runs.getLast().getAddress(), runs.getLast().getSize());
           }
         }
 
