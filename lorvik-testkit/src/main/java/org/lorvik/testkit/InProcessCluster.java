@@ -26,6 +26,7 @@ import org.lorvik.engine.shard.OutputStager;
 import org.lorvik.engine.shard.ShardResources;
 import org.lorvik.engine.shard.ShardSet;
 import org.lorvik.engine.shard.ShardSupersteps;
+import org.lorvik.engine.shard.UndeliveredMessages;
 
 /**
  * Workers with one shard each, whose operations run one after another. A worker's index is its
@@ -110,7 +111,13 @@ final class InProcessCluster implements AutoCloseable {
             worker.startOutput(
                 command,
                 configuration.getShardsList(),
-                (_, target, _, payload) -> getBuffers(rows, target.getId()).add(payload)));
+                (_, target, _, payload) -> {
+                  if (UndeliveredMessages.isTargetList(payload)) {
+                    workers.get(target.getId()).checkTargets(List.of(payload));
+                  } else {
+                    getBuffers(rows, target.getId()).add(payload);
+                  }
+                }));
       }
       rows.forEach((worker, payloads) -> payloads.forEach(stagers.get(worker)::addRows));
       rows.clear();

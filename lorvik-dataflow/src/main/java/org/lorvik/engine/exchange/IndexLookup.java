@@ -87,16 +87,7 @@ public final class IndexLookup {
   /** Lists the id of consecutive messages of a run once. */
   private NativeBuffer listIds(List<MessageRun> messages) {
     NativeBuffer payload = context.pool.acquireBuffer(MessageRun.sumCounts(messages) * Long.BYTES);
-    long idCount = 0;
-    for (MessageRun run : messages) {
-      for (int index = 0; index < run.count(); index++) {
-        long id = getLong(run.keys(), index);
-        if (index == 0 || id != getLong(run.keys(), index - 1)) {
-          setLong(payload.getAddress(), idCount++, id);
-        }
-      }
-    }
-    payload.truncateSize(idCount * Long.BYTES);
+    payload.truncateSize(MessageRun.copyDistinctKeys(messages, payload.getAddress()) * Long.BYTES);
     return context.pool.shrinkBuffer(payload);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
@@ -242,23 +243,39 @@ public final class ShardSet implements AutoCloseable {
   }
 
   /**
-   * Sends the rows of other workers' output files to {@code sink}. The caller closes the result.
+   * Sends the rows of other workers' output files, and the target lists of {@link
+   * UndeliveredMessages}, to {@code sink}. The caller closes the result.
    */
   public OutputStager startOutput(
       WriteOutput command, List<ShardAssignment> allShards, PayloadSink sink) {
-    List<Partition> partitions =
-        shards.values().stream()
-            .sorted(Comparator.comparingInt(shard -> shard.getRange().first()))
-            .flatMap(shard -> Stream.of(shard.getPartitions()))
-            .toList();
-    UndeliveredMessages.checkTargets(Objects.requireNonNull(context), partitions);
+    List<Partition> partitions = listPartitions();
+    AtomicInteger nextChunkIndex = new AtomicInteger();
+    PayloadSink numberingSink =
+        (source, target, _, payload) ->
+            sink.sendPayload(source, target, nextChunkIndex.getAndIncrement(), payload);
+    int sourceShard = shards.keySet().iterator().next();
+    UndeliveredMessages.sendTargets(
+        Objects.requireNonNull(context),
+        partitions,
+        allShards,
+        (target, payload) -> numberingSink.sendPayload(sourceShard, target, 0, payload));
     OutputStager stager = new OutputStager(Objects.requireNonNull(context), command);
     try {
-      stager.distributeRows(partitions, allShards, shards.keySet(), sink);
+      stager.distributeRows(partitions, allShards, shards.keySet(), numberingSink);
       return stager;
     } catch (RuntimeException exception) {
       stager.close();
       throw exception;
+    }
+  }
+
+  /** Fails the job if one of {@code targetLists} names a missing vertex. Closes them. */
+  public void checkTargets(List<NativeBuffer> targetLists) {
+    try {
+      UndeliveredMessages.checkTargets(
+          Objects.requireNonNull(context), listPartitions(), targetLists);
+    } finally {
+      targetLists.forEach(NativeBuffer::close);
     }
   }
 
@@ -268,6 +285,13 @@ public final class ShardSet implements AutoCloseable {
     if (context != null) {
       context.close();
     }
+  }
+
+  private List<Partition> listPartitions() {
+    return shards.values().stream()
+        .sorted(Comparator.comparingInt(shard -> shard.getRange().first()))
+        .flatMap(shard -> Stream.of(shard.getPartitions()))
+        .toList();
   }
 
   private JobContext openContext(Configure configuration) throws IOException {

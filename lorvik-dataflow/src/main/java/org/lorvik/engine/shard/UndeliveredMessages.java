@@ -1,24 +1,42 @@
 package org.lorvik.engine.shard;
 
-import java.io.IOException;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
-import org.lorvik.engine.graph.IdMap;
-import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** The messages to ids of a job's last superstep, whose targets no receiver checks. */
-final class UndeliveredMessages {
+/**
+ * Checks the ids that a job's last superstep has sent to. They travel to their owners with the
+ * {@link OutputRows}, in <i>target lists</i> of int64: -1 instead of a file's index, and the ids.
+ */
+public final class UndeliveredMessages {
+  private static final long TARGET_LIST_MARKER = -1;
+
   private UndeliveredMessages() {}
 
-  /** Fails the job if one of {@code partitions} has sent to a missing vertex. Can be retried. */
-  static void checkTargets(JobContext context, List<Partition> partitions) {
+  /** Returns whether a payload of the output round is for {@link ShardSet#checkTargets}. */
+  public static boolean isTargetList(NativeBuffer payload) {
+    return getLong(payload.getAddress(), 0) == TARGET_LIST_MARKER;
+  }
+
+  /** Passes the target lists of {@code partitions} for each of {@code shards} to {@code sink}. */
+  static void sendTargets(
+      JobContext context,
+      List<Partition> partitions,
+      List<ShardAssignment> shards,
+      BiConsumer<ShardAssignment, NativeBuffer> sink) {
     List<MessageList> lists = new ArrayList<>();
     for (Partition partition : partitions) {
       for (int channel = 0; channel < context.channels.size(); channel++) {
@@ -28,43 +46,43 @@ final class UndeliveredMessages {
         }
       }
     }
-    if (lists.isEmpty()) {
-      return;
-    }
     context.runLoop(
         lists.size(),
         (threadIndex, index) ->
             context.exchange.sorters[threadIndex].sortMessages(lists.get(index), null));
-    context.runReadLoop(
-        context.graph.getPartitionCount(),
-        () -> false,
-        (_, range) -> checkRange(context.graph, lists, range));
-  }
-
-  private static void checkRange(StoredGraph graph, List<MessageList> sortedLists, int rangeIndex)
-      throws IOException {
-    IdMap idMap = graph.getIdMap();
-    if (idMap.hasEveryId(rangeIndex)) {
-      return;
-    }
-    ShardAssignment target =
-        ShardAssignment.newBuilder().setFirstPartition(rangeIndex).setPartitionCount(1).build();
-    List<MessageRun> runs =
-        sortedLists.stream()
-            .map(list -> ExchangeContext.selectRun(list, idMap.getFirstIds(), target))
-            .toList();
-    if (MessageRun.sumCounts(runs) == 0) {
-      return;
-    }
-    try (IdMap.Range range = idMap.loadRange(rangeIndex)) {
-      for (MessageRun run : runs) {
-        for (int index = 0; index < run.count(); index++) {
-          long id = NativeMemory.getLong(run.keys(), index);
-          if (range.findPosition(id) < 0) {
-            throw graph.createUnknownTargetException(id);
-          }
-        }
+    long[] firstIds = context.exchange.getFirstKeys(KeySpace.ID);
+    for (ShardAssignment shard : shards) {
+      List<MessageRun> runs =
+          lists.stream().map(list -> ExchangeContext.selectRun(list, firstIds, shard)).toList();
+      for (List<MessageRun> group : MessageRun.groupRuns(runs, Chunk.MAX_VALUE_COUNT)) {
+        sink.accept(shard, createTargetList(group, context.pool));
       }
     }
+  }
+
+  /** Fails the job unless each id of {@code targetLists} is in one of {@code partitions}. */
+  static void checkTargets(
+      JobContext context, List<Partition> partitions, List<NativeBuffer> targetLists) {
+    PartitionTopology[] topologies = new PartitionTopology[context.graph.getPartitionCount()];
+    partitions.forEach(
+        partition -> topologies[partition.getTopology().getPartition()] = partition.getTopology());
+    context.runLoop(
+        targetLists.size(),
+        (_, index) -> {
+          NativeBuffer list = targetLists.get(index);
+          for (long position = 1; position < list.getSize() / Long.BYTES; position++) {
+            long id = getLong(list.getAddress(), position);
+            topologies[context.graph.getIdMap().findRange(id)].findVertexIndex(id);
+          }
+        });
+  }
+
+  /** Lists consecutive equal ids once, so that a hub's owner does not receive every message. */
+  private static NativeBuffer createTargetList(List<MessageRun> runs, BufferPool pool) {
+    NativeBuffer payload = pool.acquireBuffer((1 + MessageRun.sumCounts(runs)) * Long.BYTES);
+    NativeMemory.setLong(payload.getAddress(), 0, TARGET_LIST_MARKER);
+    payload.truncateSize(
+        (1 + MessageRun.copyDistinctKeys(runs, payload.getAddress() + Long.BYTES)) * Long.BYTES);
+    return pool.shrinkBuffer(payload);
   }
 }

@@ -110,12 +110,6 @@ public final class IdMap {
     return RangeBounds.findRange(firstIds, 0, firstIds.length, id);
   }
 
-  /** Returns whether every number between a range's bounds is an id. False for the last range. */
-  public boolean hasEveryId(int range) {
-    return range + 1 < firstIds.length
-        && firstIds[range + 1] - firstIds[range] == firstRanks[range + 1] - firstRanks[range];
-  }
-
   public Range loadRange(int range) throws IOException {
     return OwnedBuffers.runLoader(buffers -> new Range(buffers, table, range, firstRanks[range]));
   }

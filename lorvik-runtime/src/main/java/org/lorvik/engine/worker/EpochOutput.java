@@ -2,10 +2,13 @@ package org.lorvik.engine.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.StagedFile;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WriteOutput;
@@ -13,6 +16,7 @@ import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.OutputStager;
 import org.lorvik.engine.shard.ShardSet;
+import org.lorvik.engine.shard.UndeliveredMessages;
 
 /**
  * One worker's part of the output in one epoch: a round that sends each row to its file's writer,
@@ -28,6 +32,7 @@ final class EpochOutput {
   private final Round round;
   private @Nullable OutputStager stager;
   private boolean hasAllRows;
+  private boolean isCheckingTargets;
   private boolean isAccessingStorage;
 
   EpochOutput(
@@ -65,9 +70,9 @@ final class EpochOutput {
     if (current == null) {
       return;
     }
-    if (!hasAllRows && receiver.hasCompleteInput(round)) {
+    if (!hasAllRows && steps.canStartStep() && receiver.hasCompleteInput(round)) {
       hasAllRows = true;
-      receiver.takeInput(round).forEach(chunk -> current.addRows(requireNonNull(chunk.payload())));
+      readInput(current);
     }
     if (isAccessingStorage) {
       return;
@@ -80,7 +85,7 @@ final class EpochOutput {
           },
           _ -> advanceOutput(),
           1);
-    } else if (hasAllRows) {
+    } else if (hasAllRows && !isCheckingTargets) {
       accessStorage(
           current::describeOutput,
           manifest -> {
@@ -96,6 +101,27 @@ final class EpochOutput {
     if (stager != null) {
       stager.close();
       stager = null;
+    }
+  }
+
+  private void readInput(OutputStager current) {
+    List<NativeBuffer> targetLists = new ArrayList<>();
+    for (BatchEntry entry : receiver.takeInput(round)) {
+      NativeBuffer payload = requireNonNull(entry.payload());
+      if (UndeliveredMessages.isTargetList(payload)) {
+        targetLists.add(payload);
+      } else {
+        current.addRows(payload);
+      }
+    }
+    isCheckingTargets = !targetLists.isEmpty();
+    if (isCheckingTargets) {
+      steps.runStep(
+          () -> {
+            shardSet.checkTargets(targetLists);
+            return true;
+          },
+          _ -> isCheckingTargets = false);
     }
   }
 

@@ -2,6 +2,7 @@ package org.lorvik.engine.compute.message;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.lorvik.engine.memory.NativeMemory;
 
 /** A view of {@code count} messages, whose keys and values are two off-heap arrays of longs. */
 public record MessageRun(long keys, long values, int count) {
@@ -11,6 +12,20 @@ public record MessageRun(long keys, long values, int count) {
       sum += run.count;
     }
     return sum;
+  }
+
+  /** Writes the key of consecutive messages of a run once, and returns the number of keys. */
+  public static long copyDistinctKeys(List<MessageRun> runs, long target) {
+    long keyCount = 0;
+    for (MessageRun run : runs) {
+      for (int index = 0; index < run.count; index++) {
+        long key = NativeMemory.getLong(run.keys, index);
+        if (index == 0 || key != NativeMemory.getLong(run.keys, index - 1)) {
+          NativeMemory.setLong(target, keyCount++, key);
+        }
+      }
+    }
+    return keyCount;
   }
 
   /** Divides the messages of {@code runs}, in order, into groups of {@code maxCount} and a rest. */
