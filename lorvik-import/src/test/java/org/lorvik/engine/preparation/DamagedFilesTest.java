@@ -38,18 +38,26 @@ class DamagedFilesTest {
     Random random = new Random(seed);
     ModelGraph model = ModelGraph.createRandomGraph(random);
     TestCluster cluster = TestCluster.createRandomCluster(random);
-    PreparedGraph graph =
-        cluster.prepareGraph(
-            cluster.importGraph(model.writeText(cluster.files, random)),
-            TestCluster.requireLayouts(KEYS));
+    InputSpec input = cluster.importGraph(model.writeText(cluster.files, random));
+    PreparedGraph graph = cluster.prepareGraph(input, TestCluster.requireLayouts(KEYS));
     long allocatedBytes = NativeAllocator.getAllocatedBytes();
 
     assertThat(cluster.listFiles("mem:/graph/")).hasSizeGreaterThanOrEqualTo(6);
-    for (String location : cluster.listFiles("mem:/graph/")) {
+    List<String> locations = new ArrayList<>(cluster.listFiles("mem:/graph/"));
+    assertThat(locations.addAll(cluster.listFiles("mem:/cluster/job1/graph/"))).isTrue();
+    for (String location : locations) {
+      // Only a later job reads a shared manifest. This one has its own copy.
+      boolean isShared = location.matches("mem:/graph/layouts/.*\\.manifest");
       byte[] content = cluster.files.readFile(location);
       damageFile(cluster.files, location, truncate, random);
       assertThatThrownBy(
-              () -> new GraphDecoder(cluster.openGraph(graph)).assertMatches(model, KEYS))
+              () ->
+                  new GraphDecoder(
+                          cluster.openGraph(
+                              isShared
+                                  ? cluster.prepareGraph(input, TestCluster.requireLayouts(KEYS))
+                                  : graph))
+                      .assertMatches(model, KEYS))
           .isInstanceOf(CorruptFileException.class)
           .hasMessageContaining(location);
       cluster.files.replaceContent(location, content);
