@@ -20,14 +20,21 @@ public final class ParallelExecutor implements AutoCloseable {
   private static final long MAX_SEQUENTIAL_NANOS = 150_000;
 
   private final int threadCount;
-  private final ExecutorService threads;
+  private volatile ExecutorService threads;
 
   private ParallelExecutor(int threadCount) {
     this.threadCount = threadCount;
-    this.threads =
-        Executors.newFixedThreadPool(
-            Math.max(1, threadCount - 1),
-            Thread.ofPlatform().name("compute-", 1).daemon().factory());
+    this.threads = createThreads(threadCount);
+  }
+
+  private static ExecutorService createThreads(int threadCount) {
+    return Executors.newFixedThreadPool(
+        Math.max(1, threadCount - 1),
+        Thread.ofPlatform()
+            .name("compute-", 1)
+            .daemon()
+            .inheritInheritableThreadLocals(false)
+            .factory());
   }
 
   /** Creates an executor. With a {@code threadCount} of 1 it starts no thread. */
@@ -87,6 +94,12 @@ public final class ParallelExecutor implements AutoCloseable {
           count - index,
           (threadIndex, offset) -> body.runIteration(threadIndex, startIndex + offset));
     }
+  }
+
+  /** Ends the threads, which frees their thread-local values. No loop may be running. */
+  public void replaceThreads() {
+    threads.shutdown();
+    threads = createThreads(threadCount);
   }
 
   @Override

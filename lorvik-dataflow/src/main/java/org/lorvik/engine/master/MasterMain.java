@@ -5,6 +5,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -69,8 +70,7 @@ public final class MasterMain {
           ProgramClass.describeConstructor(load.getProgram()),
           ProgramClass.MAX_CONSTRUCTOR_SECONDS);
       ProgramClass.Instance instance =
-          ProgramClass.load(load.getProgram(), new JarClassLoader(load.getJar().toByteArray()))
-              .createInstance();
+          ProgramClass.load(load.getProgram(), openJar(load)).createInstance();
       finishCall(
           MasterReply.newBuilder()
               .setRequirements(ChannelKinds.collectRequirements(instance.schema())));
@@ -90,6 +90,14 @@ public final class MasterMain {
       writeReply(encodeFailure(String.valueOf(exception.getMessage())));
     } catch (RuntimeException | StackOverflowError exception) {
       writeReply(encodeFailure("the master process threw " + exception));
+    }
+  }
+
+  private static JarClassLoader openJar(LoadRequest load) {
+    try {
+      return new JarClassLoader(load.getJar().newInput());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

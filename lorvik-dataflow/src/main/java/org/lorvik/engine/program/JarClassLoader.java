@@ -1,9 +1,9 @@
 package org.lorvik.engine.program;
 
-import java.io.ByteArrayInputStream;
-import java.io.EOFException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -12,37 +12,27 @@ import java.lang.invoke.MutableCallSite;
 import java.net.URL;
 import java.util.Collections;
 import java.util.Enumeration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipException;
-import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.VertexProgram;
-import org.lorvik.engine.job.JobFailedException;
 
 /**
- * Loads a user's jar from memory. The jar sees the JDK and the vertex program API, but none of the
- * engine's libraries, so it can bundle other versions of them.
+ * Loads a user's jar. The jar sees the JDK and the vertex program API, but none of the engine's
+ * libraries, so it can bundle other versions of them.
  */
-public final class JarClassLoader extends ClassLoader {
+public final class JarClassLoader extends ClassLoader implements Closeable {
   private static final String API_PREFIX = VertexProgram.class.getPackageName() + ".";
 
-  private final Map<String, byte[]> entries = new HashMap<>();
+  private final JarFile jar;
   private final MutableCallSite loopCheck =
       new MutableCallSite(MethodHandles.empty(MethodType.methodType(void.class)));
 
-  public JarClassLoader(byte[] jar) throws IOException {
+  public JarClassLoader(InputStream content) throws IOException {
     super(ClassLoader.getPlatformClassLoader());
-    try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(jar))) {
-      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-        entries.put(entry.getName(), input.readAllBytes());
-      }
-    } catch (ZipException | EOFException exception) {
-      throw new JobFailedException("the jar is damaged: " + exception.getMessage(), exception);
-    }
+    jar = LocalJars.openCopy(content);
   }
 
   CallSite getLoopCheck() {
@@ -74,12 +64,15 @@ public final class JarClassLoader extends ClassLoader {
     if (name.startsWith(API_PREFIX) || name.equals(LoopChecks.class.getName())) {
       return Class.forName(name, false, JarClassLoader.class.getClassLoader());
     }
-    byte[] bytes = entries.get(name.replace('.', '/') + ".class");
-    if (bytes == null) {
+    JarEntry entry = jar.getJarEntry(name.replace('.', '/') + ".class");
+    if (entry == null) {
       throw new ClassNotFoundException(name);
     }
-    try {
-      bytes = LoopChecks.insertChecks(bytes);
+    byte[] bytes;
+    try (InputStream input = jar.getInputStream(entry)) {
+      bytes = LoopChecks.insertChecks(input.readAllBytes());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     } catch (IllegalArgumentException exception) {
       throw new ClassFormatError(name + ": " + exception.getMessage());
     }
@@ -88,18 +81,27 @@ public final class JarClassLoader extends ClassLoader {
 
   @Override
   public @Nullable InputStream getResourceAsStream(String name) {
-    byte[] bytes = entries.get(name);
-    return bytes == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(bytes);
+    JarEntry entry = jar.getJarEntry(name);
+    try {
+      return entry == null ? super.getResourceAsStream(name) : jar.getInputStream(entry);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override
   protected @Nullable URL findResource(String name) {
-    byte[] bytes = entries.get(name);
-    return bytes == null ? null : new JarEntryHandler(bytes).createUrl(name);
+    JarEntry entry = jar.getJarEntry(name);
+    return entry == null ? null : new JarEntryHandler(jar, entry).createUrl();
   }
 
   @Override
   protected Enumeration<URL> findResources(String name) {
     return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
+  }
+
+  @Override
+  public void close() throws IOException {
+    jar.close();
   }
 }

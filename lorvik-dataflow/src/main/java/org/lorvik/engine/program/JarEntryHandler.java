@@ -1,6 +1,6 @@
 package org.lorvik.engine.program;
 
-import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.MalformedURLException;
 import java.net.URI;
@@ -8,20 +8,24 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 
-/** Gives an entry of a jar in memory a URL, through which ServiceLoader reads it. */
+/** Gives an entry of a jar without a path a URL, through which ServiceLoader reads it. */
 final class JarEntryHandler extends URLStreamHandler {
-  private final byte[] content;
+  private final JarFile jar;
+  private final JarEntry entry;
 
-  JarEntryHandler(byte[] content) {
-    this.content = content;
+  JarEntryHandler(JarFile jar, JarEntry entry) {
+    this.jar = jar;
+    this.entry = entry;
   }
 
-  URL createUrl(String entryName) {
+  URL createUrl() {
     try {
-      return URL.of(new URI("lorvik-jar", null, "/" + entryName, null), this);
+      return URL.of(new URI("lorvik-jar", null, "/" + entry.getName(), null), this);
     } catch (URISyntaxException | MalformedURLException exception) {
-      throw new IllegalArgumentException("jar entry " + entryName + " has no URL", exception);
+      throw new IllegalArgumentException("jar entry " + entry.getName() + " has no URL", exception);
     }
   }
 
@@ -32,8 +36,8 @@ final class JarEntryHandler extends URLStreamHandler {
       public void connect() {}
 
       @Override
-      public InputStream getInputStream() {
-        return new ByteArrayInputStream(content);
+      public InputStream getInputStream() throws IOException {
+        return jar.getInputStream(entry);
       }
     };
   }

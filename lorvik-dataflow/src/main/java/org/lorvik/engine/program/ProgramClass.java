@@ -1,8 +1,10 @@
 package org.lorvik.engine.program;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.util.concurrent.CancellationException;
@@ -31,11 +33,12 @@ public final class ProgramClass {
 
   /** Loads the class from the job's jar, or from the engine's class path if it has none. */
   public static ProgramClass load(ProgramSpec spec, Storage storage) throws IOException {
-    return load(
-        spec,
-        spec.getJarLocation().isEmpty()
-            ? ProgramClass.class.getClassLoader()
-            : new JarClassLoader(storage.readFile(spec.getJarLocation())));
+    if (spec.getJarLocation().isEmpty()) {
+      return load(spec, ProgramClass.class.getClassLoader());
+    }
+    try (InputStream jar = storage.openStream(spec.getJarLocation(), 0)) {
+      return load(spec, new JarClassLoader(jar));
+    }
   }
 
   public static ProgramClass load(ProgramSpec spec, ClassLoader loader) {
@@ -61,6 +64,17 @@ public final class ProgramClass {
   /** Stops the loops of a jar's code within a second after {@code hasJobEnded} becomes true. */
   public void abortOnJobEnd(BooleanSupplier hasJobEnded) {
     var _ = new ProgramWatchdog(constructor.getDeclaringClass(), hasJobEnded, "the job has ended");
+  }
+
+  /** Frees the local copy of the jar, if there is one. No instance may be used afterwards. */
+  public void closeJar() {
+    if (constructor.getDeclaringClass().getClassLoader() instanceof JarClassLoader loader) {
+      try {
+        loader.close();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
   }
 
   /** Calls the constructor, and checks that it declared an output and read every parameter. */

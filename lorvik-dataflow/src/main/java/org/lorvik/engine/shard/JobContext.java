@@ -46,6 +46,7 @@ final class JobContext implements AutoCloseable {
   final PartitionRunner[] runners;
   final ExchangeContext exchange;
   private final BooleanSupplier hasJobEnded;
+  private final ProgramClass programClass;
 
   JobContext(Configure configuration, ShardResources resources) throws IOException {
     this.storage = resources.storage();
@@ -65,17 +66,15 @@ final class JobContext implements AutoCloseable {
     this.graph =
         StoredGraph.open(storage, resources.sections(), configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
-    ProgramClass programClass = ProgramClass.load(spec, storage);
+    this.programClass = ProgramClass.load(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
-    List<ProgramClass.Instance> instances = createThreadInstances(programClass, configuration);
+    List<ProgramClass.Instance> instances = createThreadInstances(configuration);
     this.schema = instances.getFirst().schema();
     this.channels = ChannelKinds.bindChannels(schema, graph);
     if (schema.getChannels().stream().anyMatch(channel -> channel.edgeFunction() != null)) {
       // A send may call an edge function, which must not overwrite the caller's scratch buffers.
       List<ProgramSchema> schemas =
-          createThreadInstances(programClass, configuration).stream()
-              .map(ProgramClass.Instance::schema)
-              .toList();
+          createThreadInstances(configuration).stream().map(ProgramClass.Instance::schema).toList();
       channels.forEach(channel -> channel.bindEdgeFunctions(schemas));
     }
     this.runners = new PartitionRunner[instances.size()];
@@ -127,8 +126,7 @@ final class JobContext implements AutoCloseable {
         body);
   }
 
-  private List<ProgramClass.Instance> createThreadInstances(
-      ProgramClass programClass, Configure configuration) {
+  private List<ProgramClass.Instance> createThreadInstances(Configure configuration) {
     List<ProgramClass.Instance> instances =
         Stream.generate(programClass::createInstance).limit(executor.getThreadCount()).toList();
     instances.forEach(
@@ -165,5 +163,8 @@ final class JobContext implements AutoCloseable {
     for (PartitionRunner runner : runners) {
       runner.close();
     }
+    // A ThreadLocal of the program would otherwise retain its class loader.
+    executor.replaceThreads();
+    programClass.closeJar();
   }
 }

@@ -1,21 +1,31 @@
 package org.lorvik.engine.program;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonParser;
+import com.sun.management.ThreadMXBean;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 
 /** Uses Gson's jar as a sample of compiled code. */
 final class JarClassLoaderTest {
   private final Path jar =
       Path.of(JsonParser.class.getProtectionDomain().getCodeSource().getLocation().getPath());
-  private final JarClassLoader loader = new JarClassLoader(Files.readAllBytes(jar));
+  private final JarClassLoader loader =
+      new JarClassLoader(new ByteArrayInputStream(Files.readAllBytes(jar)));
 
   JarClassLoaderTest() throws IOException {}
 
@@ -47,5 +57,61 @@ final class JarClassLoaderTest {
         .isInstanceOf(CancellationException.class)
         .hasMessageContaining("limit of 1 s");
     assertThatThrownBy(watchdog::close).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void selectsTheEntriesOfAMultiReleaseJar() throws IOException {
+    byte[] content =
+        createJar(
+            Map.of(
+                "META-INF/MANIFEST.MF",
+                "Manifest-Version: 1.0\nMulti-Release: true\n",
+                "name",
+                "base",
+                "META-INF/versions/17/name",
+                "17",
+                "META-INF/versions/99/name",
+                "99"),
+            Deflater.NO_COMPRESSION);
+
+    try (JarClassLoader versioned = new JarClassLoader(new ByteArrayInputStream(content))) {
+      assertThat(versioned.getResourceAsStream("name")).hasContent("17");
+      assertThat(versioned.getResource("name").openStream()).hasContent("17");
+    }
+  }
+
+  @Test
+  void refusesAnEntryWithAWrongCrc() throws IOException {
+    byte[] content =
+        new String(createJar(Map.of("name", "correct"), Deflater.NO_COMPRESSION), ISO_8859_1)
+            .replace("correct", "altered")
+            .getBytes(ISO_8859_1);
+
+    assertThatThrownBy(() -> new JarClassLoader(new ByteArrayInputStream(content)))
+        .hasMessageContaining("the jar is damaged");
+  }
+
+  @Test
+  void unreadEntriesTakeNoHeap() throws IOException {
+    int entryBytes = 32 << 20;
+    byte[] content = createJar(Map.of("name", "0".repeat(entryBytes)), Deflater.BEST_SPEED);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    try (var _ = new JarClassLoader(new ByteArrayInputStream(content))) {
+      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(entryBytes / 4);
+    }
+  }
+
+  private static byte[] createJar(Map<String, String> entries, int level) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ZipOutputStream output = new ZipOutputStream(bytes)) {
+      output.setLevel(level);
+      for (Map.Entry<String, String> entry : entries.entrySet()) {
+        output.putNextEntry(new ZipEntry(entry.getKey()));
+        output.write(entry.getValue().getBytes(ISO_8859_1));
+      }
+    }
+    return bytes.toByteArray();
   }
 }

@@ -186,6 +186,29 @@ class ProgramIsolationTest {
   }
 
   @Test
+  void computeThreadsEndWithTheJob() throws IOException {
+    program.setClassName(ThrowingProgram.class.getName());
+    configuration.setGraphDescriptor(PathGraphs.importGraph(storage, 1));
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    try (ParallelExecutor executor = ParallelExecutor.create(THREAD_COUNT)) {
+      for (int job = 0; job < 2; job++) {
+        try (ShardSet shards = PathGraphs.createShardSet(storage, pool, executor)) {
+          shards.preparePreload(configuration.build());
+          executor.runLoop(
+              THREAD_COUNT,
+              (_, _) -> {
+                threads.add(Thread.currentThread());
+                PARTITION_BARRIER.arriveAndAwaitAdvance();
+              });
+        }
+      }
+    }
+
+    // The caller, and one thread per job.
+    assertThat(threads).hasSize(3);
+  }
+
+  @Test
   void failureNamesTheStringId() {
     assertThatThrownBy(
             () -> runSupersteps(ThrowingProgram.class, "http://a.org/%d http://a.org/%d\n"))

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -121,6 +122,17 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
             });
   }
 
+  @Override
+  public void replaceComputeThread() {
+    // A pool replaces a thread whose task throws, and keeps the order of its queue.
+    requireNonNull(executorsByKind.get(ExecutorKind.COMPUTE))
+        .execute(
+            () -> {
+              Thread.currentThread().setUncaughtExceptionHandler((_, _) -> {});
+              throw new CancellationException();
+            });
+  }
+
   /** Runs the callbacks that are due, then interrupts the background work and waits for it. */
   @Override
   public void close() {
@@ -148,9 +160,10 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
+    // A new core thread runs its first task before the queued ones, so a serial executor has none.
     ThreadPoolExecutor workExecutor =
         new ThreadPoolExecutor(
-            threadCount,
+            threadCount == 1 ? 0 : threadCount,
             threadCount,
             IDLE_THREAD_SECONDS,
             SECONDS,
@@ -162,7 +175,11 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   private static ThreadFactory createThreadFactory(String name) {
-    return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    return Thread.ofPlatform()
+        .name(name + "-", 0)
+        .daemon()
+        .inheritInheritableThreadLocals(false)
+        .factory();
   }
 
   /** The state may be inconsistent, and the cluster recovers from a crash. */

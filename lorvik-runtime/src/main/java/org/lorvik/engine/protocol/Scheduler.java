@@ -38,4 +38,7 @@ public interface Scheduler {
       Callable<T> work,
       Consumer<T> onSuccess,
       Consumer<Throwable> onFailure);
+
+  /** Runs later compute work on a new thread, which frees the old one's thread-local values. */
+  default void replaceComputeThread() {}
 }

@@ -185,6 +185,7 @@ final class WorkerJob {
     preloader.retainPreloads(List.of());
     overdrafts.disableOverdraft();
     executor.runCleanup(shards::close);
+    channel.getScheduler().replaceComputeThread();
   }
 
   private long getCopyBytes() {

@@ -3,6 +3,7 @@ package org.lorvik.engine.eventloop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -16,6 +17,7 @@ import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 
 @Timeout(60)
 class EventThreadTest {
+  private static final ThreadLocal<String> LOCAL = new InheritableThreadLocal<>();
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
   @AutoClose private final EventThread eventThread = new EventThread(3, events::add);
 
@@ -86,5 +88,42 @@ class EventThreadTest {
     assertThat((Throwable) events.take())
         .isInstanceOf(IllegalStateException.class)
         .hasCause(workFailure);
+  }
+
+  @Test
+  void replacedComputeThreadHasNoThreadLocalValues() {
+    CompletableFuture<Boolean> hasValue = new CompletableFuture<>();
+    try (EventThread scheduler = new EventThread(1, hasValue::completeExceptionally)) {
+      scheduler.submitWork(
+          ExecutorKind.COMPUTE,
+          () -> {
+            LOCAL.set("value");
+            return true;
+          },
+          _ -> {},
+          hasValue::completeExceptionally);
+      scheduler.replaceComputeThread();
+      scheduler.submitWork(
+          ExecutorKind.COMPUTE,
+          () -> LOCAL.get() != null,
+          hasValue::complete,
+          hasValue::completeExceptionally);
+
+      assertThat(hasValue.join()).isFalse();
+    }
+  }
+
+  @Test
+  void computeWorkKeepsItsOrderAcrossThreadReplacements() throws InterruptedException {
+    for (int index = 0; index < 300; index++) {
+      int value = index;
+      eventThread.submitWork(ExecutorKind.COMPUTE, () -> events.add(value), _ -> {}, events::add);
+      eventThread.replaceComputeThread();
+      LockSupport.parkNanos(1);
+    }
+
+    for (int index = 0; index < 300; index++) {
+      assertThat(events.take()).isEqualTo(index);
+    }
   }
 }

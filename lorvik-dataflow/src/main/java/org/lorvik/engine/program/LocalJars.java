@@ -1,0 +1,63 @@
+package org.lorvik.engine.program;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.jar.JarFile;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import org.lorvik.engine.job.JobFailedException;
+
+/** Opens jars from temporary files, so that their entries take no heap until they are read. */
+final class LocalJars {
+  private LocalJars() {}
+
+  /** Copies and verifies a jar. Its file is unlinked at once, and freed when the jar is closed. */
+  static JarFile openCopy(InputStream content) throws IOException {
+    Path path = createTemporaryFile();
+    try {
+      try (OutputStream output = Files.newOutputStream(path)) {
+        content.transferTo(output);
+      }
+      verifyEntries(path);
+      return new JarFile(path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
+    } catch (ZipException exception) {
+      throw new JobFailedException("the jar is damaged: " + exception.getMessage(), exception);
+    } finally {
+      Files.delete(path);
+    }
+  }
+
+  private static Path createTemporaryFile() throws IOException {
+    try {
+      return Files.createTempFile("lorvik-program", ".jar");
+    } catch (IOException exception) {
+      // Unwrapped, it would be reported as a missing or forbidden file of the job.
+      throw new IOException("cannot copy the jar to java.io.tmpdir: " + exception, exception);
+    }
+  }
+
+  /** ZipFile itself checks no CRC. */
+  private static void verifyEntries(Path path) throws IOException {
+    try (ZipFile file = new ZipFile(path.toFile())) {
+      for (Iterator<? extends ZipEntry> entries = file.stream().iterator(); entries.hasNext(); ) {
+        ZipEntry entry = entries.next();
+        try (var input = new CheckedInputStream(file.getInputStream(entry), new CRC32())) {
+          input.transferTo(OutputStream.nullOutputStream());
+          if (input.getChecksum().getValue() != entry.getCrc()) {
+            throw new ZipException("entry " + entry.getName() + " has a wrong CRC");
+          }
+        } catch (EOFException _) {
+          throw new ZipException("entry " + entry.getName() + " is truncated");
+        }
+      }
+    }
+  }
+}
