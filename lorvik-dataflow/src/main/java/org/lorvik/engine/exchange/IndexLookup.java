@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
@@ -86,16 +87,7 @@ public final class IndexLookup {
   /** Lists the id of consecutive messages of a run once. */
   private NativeBuffer listIds(List<MessageRun> messages) {
     NativeBuffer payload = context.pool.acquireBuffer(MessageRun.sumCounts(messages) * Long.BYTES);
-    long idCount = 0;
-    for (MessageRun run : messages) {
-      for (int index = 0; index < run.count(); index++) {
-        long id = getLong(run.keys(), index);
-        if (index == 0 || id != getLong(run.keys(), index - 1)) {
-          setLong(payload.getAddress(), idCount++, id);
-        }
-      }
-    }
-    payload.truncateSize(idCount * Long.BYTES);
+    payload.truncateSize(MessageRun.copyDistinctKeys(messages, payload.getAddress()) * Long.BYTES);
     return context.pool.shrinkBuffer(payload);
   }
 
@@ -104,7 +96,10 @@ public final class IndexLookup {
     for (MessageRun run : messages) {
       for (int index = 0; index < run.count(); ) {
         long id = getLong(run.keys(), index);
-        long vertexIndex = getLong(response.getAddress(), idCount++);
+        long vertexIndex =
+            getLong(
+                response.getAddress(),
+                Objects.checkIndex(idCount++, response.getSize() / Long.BYTES));
         if (vertexIndex < 0) {
           throw context.graph.createUnknownTargetException(id);
         }
