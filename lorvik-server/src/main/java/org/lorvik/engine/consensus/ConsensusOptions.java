@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param addressesById the Raft address of every member, this one included
  * @param directory the local directory of the log and the snapshots
+ * @param bootId distinguishes the machines that have the same {@code directory} and addresses
  * @param clusterId distinguishes the clusters that share {@code storageLocation}
  * @param snapshotInterval the number of log entries between snapshots
  */
@@ -17,6 +18,7 @@ public record ConsensusOptions(
     Map<String, InetSocketAddress> addressesById,
     InetSocketAddress bindAddress,
     Path directory,
+    String bootId,
     String storageLocation,
     String clusterId,
     int snapshotInterval) {

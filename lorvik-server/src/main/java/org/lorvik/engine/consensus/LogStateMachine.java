@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -51,10 +53,14 @@ final class LogStateMachine extends BaseStateMachine {
     void onFailure(IOException failure);
   }
 
+  /** The time alone is too coarse, and the paths alone miss a file that was created again. */
+  private record DirectoryState(FileTime modificationTime, List<Path> paths) {}
+
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final Listener listener;
   private TermIndex configurationEntry = HighWaterMarks.NO_ENTRY;
   private volatile @Nullable RaftStorageDirectory directory;
+  private @Nullable DirectoryState syncedState;
 
   LogStateMachine(Listener listener) {
     this.listener = listener;
@@ -67,6 +73,25 @@ final class LogStateMachine extends BaseStateMachine {
     directory = storage.getStorageDir();
     snapshots.init(storage);
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+  }
+
+  /**
+   * Called on the log's thread before entries count as stored. Ratis syncs only the open segment,
+   * so this syncs the creations, renames and deletions in its directory.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    Path logDirectory = requireNonNull(directory).getCurrentDir().toPath();
+    try (Stream<Path> paths = Files.list(logDirectory)) {
+      var state = new DirectoryState(Files.getLastModifiedTime(logDirectory), paths.toList());
+      if (!state.equals(syncedState)) {
+        syncPath(logDirectory);
+        syncedState = state;
+      }
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
   }
 
   /**

@@ -129,7 +129,8 @@ final class MemberMonitor {
           statesById.put(
               memberId,
               MemberState.decodeState(
-                  client.callMethod(RaftRpc.GET_STATE, new byte[0], POLL_TIMEOUT_MILLIS)));
+                  client.callMethod(
+                      RaftRpc.GET_STATE, memberId.getBytes(UTF_8), POLL_TIMEOUT_MILLIS)));
         } catch (IOException _) {
           statesById.remove(memberId);
         }
@@ -142,7 +143,8 @@ final class MemberMonitor {
 
   private MemberStatus fetchStatus(MemberStatus previous, RpcClient client) {
     try {
-      ByteBuffer reply = client.callMethod(RaftRpc.GET_STATUS, new byte[0], POLL_TIMEOUT_MILLIS);
+      ByteBuffer reply =
+          client.callMethod(RaftRpc.GET_STATUS, previous.id().getBytes(UTF_8), POLL_TIMEOUT_MILLIS);
       rpc.sendConcurrentHeartbeat(previous.id(), client, POLL_TIMEOUT_MILLIS);
       return new MemberStatus(
           previous.id(),

@@ -39,6 +39,7 @@ final class RaftDirectory {
     ConsensusFile snapshot = SnapshotFiles.recoverSnapshots(logDirectory.resolveSibling("sm"), log);
     restoreMetadata(Math.max(log.getLastEntry().getTerm(), snapshot.entry().getTerm()));
     checkWritable();
+    log.repairSegments(snapshot.entry());
     String name = ClusterSnapshot.parseFrom(snapshot.payload()).getClusterName();
     return new Content(
         Math.max(log.getLastBatchIndex(), snapshot.entry().getIndex()),

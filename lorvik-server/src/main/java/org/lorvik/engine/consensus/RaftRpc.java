@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.transport.RpcClient;
 import org.lorvik.engine.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries Ratis's requests on the authenticated transport, and applies the guards to them. */
 final class RaftRpc implements RaftServerRpc, ServerFactory {
@@ -62,6 +66,12 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   /** Long enough for a slow disk. The transport detects a lost connection sooner. */
   private static final long CALL_TIMEOUT_MILLIS = 30_000;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftRpc.class);
+
+  /** The call id of this process's vote requests; see {@link VoteGuard#checkCandidateProcess}. */
+  private final long processNonce = new SecureRandom().nextLong();
+
+  private final AtomicBoolean hasLoggedWrongReceiver = new AtomicBoolean();
   private final ConsensusOptions options;
   private final VoteGuard voteGuard;
   private final CandidacyGuard candidacyGuard;
@@ -159,8 +169,23 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
+  /** Ratis would answer a request for any id, so that one member could count as two. */
+  void checkReceiver(String receiverId) throws IOException {
+    if (!receiverId.equals(options.memberId())) {
+      String reason =
+          "this coordinator has the id %s, but another one's cluster file has %s at its address"
+              .formatted(options.memberId(), receiverId);
+      if (!hasLoggedWrongReceiver.getAndSet(true)) {
+        LOGGER.error("refusing requests: {}", reason);
+      }
+      throw new IOException(reason);
+    }
+  }
+
   private Message handleVote(RequestVoteRequestProto request) throws IOException {
+    checkReceiver(request.getServerRequest().getReplyId().toStringUtf8());
     voteGuard.checkCandidate(request);
+    voteGuard.checkCandidateProcess(request);
     prepareVote(request);
     RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
     syncGrantedVote(request, reply);
@@ -199,6 +224,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   private Message handleAppend(AppendEntriesRequestProto request) throws IOException {
+    checkReceiver(request.getServerRequest().getReplyId().toStringUtf8());
     voteGuard.checkRestored();
     prepareTerm(request.getLeaderTerm());
     AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
@@ -234,6 +260,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   private Message handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
+    checkReceiver(request.getServerRequest().getReplyId().toStringUtf8());
     voteGuard.checkRestored();
     prepareTerm(request.getLeaderTerm());
     return requireNonNull(server).installSnapshot(request);
@@ -247,12 +274,16 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
       throw new IOException("a coordinator with a stalled disk does not campaign");
     }
     prepareVote(request);
+    Message requestWithNonce =
+        request.toBuilder()
+            .setServerRequest(request.getServerRequest().toBuilder().setCallId(processNonce))
+            .build();
     RequestVoteReplyProto reply =
         candidacyGuard.requestVote(
             request,
             () ->
                 RequestVoteReplyProto.parseFrom(
-                    callMember(request.getServerRequest(), REQUEST_VOTE, request)));
+                    callMember(request.getServerRequest(), REQUEST_VOTE, requestWithNonce)));
     syncGrantedVote(request, reply);
     return reply;
   }

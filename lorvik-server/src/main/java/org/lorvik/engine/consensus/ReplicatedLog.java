@@ -1,5 +1,6 @@
 package org.lorvik.engine.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.consensus.StallDetector.Activity;
 import org.lorvik.engine.consensus.StallDetector.Sample;
@@ -50,6 +52,7 @@ public final class ReplicatedLog implements AutoCloseable {
   private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALL_COUNT);
   private final StallDetector stallDetector = new StallDetector();
   private final ClusterIdentity identity;
+  private final MemberLock lock;
   private final HighWaterMarks marks;
   private final HighWaterMarks candidacies;
   private final VoteGuard voteGuard;
@@ -73,6 +76,7 @@ public final class ReplicatedLog implements AutoCloseable {
     this.transport = transport;
     this.eventThread = eventThread;
     identity = new ClusterIdentity(options, storage);
+    lock = new MemberLock(options, storage, identity::checkMounted);
     String markLocation = options.getMarkLocation();
     marks = new HighWaterMarks(options, storage, markLocation, identity::checkMounted);
     candidacies =
@@ -108,7 +112,10 @@ public final class ReplicatedLog implements AutoCloseable {
     identity.setClusterName(content.clusterName());
     boolean isOnlyMember = options.getMemberCount() == 1;
     if (isOnlyMember) {
-      checkOwnLog(content.lastBatchIndex());
+      checkOwnLog(content.lastBatchIndex(), () -> joinStorage(() -> true));
+      // An old disk must not take the lock, and the former owner may have committed until now.
+      checkOwnLog(content.lastBatchIndex(), lock::acquireLock);
+      rpcThreads.execute(this::monitorLock);
     }
     try {
       server.startServer();
@@ -219,6 +226,10 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   private byte[] handleCall(int method, ByteBuffer request) throws IOException {
+    // Earlier releases send no id, and need the status to report the version mismatch.
+    if ((method == RaftRpc.GET_STATUS || method == RaftRpc.GET_STATE) && request.hasRemaining()) {
+      rpc.checkReceiver(UTF_8.decode(request).toString());
+    }
     if (method == RaftRpc.GET_STATUS) {
       return monitor.encodeLocalStatus();
     }
@@ -258,13 +269,14 @@ public final class ReplicatedLog implements AutoCloseable {
    * A single member has no peer from which to recover entries, so it refuses an old disk. It does
    * so before Ratis appends to the log.
    */
-  private void checkOwnLog(long lastBatchIndex) throws IOException {
+  private void checkOwnLog(long lastBatchIndex, CheckedRunnable<IOException> prepareStorage)
+      throws IOException {
     long markIndex;
     try {
       markIndex =
           voteGuard
               .awaitBounds(
-                  () -> identity.joinStorage(() -> true),
+                  prepareStorage,
                   Optional::empty,
                   failure ->
                       isConfigurationError(failure) || failure instanceof CorruptFileException)
@@ -284,6 +296,15 @@ public final class ReplicatedLog implements AutoCloseable {
     }
   }
 
+  private void joinStorage(BooleanSupplier isFirstStart) throws IOException {
+    identity.joinStorage(isFirstStart);
+    lock.checkAvailable();
+  }
+
+  private void monitorLock() {
+    lock.monitorLock(() -> isClosed, this::failMember);
+  }
+
   /** Storage that has worked for this member is waited for, also if it rejects requests. */
   private boolean isConfigurationError(IOException failure) {
     return failure instanceof ClusterIdentity.ForeignDirectoryException
@@ -296,11 +317,15 @@ public final class ReplicatedLog implements AutoCloseable {
     try {
       VoteGuard.Bounds bounds =
           voteGuard.awaitBounds(
-              () -> identity.joinStorage(this::isFirstStart),
+              () -> {
+                joinStorage(this::isFirstStart);
+                lock.acquireLock();
+              },
               this::findClusterBounds,
               this::isConfigurationError);
       rpc.prepareTerm(bounds.term());
       voteGuard.restoreBounds(bounds, server);
+      monitorLock();
     } catch (IOException exception) {
       failMember(exception);
     } catch (InterruptedException _) {

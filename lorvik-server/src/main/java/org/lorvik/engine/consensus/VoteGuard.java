@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -41,6 +43,8 @@ final class VoteGuard {
   private final HighWaterMarks candidacies;
   private volatile @Nullable Bounds bounds;
   private final AtomicLong refusedCandidateCount = new AtomicLong();
+  private final Map<String, RequestVoteRequestProto> requestsByCandidate =
+      new ConcurrentHashMap<>();
 
   VoteGuard(HighWaterMarks marks, HighWaterMarks candidacies) {
     this.marks = marks;
@@ -62,6 +66,8 @@ final class VoteGuard {
       try {
         joinStorage.run();
         return readBounds(findClusterBounds);
+      } catch (MemberLock.LockedException exception) {
+        throw exception;
       } catch (IOException | RuntimeException exception) {
         if (exception instanceof IOException failure
             && isFatal.test(failure)
@@ -119,6 +125,25 @@ final class VoteGuard {
         LOGGER.warn("{}", reason);
       }
       throw new IOException(reason);
+    }
+  }
+
+  /** Ratis repeats its vote for a candidate's id, which would elect two processes with that id. */
+  void checkCandidateProcess(RequestVoteRequestProto request) throws IOException {
+    if (request.getPreVote()) {
+      return;
+    }
+    String candidateId = request.getServerRequest().getRequestorId().toStringUtf8();
+    RequestVoteRequestProto first =
+        requestsByCandidate.merge(
+            candidateId,
+            request,
+            (previous, next) ->
+                next.getCandidateTerm() > previous.getCandidateTerm() ? next : previous);
+    if (first.getServerRequest().getCallId() != request.getServerRequest().getCallId()) {
+      throw new IOException(
+          "another process has campaigned as %s in term %d"
+              .formatted(candidateId, first.getCandidateTerm()));
     }
   }
 

@@ -146,6 +146,9 @@ public final class CoordinatorProcess implements AutoCloseable {
         addressesById,
         new InetSocketAddress(options.bindHost(), address.raftPort()),
         options.dataDirectory().resolve("raft"),
+        ProcessIdentity.findProcess(ProcessHandle.current().pid())
+            .map(ProcessIdentity::bootId)
+            .orElse(""),
         options.storageLocation(),
         Objects.requireNonNullElseGet(options.clusterId(), secret::deriveClusterId),
         ConsensusOptions.DEFAULT_SNAPSHOT_INTERVAL);

@@ -108,7 +108,8 @@ class CandidacyGuardTest {
   private HighWaterMarks createMarks(Storage storage, Path directory) {
     var address = InetSocketAddress.createUnresolved("localhost", 1);
     var options =
-        new ConsensusOptions("c0", Map.of("c0", address), address, root, "file:" + root, "id", 1);
+        new ConsensusOptions(
+            "c0", Map.of("c0", address), address, root, "boot", "file:" + root, "id", 1);
     return new HighWaterMarks(options, storage, "file:" + directory, () -> {});
   }
 

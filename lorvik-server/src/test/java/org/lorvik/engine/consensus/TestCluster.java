@@ -87,11 +87,14 @@ final class TestCluster implements AutoCloseable {
   int snapshotInterval = 1000;
   String clusterId = "own";
 
+  /** Blocks the write of a claim until its deletion, so that a slow owner keeps its lock. */
+  volatile boolean awaitsClaimDeletion;
+
   /** While set, the members see {@link #mountPoint} instead of {@link #volume}. */
   volatile boolean isUnmounted;
 
   final AtomicInteger unmountedCallCount = new AtomicInteger();
-  final Storage volume = new InMemoryStorage();
+  final Storage volume;
   final Storage mountPoint = new InMemoryStorage();
 
   private final Path root;
@@ -100,6 +103,11 @@ final class TestCluster implements AutoCloseable {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   TestCluster(Path root) {
+    this(root, new InMemoryStorage());
+  }
+
+  TestCluster(Path root, Storage volume) {
+    this.volume = volume;
     this.root = root;
   }
 
@@ -125,6 +133,7 @@ final class TestCluster implements AutoCloseable {
             addressesById,
             addressesById.get(id),
             getDirectory(id),
+            "boot",
             "file:/m",
             clusterId,
             snapshotInterval);
@@ -309,7 +318,8 @@ final class TestCluster implements AutoCloseable {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();
               }
-              if (method.getName().equals("readFile")) {
+              if (method.getName().equals("readFile")
+                  && ((String) arguments[0]).endsWith("/mark")) {
                 readCount.incrementAndGet();
               }
               if (isStorageDown
@@ -328,7 +338,14 @@ final class TestCluster implements AutoCloseable {
                   unmountedCallCount.incrementAndGet();
                   return method.invoke(mountPoint, arguments);
                 }
-                return method.invoke(volume, arguments);
+                Object result = method.invoke(volume, arguments);
+                while (awaitsClaimDeletion
+                    && arguments[0] instanceof String location
+                    && location.endsWith("/claim")
+                    && volume.getStatus(location).isPresent()) {
+                  Thread.sleep(10);
+                }
+                return result;
               } catch (InvocationTargetException exception) {
                 throw exception.getCause();
               }

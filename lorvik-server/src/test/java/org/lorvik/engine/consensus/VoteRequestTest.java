@@ -1,5 +1,6 @@
 package org.lorvik.engine.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.engine.process.RuntimeFixtures.SECRET;
@@ -46,17 +47,51 @@ class VoteRequestTest {
   void refusesRequestWithoutVersion() throws Exception {
     try (var cluster = new TestCluster(root);
         var transport = new Transport(new ClusterSecret(SECRET), 1)) {
-      cluster.assignAddresses(3);
-      cluster.writeMarker();
-      cluster.startMember("c0");
-      var client = new RpcClient(transport, cluster.addressesById.get("c0"));
-      waitUntil("c0 grants a vote", () -> isGranted(client, createRequest("c0", 1)));
+      RpcClient client = startVoter(cluster, transport);
 
       byte[] request = createRequest("c0", 2).toByteArray();
       assertThatThrownBy(
               () -> client.callMethod(RaftRpc.REQUEST_VOTE, request, CALL_TIMEOUT_MILLIS))
           .hasMessageContaining("only coordinators of its version");
     }
+  }
+
+  @Test
+  void grantsVoteOfOneTermToOneProcessOfCandidate() throws Exception {
+    try (var cluster = new TestCluster(root);
+        var transport = new Transport(new ClusterSecret(SECRET), 1)) {
+      RpcClient client = startVoter(cluster, transport);
+      var request = createRequest("c0", 1).toBuilder();
+      request.getServerRequestBuilder().setCallId(7);
+
+      assertThat(isGranted(client, request.build())).isFalse();
+      assertThat(isGranted(client, request.setCandidateTerm(2).build())).isTrue();
+    }
+  }
+
+  @Test
+  void refusesRequestsForAnotherMember() throws Exception {
+    try (var cluster = new TestCluster(root);
+        var transport = new Transport(new ClusterSecret(SECRET), 1)) {
+      RpcClient client = startVoter(cluster, transport);
+
+      assertThat(isGranted(client, createRequest("c1", 2))).isFalse();
+      for (int method : new int[] {RaftRpc.GET_STATUS, RaftRpc.GET_STATE}) {
+        assertThatThrownBy(
+                () -> client.callMethod(method, "c1".getBytes(UTF_8), CALL_TIMEOUT_MILLIS))
+            .hasMessageContainingAll("c0", "c1");
+      }
+    }
+  }
+
+  /** Returns a client of c0, which has voted for c2 in term 1. */
+  private static RpcClient startVoter(TestCluster cluster, Transport transport) throws Exception {
+    cluster.assignAddresses(3);
+    cluster.writeMarker();
+    cluster.startMember("c0");
+    var client = new RpcClient(transport, cluster.addressesById.get("c0"));
+    waitUntil("c0 grants a vote", () -> isGranted(client, createRequest("c0", 1)));
+    return client;
   }
 
   private static boolean isGranted(RpcClient client, RequestVoteRequestProto request) {
