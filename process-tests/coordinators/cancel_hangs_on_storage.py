@@ -35,8 +35,10 @@ def check_hung_output(directory):
 
 
 def check_unwritable_storage_of_new_cluster(directory):
+    """Only the nonce fails. A coordinator that cannot write its identity either accepts no job."""
     return run_cancellation(
-        directory, lambda faults: faults.set_rule("c0", "rename", directory / "storage", error_number=errno.EROFS)
+        directory,
+        lambda faults: faults.set_rule("c0", "rename", directory / "storage/cluster-", error_number=errno.EROFS),
     )
 
 
