@@ -88,7 +88,7 @@ record JoinedTable(TaskContext context, boolean isSourceFile) {
     return (int) (weightBits - RecordSink.UNIT_WEIGHT);
   }
 
-  /** Collects the count and the smallest ids of a task's unmatched rows, which ascend. */
+  /** Collects the count and the smallest ids of a task's unmatched rows. Sources must ascend. */
   static final class UnmatchedIds<T> {
     private final NavigableSet<T> smallestIds;
     private final boolean countsDistinctIds;

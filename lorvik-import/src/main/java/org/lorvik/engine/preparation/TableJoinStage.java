@@ -37,8 +37,9 @@ final class TableJoinStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     StoredGraph graph = task.openGraph();
     try (ShuffleReader rows =
-        task.openRuns(task.getState().getEdgeRunsList(), graph.getIdMap().getFirstIds())) {
-      RangeJoin join = new RangeJoin(JoinedTable.forTask(task), graph, rows);
+            task.openRuns(task.getState().getEdgeRunsList(), graph.getIdMap().getFirstIds());
+        RecordSorter missingSources = new RecordSorter(task, 2)) {
+      RangeJoin join = new RangeJoin(JoinedTable.forTask(task), graph, rows, missingSources);
       PreparationResult.Builder result;
       if (graph.getIdMap().isClustered()) {
         try (RecordSorter records = RecordSorter.createForShuffle(task, 10)) {
@@ -48,6 +49,7 @@ final class TableJoinStage implements PreparationStage {
       } else {
         result = TableWriteStage.writeColumns(task, graph, join::readRange);
       }
+      missingSources.scanRecords((id, column, _) -> join.countUnmatchedRow(id, column));
       return result
           .addMatchedVertexCounts(join.matchedCount)
           .addUnmatchedRows(join.unmatched.describeRows(graph::formatIntegerId))
@@ -89,11 +91,17 @@ final class TableJoinStage implements PreparationStage {
     private final JoinedTable table;
     private final StoredGraph graph;
     private final ShuffleReader rows;
+
+    /** Records (id, column), sorted so that an id of several runs counts once. */
+    private final RecordSorter missingSources;
+
     private final JoinedTable.UnmatchedIds<Long> unmatched;
     private final JoinedTable.UnmatchedIds<Long> outOfRange;
     private long matchedCount;
 
-    RangeJoin(JoinedTable table, StoredGraph graph, ShuffleReader rows) {
+    RangeJoin(
+        JoinedTable table, StoredGraph graph, ShuffleReader rows, RecordSorter missingSources) {
+      this.missingSources = missingSources;
       this.table = table;
       this.graph = graph;
       this.rows = rows;
@@ -109,7 +117,7 @@ final class TableJoinStage implements PreparationStage {
             range,
             (id, bits, weightBits) -> {
               if (JoinedTable.getColumn(weightBits) == JoinedTable.OUT_OF_RANGE_COLUMN) {
-                outOfRange.addRow(id);
+                addUnmatchedRow(id, JoinedTable.OUT_OF_RANGE_COLUMN);
                 return;
               }
               int position = ids.findPosition(id);
@@ -124,9 +132,21 @@ final class TableJoinStage implements PreparationStage {
       }
     }
 
+    private void addUnmatchedRow(long id, int column) throws IOException {
+      if (table.isSourceFile()) {
+        missingSources.addRecord(id, column, RecordSink.UNIT_WEIGHT);
+      } else {
+        countUnmatchedRow(id, column);
+      }
+    }
+
+    void countUnmatchedRow(long id, long column) {
+      (column == JoinedTable.OUT_OF_RANGE_COLUMN ? outOfRange : unmatched).addRow(id);
+    }
+
     private void countRow(long id, int position, BitSet matched) throws IOException {
       if (position < 0) {
-        unmatched.addRow(id);
+        addUnmatchedRow(id, 0);
       } else if (table.isSourceFile() || !matched.get(position)) {
         matched.set(position);
       } else {

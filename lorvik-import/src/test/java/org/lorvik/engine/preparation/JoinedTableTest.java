@@ -163,6 +163,17 @@ class JoinedTableTest {
   }
 
   @Test
+  void countsAMissingSourceOfSeveralRunsOnce() throws IOException {
+    TestCluster cluster = new TestCluster();
+    cluster.taskMemoryBytes = 4096;
+    InputSpec input = cluster.writeInput("1 2\n");
+    ProgramSpec.Builder program =
+        ProgramSpec.newBuilder().setSourceFile(writeTable(cluster, "1\n8\n9\n".repeat(2000)));
+    assertThatThrownBy(() -> prepareGraph(cluster, input, program))
+        .hasMessageContaining("lacks 2,");
+  }
+
+  @Test
   void refusesATableWithoutAVertex() {
     assertThatThrownBy(() -> joinTable("a.org b.org\n", "1 2 3\n", false))
         .hasMessageContaining("none of the 1 ids");
