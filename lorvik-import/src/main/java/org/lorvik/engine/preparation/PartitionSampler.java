@@ -40,6 +40,11 @@ final class PartitionSampler implements AutoCloseable {
   private final RecordSorter edgeSample;
   private final RecordBuffer vertexSample;
   private final LocalitySample localitySample;
+  private final EdgeFilter filter;
+
+  /** Replaces the edge count if duplicates are dropped, so that they do not change the bounds. */
+  private final DistinctEdgeCounter distinctEdges = new DistinctEdgeCounter(EDGE_HASH_RANGE);
+
   private long edgeCount;
   private long maxVertexHash = Long.MAX_VALUE;
 
@@ -47,6 +52,7 @@ final class PartitionSampler implements AutoCloseable {
   PartitionSampler(PreparationTask task, int requestedCount) {
     this.task = task;
     this.requestedCount = requestedCount;
+    filter = new EdgeFilter(InputStage.getOptions(task.getContext()));
     edgeSample = new RecordSorter(task, 1);
     localitySample = new LocalitySample(task);
     vertexSample = new RecordBuffer(false, Long.MAX_VALUE);
@@ -67,10 +73,20 @@ final class PartitionSampler implements AutoCloseable {
       localitySample.addEdges(edges, edgeCount);
     }
     long generatedEdgeCount = task.getContext().spec().getGenerate().getEdgeCount();
-    long hashLimit = getEdgeHashLimit(Math.max(edgeCount, generatedEdgeCount));
+    long hashLimit =
+        getEdgeHashLimit(
+            filter.dropsDuplicates
+                ? distinctEdges.estimateCount()
+                : Math.max(edgeCount, generatedEdgeCount));
     for (int index = findSample(edges, 0, hashLimit);
         index < edges.count;
         index = findSample(edges, index + 1, hashLimit)) {
+      if (filter.dropsDuplicates) {
+        if (filter.dropsSelfLoops && edges.keys[index] == edges.values[index]) {
+          continue;
+        }
+        distinctEdges.addHash(hashEdge(edges, index));
+      }
       edgeSample.addRecord(hashEdge(edges, index), edges.keys[index], RecordSink.UNIT_WEIGHT);
     }
   }
@@ -116,7 +132,9 @@ final class PartitionSampler implements AutoCloseable {
   }
 
   /** Returns the partitions' lower bounds, balanced on out-edges plus vertices. */
-  List<Long> chooseBounds(PreparationResult results, long totalEdgeCount) throws IOException {
+  List<Long> chooseBounds(PreparationResult results, long inputEdgeCount) throws IOException {
+    long totalEdgeCount =
+        filter.dropsDuplicates ? estimateDistinctCount(results, inputEdgeCount) : inputEdgeCount;
     int partitionCount =
         requestedCount != 0
             ? requestedCount
@@ -124,11 +142,17 @@ final class PartitionSampler implements AutoCloseable {
     List<Long> bounds = new ArrayList<>(List.of(Long.MIN_VALUE));
     try (RecordSorter samples = new RecordSorter(task, 12)) {
       long hashLimit = getEdgeHashLimit(totalEdgeCount);
-      try (ShuffleReader reader =
-          new ShuffleReader(
-              task, results.getEdgeSampleRunsList(), new long[] {0, hashLimit}, 0, 1)) {
-        reader.readRecords(0, (_, source, weight) -> samples.addRecord(source, EDGE_TAG, weight));
-      }
+      RecordSink sink = (_, source, weight) -> samples.addRecord(source, EDGE_TAG, weight);
+      // The runs are read one after another, so only a sorter makes duplicates adjacent.
+      readEdgeSamples(results, hashLimit, filter.dropsDuplicates ? edgeSample : sink);
+      long[] previousHash = {-1};
+      edgeSample.scanRecords(
+          (hash, source, weight) -> {
+            if (hash != previousHash[0]) {
+              sink.addRecord(hash, source, weight);
+            }
+            previousHash[0] = hash;
+          });
       readVertexSamples(results.getVertexSampleRunsList());
       vertexSample.scanRecords((_, id, weight) -> samples.addRecord(id, VERTEX_TAG, weight));
       double edgeCost = EDGE_HASH_RANGE / (double) hashLimit;
@@ -154,6 +178,27 @@ final class PartitionSampler implements AutoCloseable {
     edgeSample.close();
     localitySample.close();
     vertexSample.close();
+  }
+
+  private long estimateDistinctCount(PreparationResult results, long inputEdgeCount)
+      throws IOException {
+    long hashLimit = 0;
+    for (long count = inputEdgeCount;
+        !distinctEdges.isFull() && hashLimit < (long) EDGE_HASH_RANGE;
+        count /= 8) {
+      hashLimit = getEdgeHashLimit(count);
+      readEdgeSamples(results, hashLimit, (hash, _, _) -> distinctEdges.addHash(hash));
+    }
+    return distinctEdges.estimateCount();
+  }
+
+  /** Passes the records (hash, source) below {@code hashLimit} to {@code sink}. */
+  private void readEdgeSamples(PreparationResult results, long hashLimit, RecordSink sink)
+      throws IOException {
+    try (ShuffleReader reader =
+        new ShuffleReader(task, results.getEdgeSampleRunsList(), new long[] {0, hashLimit}, 0, 1)) {
+      reader.readRecords(0, sink);
+    }
   }
 
   /** Reads the tasks' smallest hashes first, and the others only if those are too few. */

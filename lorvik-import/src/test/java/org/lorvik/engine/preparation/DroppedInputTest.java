@@ -104,6 +104,34 @@ class DroppedInputTest {
         .isEqualTo(dropsSelfLoops ? Integer.toString(totalCount - remaining.size()) : null);
   }
 
+  @Property(tries = 8, seed = "2")
+  void droppedEdgesDoNotChangePartitionsInIdOrder(@ForAll long seed, @ForAll IdKind kind)
+      throws IOException {
+    Random random = new Random(PartitionSampler.mixBits(seed + kind.name().hashCode()));
+    List<String> rows = new ArrayList<>();
+    for (int index = random.nextBoolean() ? 500 : 9000; index > 0; index--) {
+      rows.add(formatId(kind, index % 200) + "," + formatId(kind, random.nextInt(200)) + "\n");
+    }
+    InputSpec input =
+        TestCluster.createInput("mem:/edges.txt")
+            .setVertexOrder(VertexOrder.VERTEX_ORDER_ID)
+            .putOptions("drop_self_loops", "true")
+            .putOptions("drop_duplicate_edges", "true")
+            .build();
+    TestCluster reference = new TestCluster();
+    reference.writeInput(HEADER + String.join("", rows));
+    TestCluster cluster = TestCluster.createRandomCluster(random);
+    String selfLoop = formatId(kind, 1) + "," + formatId(kind, 1) + "\n";
+    cluster.writeInput(
+        HEADER
+            + selfLoop
+            + String.join("", rows.subList(0, 30)).repeat(200)
+            + String.join("", rows));
+
+    assertThat(cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS)))
+        .isEqualTo(reference.readSections(reference.prepareGraph(input, REQUIREMENTS)));
+  }
+
   @Test
   void droppedSelfLoopKeepsItsVertexAndParallelEdges() throws IOException {
     TestCluster cluster = new TestCluster();
