@@ -283,6 +283,15 @@ record Columns(int source, int target, int weight, String weightProblem) {
     if (index != names.lastIndexOf(value)) {
       throw file.createError("several columns are named '" + value + "'; give the column's number");
     }
+
+    if (index >= 0
+        && value.matches("[1-9][0-9]{0,8}")
+        && Integer.parseInt(value) != index + 1
+        && Integer.parseInt(value) <= names.size()) {
+      throw file.createError(
+          "'%s' is both a column's number and the name of column %d; write 0%1$s or 0%2$d to select a column by its number"
+              .formatted(value, index + 1));
+    }
     if (index < 0 && value.matches("[0-9]{1,9}")) {
       index = Integer.parseInt(value) - 1;
     }

@@ -52,7 +52,7 @@ enum Compression {
       case GZIP -> new GzipMemberStream(input);
       case ZSTD -> new ZstdInputStreamNoFinalizer(input).setLongMax(MAX_ZSTD_WINDOW_LOG);
       case BZIP2 -> new BZip2CompressorInputStream(input, true);
-      case FRAMED_SNAPPY -> new SnappyFramedInputStream(input);
+      case FRAMED_SNAPPY -> new SnappyFramedInputStream(new SnappyChunkStream(input));
       case HADOOP_SNAPPY -> new HadoopSnappyStream(input);
       case ZLIB -> new ZlibStream(input);
       case HADOOP_LZ4, LZ4, LZO, XZ ->

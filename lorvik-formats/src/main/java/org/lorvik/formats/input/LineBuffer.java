@@ -19,6 +19,10 @@ final class LineBuffer implements Closeable {
   private static final int MAX_LINE_BYTES = 1 << 20;
   private static final int MAX_ADJACENCY_LINE_BYTES = 64 << 20;
   private static final int PADDING = 32;
+
+  /** A zeroed sector of 512 bytes contains such a run at a multiple of its length in some block. */
+  private static final byte[] ZERO_RUN = new byte[128];
+
   private static final int MAX_NUMBERED_BAD_ROW_OFFSET = 16 << 20;
   private static final byte[] UTF8_BOM = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
@@ -170,12 +174,25 @@ final class LineBuffer implements Closeable {
       bytes = Arrays.copyOf(bytes, 2 * bytes.length);
     }
     int count = input.readNBytes(bytes, filledEnd, BLOCK_BYTES);
+    checkZeroRuns(filledEnd, filledEnd + count);
     filledEnd += count;
     isEndOfFile = count < BLOCK_BYTES;
     if (isEndOfFile) {
       bytes[filledEnd++] = '\n';
     }
     return true;
+  }
+
+  /** Refuses zeroed sectors, which join two lines into one that may be valid. */
+  private void checkZeroRuns(int start, int end) {
+    for (int index = start; index + ZERO_RUN.length <= end; index += ZERO_RUN.length) {
+      if (bytes[index] == 0
+          && Arrays.equals(bytes, index, index + ZERO_RUN.length, ZERO_RUN, 0, ZERO_RUN.length)) {
+        throw file.createError(
+            "the file has a run of zero bytes at offset %d, so it is damaged or is not UTF-8 text; copy it again, or extract it if it is an archive"
+                .formatted(bufferOffset + index));
+      }
+    }
   }
 
   InvalidInputException createError(String cause) throws IOException {

@@ -181,6 +181,9 @@ final class TextReader {
       // Every split of an input with unsigned ids reports one.
       throw cause.addPosition(lines.describeLineOrOffset());
     }
+    if (lines.getLineText().contains("\0\0\0\0")) {
+      throw lines.createError("the line has a run of zero bytes, so the file is damaged");
+    }
     if (cause.isSkippable) {
       delimiterCheck.checkBadLine(lines);
       if (!hasStringIds && delimiterCheck.hasTextIds(lines.getLineText())) {

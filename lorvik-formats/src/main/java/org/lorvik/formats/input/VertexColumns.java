@@ -91,7 +91,8 @@ record VertexColumns(int id, List<Integer> values) {
     Selection selection = Selection.NO_HEADER;
     if (!header.isEmpty()) {
       selection =
-          hasNameOption(file.options) || equals(resolve(table, file, List.of()))
+          listColumnOptions(file.options).anyMatch(name -> !name.isEmpty() && header.contains(name))
+                  || equals(resolve(table, file, List.of()))
               ? Selection.NAME
               : Selection.REORDERED;
     }

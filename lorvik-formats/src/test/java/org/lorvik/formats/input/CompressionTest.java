@@ -69,6 +69,14 @@ class CompressionTest {
   }
 
   @Test
+  void rejectsTruncatedSnappyStreamIdentifier() throws IOException {
+    appendStream("sz", 3);
+    content.write(content.toByteArray(), 0, 7);
+    assertThatThrownBy(() -> readEdges("sz", content.toByteArray()))
+        .hasMessageContaining("truncated or corrupt");
+  }
+
+  @Test
   void acceptsZeroPaddingOnlyAfterTheLastGzipMember() throws IOException {
     appendStream("gz", 3);
     content.write(new byte[100_000]);

@@ -176,6 +176,14 @@ class DroppedRowsTest {
   }
 
   @Test
+  void refusesZeroedBytesInAnyColumn() {
+    for (String row : List.of("2,3,x" + "\0".repeat(512), "2,3" + "\0".repeat(20))) {
+      assertThatThrownBy(() -> readText("src,dst,anchor\n1,2,x\n" + row, "max_bad_rows=1", 9999))
+          .hasMessageContaining("zero bytes");
+    }
+  }
+
+  @Test
   void numericFilterColumnIsNoCandidateForWeights() throws IOException {
     RecordedGraph graph =
         readText("source,target,STATUS\n1,2,200\n1,3,404", "filter=status=200", 99);

@@ -129,6 +129,7 @@ class TextEvidenceTest {
           Parent/Owner,Child / ann,bob ! option header ! header=true ! ann>bob
           0,1 / ann,bob / bob,cy ! option header ! header=true ! ann>bob bob>cy
           0,1,2 / ann,bob,5 ! skip_lines=1 ! skip_lines=1 ! ann>bob:5.0
+          0,1,2 / ann,bob,5 ! option header ! header=true source_column=01 target_column=02 ! ann>bob
           Our friends / source target / ann bob ! skip_lines=1 ! skip_lines=1 ! ann>bob
           a,b / source,target / b,c ! header=false ! header=false ! a>b source>target b>c
           target,source / 2,1 ++ 3,1 ! column options ! source_column=2 target_column=1 ! 1>2 1>3
@@ -198,6 +199,7 @@ class TextEvidenceTest {
           0 0 ! bipartite=negate ! targets from 1
           a.org,b.org ++ MD5SUMS=>d41d8cd98f00b204e9800998ecf8427e  part-0 ! `` ! checksums
           edges / a,b ! header=true ! has one column
+          0,1,2 / 5,6,7 ! header=true source_column=1 target_column=2 ! write 01
           a.org/x, ! vertices ! vertex_delimiter=tab
           id / a.org / b.org / Total ! vertices ! sum or count
           1 2 ! undirected=true is_directed_job=true ! pass --undirected
