@@ -2,7 +2,6 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +22,7 @@ import org.lorvik.formats.input.InputReading;
 import org.lorvik.formats.input.InputReadings;
 import org.lorvik.formats.input.InputSnapshot;
 import org.lorvik.formats.input.InputSplit;
+import org.lorvik.formats.input.ReadingEvidence;
 import org.lorvik.formats.input.SharedOptions;
 import org.lorvik.formats.input.SplitSummary;
 import org.lorvik.storage.Storage;
@@ -87,11 +87,10 @@ final class InputSplits {
 
   private static List<InputSplit> planSplits(Storage storage, InputSpec input, long splitBytes)
       throws IOException {
-    Map<String, String> options = new HashMap<>(input.getOptionsMap());
-    GraphInput.checkVertexOptions(options, !input.getVertexFileLocation().isEmpty());
-    if (input.getUndirected()) {
-      options.put("undirected", "true");
-    }
+    GraphInput.checkOptions(
+        input.getOptionsMap(), !input.getVertexFileLocation().isEmpty(), input.getUndirected());
+    Map<String, String> options =
+        GraphInput.addDirectionOptions(input.getOptionsMap(), input.getUndirected());
     List<InputSplit> splits =
         new ArrayList<>(
             GraphInput.planSplits(storage, input.getLocation(), false, options, splitBytes));
@@ -114,7 +113,7 @@ final class InputSplits {
     for (PreparationSplit planned :
         joinAdjacentSplits(
             task.getState().getSplitsList().subList(task.getFirstItem(), task.getEndItem()))) {
-      SplitSummary summary = readSplit(task.getStorage(), planned, reader);
+      SplitSummary summary = readSplit(task.getContext(), task.getStorage(), planned, reader);
       if (summary.declaredEdgeCount() >= 0) {
         result
             .addDeclaredSplitsBuilder()
@@ -139,24 +138,69 @@ final class InputSplits {
             .setBadRowCount(dropped.getBadCount())
             .addAllBadRowExamples(dropped.getBadExamples())
             .build());
+    addReadings(result, readings);
+  }
+
+  static void addReadings(PreparationResult.Builder result, InputReadings readings) {
     for (InputReading reading : readings.getReadings()) {
       result
           .addFileReadingsBuilder()
           .setLocation(reading.location())
           .setSelection(reading.selection().name())
-          .putAllSummary(new TreeMap<>(reading.summary()));
+          .putAllSummary(new TreeMap<>(reading.summary()))
+          .putAllEvidence(new TreeMap<>(reading.evidence().values()))
+          .setIntegerRowCount(reading.evidence().integerRowCount())
+          .setTextRowCount(reading.evidence().textRowCount());
     }
   }
 
   /** Reads the version of a split that was planned. */
-  static <T> T readSplit(Storage storage, PreparationSplit planned, SplitReader<T> reader)
+  static <T> T readSplit(
+      TaskContext context, Storage storage, PreparationSplit planned, SplitReader<T> reader)
       throws IOException {
+    InputSnapshot snapshot = new InputSnapshot(storage);
+    InputSplit split = pinSplit(context, snapshot, planned);
+    return snapshot.readFiles(pinned -> reader.readSplit(pinned, split));
+  }
+
+  private static InputSplit pinSplit(
+      TaskContext context, InputSnapshot snapshot, PreparationSplit planned) {
     InputSplit split =
         new InputSplit(
-            planned.getLocation(), planned.getOffset(), planned.getLength(), planned.getFormat());
-    InputSnapshot snapshot = new InputSnapshot(storage);
+            planned.getLocation(),
+            planned.getOffset(),
+            planned.getLength(),
+            planned.getFormat(),
+            InputStage.getOptions(context).getOrDefault("filter", ""));
     snapshot.pinVersions(split, planned.getFileVersionsList());
-    return snapshot.readFiles(pinned -> reader.readSplit(pinned, split));
+    return split;
+  }
+
+  /** After a stage that reads input files, refuses an input that has changed since its listing. */
+  static void checkListings(PreparationTask planner) throws IOException {
+    InputSpec input = InputStage.getInput(planner.getContext().spec());
+    switch (planner.getState().getPhase()) {
+      case READ_INPUT, READ_STRING_INPUT -> {
+        checkListing(planner, input.getLocation(), false);
+        checkListing(planner, input.getVertexFileLocation(), true);
+      }
+      case READ_TABLE ->
+          checkListing(planner, JoinedTable.forTask(planner).getSpec().getLocation(), true);
+      default -> {}
+    }
+  }
+
+  private static void checkListing(PreparationTask planner, String location, boolean isVertexFile)
+      throws IOException {
+    if (!location.isEmpty()) {
+      InputSnapshot snapshot = new InputSnapshot(planner.getStorage());
+      snapshot.checkListing(
+          location,
+          isVertexFile,
+          planner.getState().getSplitsList().stream()
+              .map(split -> pinSplit(planner.getContext(), snapshot, split))
+              .toList());
+    }
   }
 
   /** Returns how the files of all tasks were read, and refuses files that disagree. */
@@ -167,8 +211,13 @@ final class InputSplits {
           new InputReading(
               reading.getLocation(),
               InputReading.Selection.valueOf(reading.getSelection()),
-              reading.getSummaryMap()));
+              reading.getSummaryMap(),
+              new ReadingEvidence(
+                  reading.getEvidenceMap(),
+                  reading.getIntegerRowCount(),
+                  reading.getTextRowCount())));
     }
+    readings.checkGuesses();
     return readings.createSummary();
   }
 
