@@ -11,10 +11,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
 
 /**
@@ -25,8 +28,10 @@ final class AccessFailures {
   private static final long INPUT_REJECTION_TIMEOUT_MILLIS = 30_000;
   // Machines mount a share again at different times.
   private static final long EVICTION_DELAY_MILLIS = 10_000;
+  // Each further trial of an unrepaired worker costs a move and a recovery.
+  private static final long QUARANTINE_MILLIS = 300_000;
   // Exceeds every retry delay, so a longer interval means that the operation has succeeded.
-  private static final long MAX_FAILURE_INTERVAL_MILLIS = 10_000;
+  private static final long MAX_FAILURE_INTERVAL_MILLIS = 4000;
 
   /** Consecutive failures of a retried operation. */
   private record Series(long firstMillis, long lastMillis) {}
@@ -142,7 +147,8 @@ final class AccessFailures {
                     !faultyWorkerIds.contains(other.getId())
                         && !seriesByIncarnation.containsKey(other.getIncarnation()));
     if (hasReplacement) {
-      membership.quarantineWorker(worker.getIncarnation(), "it " + describeFault(failure));
+      membership.quarantineWorker(
+          worker.getIncarnation(), "it " + describeFault(failure), QUARANTINE_MILLIS);
     }
     return hasReplacement;
   }
@@ -158,18 +164,22 @@ final class AccessFailures {
   }
 
   private boolean hasWorked(String location) {
-    return Stream.of(
-            context.getClusterDirectory(),
-            context.getConfig().storageLocation() + "/jars",
-            job.getData().getSpec().getOutputLocation(),
-            job.getLocations().getLayoutStagingDirectory(job.getRun().getInput().getLocation()))
-        .anyMatch(directory -> (location + "/").startsWith(directory + "/"));
+    // A job writes to a stored graph's layouts only after a probe has succeeded.
+    return FencedDirectories.findFence(location).isPresent()
+        || location.equals(JobLocations.getLayoutDirectory(job.getRun().getInput().getLocation()))
+        || Stream.of(
+                context.getClusterDirectory(),
+                context.getConfig().storageLocation() + "/jars",
+                job.getData().getSpec().getOutputLocation())
+            .anyMatch(directory -> Locations.isWithin(location, directory));
   }
 
   private boolean canReadAny(List<String> locations) throws IOException {
     Storage storage = context.getStorage();
     for (String location : locations) {
-      Optional<FileStatus> status = storage.getStatus(location);
+      // A permanent error outside a backend, such as a cycle of links, has no location.
+      Optional<FileStatus> status =
+          location.isEmpty() ? Optional.empty() : storage.getStatus(location);
       if (status.isPresent() && !status.get().isDirectory()) {
         try (InputStream input = storage.openStream(location, 0)) {
           input.readNBytes(1);

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -41,7 +42,7 @@ final class JobDriver {
     this.memory = new JobMemory(job, cluster, membership);
     this.lastUnblockedMillis = context.getNowMillis();
     this.accessFailures = new AccessFailures(job, context, membership);
-    this.claimer = new OutputClaimer(job, context);
+    this.claimer = new OutputClaimer(job, context, accessFailures);
     this.finisher = new JobFinisher(job, context, membership, messages);
     if (job.getData().getState().getState() == JobState.QUEUED) {
       job.proposeState(JobState.LOADING, "");
@@ -112,11 +113,12 @@ final class JobDriver {
     }
   }
 
-  /** Returns whether the job waits for more workers or more memory. */
+  /** Returns whether the job waits for more workers or memory, or only for its publication. */
   boolean isBlocked() {
-    return !job.isOutcomeProposed()
-        && (membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
-            || memory.lacksMemory());
+    return job.isOutcomeProposed()
+        ? finisher.isPublicationPaused()
+        : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
+            || memory.lacksMemory();
   }
 
   long getBlockedMillis() {
@@ -125,8 +127,9 @@ final class JobDriver {
 
   /** Returns whether another job can use the workers without any loss to this one. */
   boolean canYieldWorkers() {
-    return (stages == null || !stages.hasRunningAttempt())
-        && (epochs == null || epochs.canEndEpoch());
+    return finisher.isPublicationPaused()
+        || ((stages == null || !stages.hasRunningAttempt())
+            && (epochs == null || epochs.canEndEpoch()));
   }
 
   void yieldWorkers() {
@@ -136,6 +139,11 @@ final class JobDriver {
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    Failure failure =
+        message.hasTaskResult() ? message.getTaskResult().getFailure() : message.getFailure();
+    if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
+      claimer.checkClaim();
+    }
     if (message.hasJobEnded()) {
       finisher.confirmStopped(worker.getIncarnation());
     } else if (job.isOutcomeProposed()) {
