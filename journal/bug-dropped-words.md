@@ -26,4 +26,6 @@ What failed: 60 JVMs that varied only sizes and sources showed nothing, and our 
 - `ParityCodec` copies to the array itself, for JVMs without these flags, such as the test kit's.
 - `VerifiedOutput` reads each staged output or generated file back, and compares its CRC32C with that of the formatted bytes. A file that differs is not reported as staged.
 
+Twelve pairs of clusters then ran the faults of the first report side by side, for three minutes each. Five of the unchanged clusters had damaged files, and none of the fixed ones.
+
 Tests: `JvmOptionsTest` and `OutputStagerTest`. Cost: a call per access to a heap segment, and one more read of each output file. [correctness-cost.md](correctness-cost.md) has the timings.
