@@ -122,7 +122,5 @@ def run_check(find_problems):
         except (SetupError, subprocess.SubprocessError, OSError, ValueError) as error:
             print(f"SETUP FAILED: {error}")
             sys.exit(2)
-    for problem in problems:
-        print(problem)
-    print(f"BUG: {len(problems)} problem(s)" if problems else "OK: the promise holds")
+    print("\n".join(f"BUG: {each}" for each in problems) or "OK: the promise holds")
     sys.exit(1 if problems else 0)

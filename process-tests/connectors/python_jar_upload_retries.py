@@ -76,7 +76,7 @@ def check(directory, stack):
     if errors:
         return [f"the leader (pid {leader_pid}) exited: {errors[0]}"]
     if not IS_OUTAGE and clients[0].returncode != 0 and cluster.get_leader_pid() == leader_pid:
-        return ["upload_jar failed although the leader and the storage work"]
+        return [f"upload_jar failed although the leader and the storage work: {last_line}"]
     return []
 
 

@@ -323,10 +323,6 @@ def run_cases(*cases):
                     subprocess.run(["umount", "--lazy", line.split()[1]])
             if "--keep" not in sys.argv:
                 shutil.rmtree(directory, ignore_errors=True)
-    if bugs:
-        print("BUG: " + "; ".join(bugs))
-    elif setup_errors:
-        print("SETUP FAILED: " + "; ".join(setup_errors))
-    else:
-        print("OK: the promise holds")
-    sys.exit(1 if bugs else 2 if setup_errors else 0)
+    lines = [f"SETUP FAILED: {each}" for each in setup_errors] + [f"BUG: {each}" for each in bugs]
+    print("\n".join(lines) or "OK: the promise holds")
+    sys.exit(2 if setup_errors else 1 if bugs else 0)

@@ -48,7 +48,7 @@ def check_queued_jobs(directory):
         jobs = [cluster.wait_for_job(job_id) for job_id in job_ids]
         print(*map(describe_job, jobs), sep="\n")
         if any(job["state"] != "COMPLETED" for job in jobs):
-            return f"the jobs are {[job['state'] for job in jobs]}"
+            return f"the jobs are {[(job['state'], job['reason']) for job in jobs]}"
 
 
 run_cases(check_queued_jobs)

@@ -4,11 +4,14 @@ The values are references to an unset variable, and a coordinator id that the cl
 the literal name ${LORVIK_UNSET} passes too. --control uses invalid values without these forms.
 """
 
-import contextlib
 import shutil
 import subprocess
 
-from harness import IS_CONTROL, LORVIK, Cluster, run_script
+from harness import IS_CONTROL, LORVIK, Cluster, run_script, wait_until
+
+
+def is_registered(cluster, pid):
+    return any(each["pid"] == pid for each in cluster.send_request("GET", "cluster")[1]["workers"])
 
 
 def check_promise(root, stack):
@@ -27,8 +30,7 @@ def check_promise(root, stack):
             f"cluster = {cluster.directory}\ndata-directory = {root}/data-{index}\nid = n{index}\n{line}\n"
         )
         process = subprocess.Popen([LORVIK, role, "--config", config], cwd=root, stderr=subprocess.DEVNULL)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(15)
+        wait_until(lambda: process.poll() is not None or is_registered(cluster, process.pid), 60)
         exit_code = process.poll()
         process.kill()
         process.wait()

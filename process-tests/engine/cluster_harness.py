@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 import urllib.error
 import urllib.request
 
@@ -250,7 +251,8 @@ def run_main(check_promise):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         violation = check_promise("--control" in sys.argv)
-    except SetupError as error:
+    except Exception as error:
+        traceback.print_exc()
         print("SETUP FAILED:", error)
         sys.exit(2)
     print("BUG: " + violation if violation else "OK: the promise holds")

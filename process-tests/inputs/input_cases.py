@@ -131,7 +131,7 @@ class Cluster:
 
 def run_cases(cases, **resources):
     has_trigger = "--control" not in sys.argv
-    deviation_count = error_count = 0
+    violations, error_count = [], 0
     with tempfile.TemporaryDirectory() as root:
         cluster = Cluster(os.path.realpath(root))
         try:
@@ -143,13 +143,12 @@ def run_cases(cases, **resources):
                     traceback.print_exc()
                     error_count += 1
                     continue
-                print(f"{case.__name__}: {deviation or 'holds'}", flush=True)
-                deviation_count += deviation is not None
+                if deviation is not None:
+                    violations.append(f"{case.__name__}: {deviation}")
         finally:
             if cluster.directory.exists():
                 cluster.run_command("cluster", "stop")
-    if deviation_count:
-        print(f"BUG: {deviation_count} of {len(cases)} cases deviate")
-        sys.exit(1)
-    print(f"SETUP FAILED: {error_count} of {len(cases)} cases" if error_count else f"OK: {len(cases)} cases hold")
-    sys.exit(2 if error_count else 0)
+    print(f"of {len(cases)} cases, {len(violations)} deviate and {error_count} could not be set up")
+    for violation in violations:
+        print(f"BUG: {violation}")
+    sys.exit(2 if error_count else 1 if violations else 0)

@@ -84,7 +84,7 @@ def run_script(check_promise):
         traceback.print_exc()
         print(f"SETUP FAILED: {error}")
         sys.exit(2)
-    print("BUG: " + "; ".join(violations) if violations else "PASS: the promise holds")
+    print("\n".join(f"BUG: {each}" for each in violations) or "OK: the promise holds")
     sys.exit(1 if violations else 0)
 
 

@@ -8,8 +8,15 @@ With --control, strace traces the same reads without a delay.
 import random
 import re
 import subprocess
+from pathlib import Path
 
-from fault_cluster import Cluster, SetupError, enter_private_network, run_script, set_parent_death_signal, wait_until
+from fault_cluster import (
+    Cluster,
+    enter_private_network,
+    require_condition,
+    run_script,
+    set_parent_death_signal,
+)
 
 MAX_STALL_SECONDS = 75
 
@@ -49,8 +56,12 @@ def check_promise(is_control):
             preexec_fn=set_parent_death_signal,
         )
         try:
-            if wait_until(tracer.poll, 1):
-                raise SetupError(f"strace exited with {tracer.returncode}")
+            thread_directory = Path(f"/proc/{cluster.processes['w2'].pid}/task")
+            require_condition(
+                lambda: all("TracerPid:\t0" not in path.read_text() for path in thread_directory.glob("*/status")),
+                30,
+                "strace to attach to every thread of w2",
+            )
             job_id = cluster.submit_pagerank("ranks", f"file:{cluster.directory / 'input'}", 3)
             violations = cluster.find_hang(job_id, MAX_STALL_SECONDS)
             print("\n".join(re.findall(r".*(?:second attempt|stage=|evicting).*", cluster.read_log("c0"))))

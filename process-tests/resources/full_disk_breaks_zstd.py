@@ -48,7 +48,7 @@ def check_full_disk(is_control):
             states = [cluster.get_status(first_id)["state"], second["state"]]
             if "FAILED" not in states and states != ["COMPLETED"] * 2:
                 raise SetupError(f"the jobs did not end: {states}")
-            return f"the jobs are {states}" if "FAILED" in states else None
+            return f"the jobs are {states}: {first['reason'] or second['reason']}" if "FAILED" in states else None
         finally:
             subprocess.run(["umount", "--lazy", disk])
 

@@ -17,7 +17,11 @@ def check_louvain(is_control):
             raise SetupError("the job did not end within 400 s")
         status = cluster.get_status(job_id)
         print(f"state={status['state']} superstep={status['superstep']} reason={status['reason']}")
-        return "the job failed after its start" if status["state"] == "FAILED" and status["superstep"] >= 0 else None
+        return (
+            f"the job failed after its start: {status['reason']}"
+            if status["state"] == "FAILED" and status["superstep"] >= 0
+            else None
+        )
 
 
 run_check(check_louvain)

@@ -55,7 +55,11 @@ def check_recovery(is_control):
         cluster.start_worker("w2", memory="1G")
         status = cluster.wait_for_end(job_id, 60)
         print(f"state={status['state']} reason={status['reason']}")
-        return None if status["state"] == "COMPLETED" else f"the job is {status['state']} after one worker's exit"
+        return (
+            None
+            if status["state"] == "COMPLETED"
+            else f"the job is {status['state']} after one worker's exit: {status['reason']}"
+        )
 
 
 run_check(check_recovery)

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 import urllib.error
 import urllib.request
 import uuid
@@ -314,7 +315,8 @@ def run_check(check):
     """Runs check(is_control), which returns a description of the bug or None, and exits."""
     try:
         problem = check("--control" in sys.argv)
-    except (SetupError, subprocess.CalledProcessError) as error:
+    except Exception as error:
+        traceback.print_exc()
         print("SETUP FAILED:", error)
         sys.exit(2)
     print("BUG: " + problem if problem else "OK: the promise holds")

@@ -38,7 +38,11 @@ def check_descriptors(is_control):
                 "log files:",
                 len(os.listdir(cluster.get_path(worker_id, "log"))),
             )
-        return None if status["state"] == "COMPLETED" else f"the job is {status['state']} and does not resume"
+        return (
+            None
+            if status["state"] == "COMPLETED"
+            else f"the job is {status['state']} and does not resume: {status['reason']}"
+        )
 
 
 run_check(check_descriptors)

@@ -106,7 +106,7 @@ def check_output(is_control):
             if status["state"] != "COMPLETED":
                 for worker_id in WORKER_IDS:
                     print(*[line for line in cluster.read_log(worker_id).splitlines() if "spill" in line][:1])
-                return f"the job is {status['state']} after one worker's exit"
+                return f"the job is {status['state']} after one worker's exit: {status['reason']}"
             if hash_output(output) != expected_hash:
                 return "the output differs from the failure-free one"
             cluster.wait_for_workers()

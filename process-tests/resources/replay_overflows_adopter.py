@@ -101,7 +101,11 @@ def check_recovery(is_control):
                 if "Overdraft" in line
             ][:1]
         )
-        return None if status["state"] == "COMPLETED" else f"the job is {status['state']} on the cluster that ran it"
+        return (
+            None
+            if status["state"] == "COMPLETED"
+            else f"the job is {status['state']} on the cluster that ran it: {status['reason']}"
+        )
 
 
 run_check(check_recovery)

@@ -37,7 +37,7 @@ def check_import(is_control):
             return None
         if is_control or status["state"] != "FAILED":
             raise SetupError("the import did not complete")
-        return "adding a worker failed the import"
+        return f"adding a worker failed the import: {status['reason']}"
 
 
 run_check(check_import)

@@ -11,7 +11,8 @@ instead of dropping their packets. With --direct, the job routes as it would on 
 
 import sys
 
-from fault_cluster import LargeCluster, SetupError, enter_private_network, run_script, wait_until
+from fault_cluster import SetupError, enter_private_network, run_script, wait_until
+from large_cluster import LargeCluster
 
 WORKER_COUNT = 50
 GRID_COLUMN_COUNT = 8

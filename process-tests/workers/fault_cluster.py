@@ -84,12 +84,14 @@ def run_script(check_promise):
         traceback.print_exc()
         print(f"SETUP FAILED: {error}")
         sys.exit(2)
-    print("BUG: " + "; ".join(violations) if violations else "PASS: the promise holds")
+    print("\n".join(f"BUG: {each}" for each in violations) or "OK: the promise holds")
     sys.exit(1 if violations else 0)
 
 
 class Cluster:
     """Coordinators on one host and any number of workers, as child processes."""
+
+    STARTS_NEW_SESSIONS = False
 
     def __init__(
         self,
@@ -205,6 +207,7 @@ class Cluster:
                 stdout=log,
                 stderr=log,
                 cwd=self.directory,
+                start_new_session=self.STARTS_NEW_SESSIONS,
                 preexec_fn=set_parent_death_signal,
             )
         self.record_entry(start=process_id, pid=self.processes[process_id].pid)

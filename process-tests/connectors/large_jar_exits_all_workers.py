@@ -1,0 +1,73 @@
+"""A jar below the limit of 256 MiB must run, or fail only its own job (API-11, HTTP-2).
+
+The jar has 240 resources of 1 MiB that the program never reads. With --control it has 20.
+Uses the harness of `connectors`.
+"""
+
+import os
+import re
+
+from harness import (
+    IS_CONTROL,
+    TERMINAL_STATES,
+    Cluster,
+    SetupError,
+    run_script,
+    wait_until,
+)
+from jar_builder import compile_class, write_jar
+
+RESOURCE_COUNT = 20 if IS_CONTROL else 240
+SOURCE = """
+import org.lorvik.api.*;
+
+public final class Program implements VertexProgram {
+  public Program(Schema schema, Parameters parameters) { schema.addLongProperty("output"); }
+
+  @Override
+  public void computeVertex(Vertex vertex) { vertex.voteToHalt(); }
+}
+"""
+
+
+def check(directory, stack):
+    entries = compile_class(directory / "classes", "Program", SOURCE)
+    entries |= dict.fromkeys((f"resource-{index}" for index in range(RESOURCE_COUNT)), os.urandom(1 << 20))
+    jar = write_jar(directory / "program.jar", entries)
+    (directory / "edges").write_text("1 2\n2 3\n")
+    cluster = Cluster(directory / "cluster", stack, workers=3, memory="1G")
+    submission = cluster.run_command(
+        "run",
+        "--jar",
+        jar,
+        "--class",
+        "Program",
+        "--input",
+        directory / "edges",
+        "--output",
+        directory / "output",
+        "--cluster",
+        cluster.directory,
+        "--detach",
+    )
+    if submission.returncode != 0 and not IS_CONTROL and re.search("heap|memory|limit", submission.stderr):
+        return []
+    submission.check_returncode()
+    job_id = submission.stdout.strip()
+
+    def count_heap_overflows():
+        return sum("OutOfMemoryError" in path.read_text() for path in cluster.directory.glob("logs/w*.log"))
+
+    wait_until(lambda: cluster.get_status(job_id)["state"] in TERMINAL_STATES or count_heap_overflows() == 3, 45)
+    status = cluster.wait_for_job(job_id, 2)
+    if count_heap_overflows():
+        return [
+            f"{count_heap_overflows()} of 3 workers exited with OutOfMemoryError, and the job is "
+            f"{status['state']}: {status['reason']}"
+        ]
+    if status["state"] not in TERMINAL_STATES:
+        raise SetupError(f"the job is still {status['state']}")
+    return []
+
+
+run_script(check)

@@ -1,0 +1,53 @@
+"""An input on webhdfs: must be read, or fail at once for its missing dependency (ST-6, ST-1).
+
+The input is on a healthy loopback HDFS. With --control the same file is read through hdfs:.
+Uses the harness of `connectors`, and `ss` to find the NameNode's HTTP port.
+"""
+
+import subprocess
+import urllib.request
+
+from harness import (
+    IS_CONTROL,
+    TERMINAL_STATES,
+    WCC,
+    Cluster,
+    Hdfs,
+    SetupError,
+    create_run_spec,
+    run_script,
+)
+
+TIMEOUT_SECONDS = 45
+
+
+def find_http_port(hdfs):
+    lines = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+    ports = {int(line.split()[3].rpartition(":")[2]) for line in lines if f"pid={hdfs.processes['name'].pid}," in line}
+    (port,) = ports - {hdfs.port}
+    return port
+
+
+def check(directory, stack):
+    hdfs = Hdfs(directory / "hdfs", stack, data_node_count=2)
+    (directory / "edges").write_text("1 2\n2 3\n")
+    hdfs.run_shell("-put", directory / "edges", "/edges").check_returncode()
+    authority = f"127.0.0.1:{find_http_port(hdfs)}"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    if opener.open(f"http://{authority}/webhdfs/v1/edges?op=GETFILESTATUS", timeout=20).status != 200:
+        raise SetupError("the NameNode does not serve WebHDFS")
+    cluster = Cluster(directory / "cluster", stack, workers=1)
+    root = hdfs.url if IS_CONTROL else f"webhdfs://{authority}"
+    job_id = cluster.submit_job(create_run_spec(f"{root}/edges", directory / "output", WCC))
+    next_job_id = cluster.submit_job(create_run_spec(directory / "edges", directory / "next-output", WCC))
+    status = cluster.wait_for_job(job_id, TIMEOUT_SECONDS)
+    print(status["state"], status["reason"])
+    if status["state"] in TERMINAL_STATES:
+        return []
+    return [
+        f"after {TIMEOUT_SECONDS} s the job is {status['state']} and the next job is "
+        f"{cluster.get_status(next_job_id)['state']}: {status['reason']}"
+    ]
+
+
+run_script(check)
