@@ -1,0 +1,63 @@
+"""An input in a Hadoop archive (har:) must be read, or fail with the cause (ST-6, ST-1).
+
+Hadoop's own shell, from Lorvik's plugin jars, first reads the same location. With --control the job reads the
+archive's data file directly. Needs no HDFS server. Uses the harness of `connectors`.
+"""
+
+import subprocess
+
+from harness import (
+    IS_CONTROL,
+    ROOT,
+    TERMINAL_STATES,
+    WCC,
+    Cluster,
+    SetupError,
+    create_run_spec,
+    find_jdk_program,
+    run_script,
+)
+
+TIMEOUT_SECONDS = 45
+EDGES = "1 2\n2 3\n"
+
+
+def check(directory, stack):
+    archive = directory / "crawl.har"
+    archive.mkdir()
+    index = f"%2F dir 1+493+user+group 0 0 edges \n%2Fedges file part-0 0 {len(EDGES)} 1+420+user+group \n"
+    (archive / "part-0").write_text(EDGES)
+    (archive / "_index").write_text(index)
+    (archive / "_masterindex").write_text(f"3 \n0 2147483647 0 {len(index)} \n")
+    location = f"har://{archive}/edges"
+    cluster = Cluster(directory / "cluster", stack, workers=1)
+    (directory / "core-site.xml").write_text("<configuration/>")
+    shell = subprocess.run(
+        [
+            find_jdk_program("java"),
+            "-cp",
+            f"{directory}:{ROOT}/lorvik-cli/target/launcher/plugins/*:{ROOT}/lorvik-cli/target/launcher/*",
+            "org.apache.hadoop.fs.FsShell",
+            "-cat",
+            location,
+        ],
+        capture_output=True,
+        text=True,
+        timeout=60,
+    )
+    if shell.stdout != EDGES:
+        raise SetupError(f"Hadoop's shell cannot read {location}: {shell.stderr}")
+    job_id = cluster.submit_job(
+        create_run_spec(archive / "part-0" if IS_CONTROL else location, directory / "output", WCC)
+    )
+    next_job_id = cluster.submit_job(create_run_spec(archive / "part-0", directory / "next-output", WCC))
+    status = cluster.wait_for_job(job_id, TIMEOUT_SECONDS)
+    if status["state"] in TERMINAL_STATES:
+        return []
+    return [
+        f"after {TIMEOUT_SECONDS} s the job is {status['state']} and the next job is "
+        f"{cluster.get_status(next_job_id)['state']}: {status['reason']}"
+    ]
+
+
+run_script(check)

@@ -1,0 +1,41 @@
+"""--max-bad-rows must not skip a damaged region of a text file (FIL-4, FIL-2).
+
+512 KiB of an edge list are zeros, as after an incomplete parallel download. With --control one row is malformed
+instead. Uses the harness of `connectors`.
+"""
+
+from harness import (
+    IS_CONTROL,
+    TERMINAL_STATES,
+    WCC,
+    Cluster,
+    SetupError,
+    create_run_spec,
+    format_edges,
+    run_script,
+)
+
+EDGE_COUNT = 200_000
+
+
+def check(directory, stack):
+    content = bytearray(format_edges(100_000, EDGE_COUNT))
+    if IS_CONTROL:
+        content += b"1 x\n"
+    else:
+        content[1 << 20 : 3 << 19] = bytes(1 << 19)
+    (directory / "edges").write_bytes(content)
+    spec = create_run_spec(directory / "edges", directory / "output", WCC)
+    spec["run"]["input"]["options"] = {"max_bad_rows": "1"}
+    status = Cluster(directory / "cluster", stack, workers=1).run_job(spec)
+    if status["state"] not in TERMINAL_STATES or (IS_CONTROL and status["state"] != "COMPLETED"):
+        raise SetupError(f"the job is {status['state']}: {status['reason']}")
+    if status["state"] == "COMPLETED" and status["edge_count"] != EDGE_COUNT:
+        return [
+            f"completed with {status['edge_count']} of {EDGE_COUNT} edges and "
+            f"dropped_bad_rows={status['summary']['dropped_bad_rows']}"
+        ]
+    return []
+
+
+run_script(check)
