@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,6 @@ import java.util.stream.Gatherers;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.formats.EdgeSink;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /**
@@ -41,7 +41,7 @@ public final class GraphInput {
       throw new IllegalArgumentException("targetBytes must be positive, but is " + targetBytes);
     }
     InputOptions userOptions = InputOptions.create(options, isVertexFile);
-    List<FileStatus> files = InputLister.listFiles(storage, location);
+    List<ListedFile> files = InputLister.listFiles(storage, location, userOptions);
     InputOptions tableOptions = HivePartitions.selectKeys(files, userOptions);
     InputOptions resolvedOptions =
         ParquetReader.detectBinaryIds(
@@ -50,7 +50,7 @@ public final class GraphInput {
   }
 
   static List<InputSplit> splitFiles(
-      Storage storage, List<FileStatus> files, InputOptions options, long targetBytes)
+      Storage storage, List<ListedFile> files, InputOptions options, long targetBytes)
       throws IOException {
     try {
       return files.stream()
@@ -65,17 +65,22 @@ public final class GraphInput {
     }
   }
 
-  private static IdType detectIdType(Storage storage, List<FileStatus> files, InputOptions options)
+  private static IdType detectIdType(Storage storage, List<ListedFile> files, InputOptions options)
       throws IOException {
     Optional<IdType> detected = Optional.empty();
+    InputFile emptyParquetFile = null;
     for (int index = 0; index < files.size() && detected.isEmpty(); index++) {
       if (files.get(index).size() == 0) {
         continue;
       }
-      InputFile file = new InputFile(storage, files.get(index).location(), options);
+      InputFile file = files.get(index).openFile(storage, options);
       if (file.isParquet()) {
         try (ParquetReader reader = new ParquetReader(file)) {
-          detected = Optional.of(reader.detectIdType());
+          if (reader.hasRows()) {
+            detected = reader.resolveTable().findIdType();
+          } else {
+            emptyParquetFile = file;
+          }
         }
       } else {
         detected =
@@ -84,41 +89,58 @@ public final class GraphInput {
                 : Preamble.detectLayout(file).sampledIdType;
       }
     }
+    if (detected.isEmpty() && emptyParquetFile != null) {
+      // Without any edge, the schema decides how a vertex file is read.
+      try (ParquetReader reader = new ParquetReader(emptyParquetFile)) {
+        detected = reader.resolveTable().findIdType();
+      }
+    }
     return options.hasValue("id_type") ? options.getIdType() : detected.orElse(IdType.INTEGER);
   }
 
   private static List<InputSplit> splitFile(
-      Storage storage, FileStatus file, InputOptions options, long targetBytes) throws IOException {
+      Storage storage, ListedFile file, InputOptions inputOptions, long targetBytes)
+      throws IOException {
+    InputOptions options = HivePartitions.addFileOptions(file, inputOptions);
     if (file.size() <= targetBytes
         || file.location().matches(".*\\.(gz|zst|bz2)")
         || !new InputFile(storage, file.location(), options).isSplittable()) {
-      String format = options.withValue("is_whole_file", "true").encodeText();
+
       if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|deflate|parquet|graph)")) {
         throw new InvalidInputException(file.location() + ": the file is truncated to 0 bytes");
       }
       return file.size() == 0
           ? List.of()
-          : List.of(new InputSplit(file.location(), 0, file.size(), format));
+          : List.of(
+              InputSplit.create(
+                  file.location(), 0, file.size(), options.withValue("is_whole_file", "true")));
     }
-    String format = options.encodeText();
+
     List<InputSplit> splits = new ArrayList<>();
     for (long offset = 0; offset < file.size(); offset += targetBytes) {
       splits.add(
-          new InputSplit(
-              file.location(), offset, Math.min(targetBytes, file.size() - offset), format));
+          InputSplit.create(
+              file.location(), offset, Math.min(targetBytes, file.size() - offset), options));
     }
     return splits;
   }
 
   /** Returns the id type, which is the same for all splits of one input. */
   public static IdType getIdType(InputSplit split) {
-    return InputOptions.decodeText(split.format()).getIdType();
+    return split.decodeOptions().getIdType();
   }
 
   /** Returns the options with which a vertex file's ids are read like those of {@code split}. */
   public static Map<String, String> getIdOptions(InputSplit split) {
-    Map<String, String> options = InputOptions.decodeText(split.format()).values();
-    options.keySet().retainAll(List.of("id_type", "binary_ids", InputOptions.ID_TYPE_DETECTED));
+    Map<String, String> options = split.decodeOptions().values();
+    options
+        .keySet()
+        .retainAll(
+            List.of(
+                "id_type",
+                "binary_ids",
+                InputOptions.ID_TYPE_DETECTED,
+                InputOptions.BINARY_IDS_DETECTED));
     return options;
   }
 
@@ -148,8 +170,7 @@ public final class GraphInput {
       @Nullable EdgeSink sink,
       @Nullable StringEdgeSink stringSink)
       throws IOException {
-    InputFile file =
-        new InputFile(storage, split.location(), InputOptions.decodeText(split.format()));
+    InputFile file = new InputFile(storage, split.location(), split.decodeOptions());
     long endOffset =
         file.options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
     SplitOutput output = new SplitOutput(sink, stringSink, file.options);
@@ -175,9 +196,29 @@ public final class GraphInput {
         output.droppedRows);
   }
 
-  /** Refuses the options of a vertex file if the input has none. */
-  public static void checkVertexOptions(Map<String, String> options, boolean hasVertexFile) {
-    for (String name : List.of("vertex_column", "vertex_header")) {
+  /**
+   * Returns {@code userOptions} with those that tell readers whether the job {@code isUndirected}.
+   */
+  public static Map<String, String> addDirectionOptions(
+      Map<String, String> userOptions, boolean isUndirected) {
+    Map<String, String> options = new HashMap<>(userOptions);
+    if (isUndirected) {
+      options.put("undirected", "true");
+    } else if (options.containsKey("undirected")) {
+      options.put(InputOptions.DIRECTED_JOB, "true");
+    }
+    return options;
+  }
+
+  /** Refuses the options that are invalid for any file. */
+  public static void checkOptions(
+      Map<String, String> options, boolean hasVertexFile, boolean isUndirected) {
+    var _ = RowCondition.parseFilter(InputOptions.create(options, false));
+    if (isUndirected && "false".equals(options.get("undirected"))) {
+      throw new InvalidInputException(
+          "the option undirected=false contradicts --undirected; remove one of them");
+    }
+    for (String name : List.of("vertex_column", "vertex_header", "vertex_delimiter")) {
       if (!hasVertexFile && options.containsKey(name)) {
         throw new InvalidInputException(
             "the option " + name + " does not apply without a vertex file; remove it");

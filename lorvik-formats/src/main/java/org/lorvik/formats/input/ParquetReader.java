@@ -10,13 +10,20 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /** Reads the row groups of a Parquet file that belong to a byte range. */
 final class ParquetReader implements Closeable {
+  private static final Pattern PANDAS_INDEX =
+      Pattern.compile(
+          "\"index_columns\": \\[(?:\\{\"kind\": \"range\", \"name\":"
+              + " )?\"(?!__index_level_)([^\"]+)\"");
+
   private final InputFile file;
   private final ParquetSource source;
   private final ParquetFileReader reader;
@@ -27,28 +34,34 @@ final class ParquetReader implements Closeable {
     reader = callLibrary(() -> ParquetFileReader.open(source, ParquetMemory.CONTEXT));
   }
 
-  IdType detectIdType() {
-    return resolveTable().getIdType();
+  /** The schema of a file without rows is arbitrary: pandas has no values to infer it from. */
+  boolean hasRows() {
+    return reader.getFileMetaData().rowGroups().stream().anyMatch(group -> group.numRows() > 0);
   }
 
   /** Sets the option binary_ids if the first file with rows has binary Parquet ids. */
-  static InputOptions detectBinaryIds(Storage storage, List<FileStatus> files, InputOptions options)
+  static InputOptions detectBinaryIds(Storage storage, List<ListedFile> files, InputOptions options)
       throws IOException {
     if (!options.hasStringIds() || options.hasValue("binary_ids")) {
       return options;
     }
-    for (FileStatus status : files.stream().filter(each -> each.size() > 0).toList()) {
-      InputFile file = new InputFile(storage, status.location(), options);
+    for (ListedFile listed : files.stream().filter(each -> each.size() > 0).toList()) {
+      InputFile file = listed.openFile(storage, options);
       if (!file.isParquet()) {
         break;
       }
       try (ParquetReader parquet = new ParquetReader(file)) {
-        ParquetTable table = parquet.resolveTable();
-        if (!table.hasBinaryIdColumn()) {
-          break;
+        if (!parquet.hasRows()) {
+          continue;
         }
-        if (parquet.reader.getFileMetaData().numRows() > 0) {
-          return options.withValue("binary_ids", parquet.hasBinaryIds(table) ? "hex" : "text");
+        ParquetTable table = parquet.resolveTable();
+        if (table.findIdType().isPresent()) {
+          if (!table.hasBinaryIdColumn()) {
+            break;
+          }
+          return options
+              .withValue("binary_ids", parquet.hasBinaryIds(table) ? "hex" : "text")
+              .withValue(InputOptions.BINARY_IDS_DETECTED, "true");
         }
       }
     }
@@ -76,11 +89,12 @@ final class ParquetReader implements Closeable {
   }
 
   void readRange(long startOffset, long endOffset, SplitOutput output) throws IOException {
+    if (!hasRows()) {
+      return;
+    }
     ParquetTable table = resolveTable();
     output.invalidWeightMessage = table.columns.weightProblem();
-    output.reading =
-        InputReading.describeTable(
-            file, "parquet", table.names, table.columns, table.direction.describeDirection());
+    output.reading = describeReading(table);
     long previousRowCount = countRowsBefore(startOffset);
     if (table.filter.rejectsFile()) {
       output.droppedRows.addFilteredRows(countRowsBefore(endOffset) - previousRowCount);
@@ -96,6 +110,40 @@ final class ParquetReader implements Closeable {
           }
           return rows;
         });
+  }
+
+  private InputReading describeReading(ParquetTable table) {
+    InputReading reading =
+        InputReading.describeTable(
+            file, "parquet", table.names, table.columns, table.direction.describeDirection());
+    if (reading.selection() == InputReading.Selection.POSITION
+        && !file.options.hasIdColumnOption()) {
+      checkPandasIndex(
+          file.options.isVertexFile()
+              ? "the option vertex_column"
+              : "the options source_column and target_column");
+    }
+    return file.options.isTrue(InputOptions.ID_TYPE_DETECTED)
+            && !file.options.isVertexFile()
+            && !table.filter.rejectsFile()
+        ? reading.addEvidence(
+            new ReadingEvidence(
+                Map.of(ReadingEvidence.ID_TYPE, table.findIdType().map(IdType::getName).orElse("")),
+                0,
+                0))
+        : reading;
+  }
+
+  /** Refuses a named index of pandas, which stores it last or, if it is a range, as no column. */
+  void checkPandasIndex(String optionNames) {
+    Matcher index =
+        PANDAS_INDEX.matcher(
+            reader.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""));
+    if (index.find()) {
+      throw file.createError(
+          "the pandas index '%s' may hold ids, so the columns cannot be selected by position; call reset_index() before writing the file, or set %s"
+              .formatted(index.group(1), optionNames));
+    }
   }
 
   /** Counts the row groups by their midpoints, as {@link RowGroupPredicate#byteRange} does. */
