@@ -1,20 +1,14 @@
-"""After an idle cluster's `storage` is changed to a new, empty location, no worker ever joins.
+"""After an idle cluster's `storage` is changed to a new, empty location, the errors must name it.
 
-Imports the unchanged harness.py of the area `operator`. --control restarts without the change.
+The coordinator must write nothing there, and the steps of docs/storage.md must make the cluster work again.
+
+--control restarts without the change.
 """
 
 import json
+import re
 
-from harness import (
-    IS_CONTROL,
-    SMALL_WORKER,
-    Cluster,
-    SetupError,
-    find_free_base_port,
-    run_check,
-    run_lorvik,
-    wait_until,
-)
+from harness import IS_CONTROL, SMALL_WORKER, Cluster, find_free_base_port, run_check, run_lorvik, wait_until
 
 
 def check_promise(workspace):
@@ -51,18 +45,26 @@ def check_promise(workspace):
         (root / "new-storage").mkdir()
         document = json.loads(cluster.path.read_text())
         cluster.path.write_text(json.dumps({**document, "storage": f"file:{root}/new-storage"}))
-    coordinator, _ = start_processes()
-    try:
-        cluster.call_api("leader")
-    except SetupError:
-        if coordinator.poll() is not None and "new-storage" in (root / "c0.log").read_text():
-            return []  # A refusal that names the storage is a visible failure.
-        raise
-    job = cluster.wait_for_end(
-        cluster.submit_job("run", "wcc", "--input", root / "edges.txt", "--output", root / "components"), 35
-    )
-    print((root / "w0.log").read_text().splitlines()[-1])
-    if job["state"] == "COMPLETED" or (not IS_CONTROL and "new-storage" in (job["reason"] or "")):
+    start_processes()
+    if not IS_CONTROL:
+        marker = root / "new-storage/identities" / document["id"]
+        wait_until(lambda: f"{marker} is missing" in (root / "c0.log").read_text(), 40, "the coordinator's error")
+        if list((root / "new-storage").iterdir()):
+            return ["the coordinator wrote to what may be a bare mount point"]
+        marker.parent.mkdir()
+        marker.touch()
+    cluster.call_api("leader")
+    job_id = cluster.submit_job("run", "wcc", "--input", root / "edges.txt", "--output", root / "components")
+    if not IS_CONTROL:
+        wait_until(lambda: cluster.get_job(job_id)["reason"], 30, "the job's pause")
+        reason = cluster.get_job(job_id)["reason"]
+        match = re.search(r"new-storage/(cluster-\w+)/nonce is missing", reason)
+        if not match:
+            return [f"the job's reason does not name the storage: {reason}"]
+        (root / "new-storage" / match[1]).mkdir()
+        (root / "new-storage" / match[1] / "nonce").write_text(match[1])
+    job = cluster.wait_for_end(job_id, 35)
+    if job["state"] == "COMPLETED":
         return []
     return [f"the running worker is never admitted, and the job stays {job['state']}: {job['reason']}"]
 
