@@ -1,0 +1,26 @@
+# Causes of open bugs
+
+[The manifest of the process tests](../process-tests/manifest.toml) has the trigger and effect of each open bug with a script. Model testers found the ones below.
+Most causes come from reading the code, and none of the fixes has been tried.
+
+| Test | Cause | Possible fix |
+|---|---|---|
+| `operator/power_loss_breaks_raft_log` | When Ratis rolls a segment, it renames the old file and syncs only the new one, so btrfs can lose the rename alone. Two open segments then stop every start. Not seen on ext4 or XFS. | Sync the directory, and close all open segments but the last before the start. |
+| `operator/crash_after_snapshot_blocks_follower` | Ratis installs a snapshot before it purges the log. After a crash in between, it checks each append against the old open segment, and that failure never reaches `notifyLogFailed`. | Before the start, delete a log that ends before the snapshot. |
+| `operator/duplicate_coordinator_id` | `RaftRpc.handleCall` ignores a request's `replyId`, and the status reply has no id, so whoever answers at a member's address counts as that member. Two votes in one term are suspected, but were not seen. | Put the id in the status, and refuse requests for another id. |
+| `workers/superstep_records_overflow_coordinator` | `HistoryArchive` keeps 2,048 records on the heap, and the Raft log 4,096 entries between snapshots, whatever their size. A snapshot copies the state twice more. | Archive and take snapshots by size too. |
+| `workers/constructor_ends_workers` | The master process checks one instance, but `JobContext` creates one per thread and one more. `-XX:+ExitOnOutOfMemoryError` precedes the catch in `ProgramClass.createInstance`. | Measure one instance, and compare the total with each worker's heap. |
+| `workers/system_exit_loops_forever` | `System.exit` runs the shutdown hook, which requests a drain, so the exit does not count as a crash. | Drain only for a signal. |
+| `workers/failover_postpones_checkpoint` | `RedoPredictor` counts each of the earlier leader's supersteps as long as the latest one, and `CheckpointScheduler` compares that sum with the five minutes. | Replicate the superstep time since the last storage checkpoint. |
+| `connectors/long_glob_fails_job` | `JobPlanner` and `InputLister` first look the glob up as a literal path, and `FileStorage` reports `ENAMETOOLONG` as an error. | Treat an invalid literal name with a wildcard as missing. |
+| `connectors/client_ignores_leader_timeout` | `LeaderConnection.REFUSED_TIMEOUT` ends the retries if no connection has succeeded yet. | Do not apply it to `job wait` or to an explicit timeout. |
+| `operator/tls_host_name_unreachable` | `cluster init` accepts such names. Judging by the errors, the JDK rejects them in its host name check and as an SNI name. `LeaderConnection` reports any `CertificateException` as a wrong secret. | Compare the pinned certificate instead of the name, and send no SNI. |
+| `operator/drain_ignored_while_paused` | Below the minimum of workers, `JobDriver` plans no move, while `Membership.isNeeded` keeps the worker waiting. | Let a paused job take the drain's checkpoint and move. |
+| `operator/dashboard_ipv6_no_failover` | `HttpApiServer` lists the coordinators in `connect-src`, whose grammar has no IPv6 literals, so the browser ignores them. | Write `SCHEME://*:PORT` for such a host. |
+
+Two Hadoop schemes cannot be read. Their tests pass, because such a job fails with the cause instead of pausing.
+
+| Test | Cause | Possible fix |
+|---|---|---|
+| `connectors/webhdfs_pauses_forever` | The shipped Hadoop client lacks the shaded Jersey that `webhdfs:` needs. | Ship that dependency. |
+| `connectors/har_pauses_forever` | `ConnectorStorage` initialises each file system with the path `/`, but an archive is identified by its path. | Initialise it with the location, and cache it by `getUri()`. |
