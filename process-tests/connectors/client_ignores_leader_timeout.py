@@ -1,7 +1,7 @@
-"""A command or LorvikClient that starts during a coordinator's restart must wait for its timeout (CLI-4, CL-1).
+"""A command or LorvikClient that starts during a coordinator's restart must wait for its timeout.
 
 The only coordinator is killed, and restarted after 7 s. The clients start during that outage. With --control the
-coordinator is paused for 7 s instead, so its port stays open. Uses the harness of `connectors`.
+coordinator is paused for 7 s instead, so its port stays open.
 """
 
 import os

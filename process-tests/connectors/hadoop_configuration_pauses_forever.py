@@ -1,4 +1,4 @@
-"""An incomplete Hadoop configuration or a missing class must fail the job, and not pause it (ST-1).
+"""An incomplete Hadoop configuration or a missing class must fail the job, and not pause it.
 
 The only server is a WebHDFS stub, for which every file is missing, so each job must fail.
 With --control the input has no NameNode at all, which fails at once.

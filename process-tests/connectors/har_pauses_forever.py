@@ -1,7 +1,7 @@
-"""An input in a Hadoop archive (har:) must be read, or fail with the cause (ST-6, ST-1).
+"""An input in a Hadoop archive (har:) must be read, or fail with the cause.
 
 Hadoop's own shell, from Lorvik's plugin jars, first reads the same location. With --control the job reads the
-archive's data file directly. Needs no HDFS server. Uses the harness of `connectors`.
+archive's data file directly. Needs no HDFS server.
 """
 
 import subprocess

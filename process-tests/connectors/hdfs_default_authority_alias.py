@@ -1,4 +1,4 @@
-"""hdfs:///path and hdfs://namenode:port/path are one location for `graph delete` and for overlaps (GR-5, IO-17).
+"""hdfs:///path and hdfs://namenode:port/path are one location for `graph delete` and for overlaps.
 
 docs/storage.md offers both spellings. With --control every location has the authority. Starts HDFS; see harness.Hdfs.
 """

@@ -1,8 +1,7 @@
-"""Classes that are bundled in a jar must give the same values in a job as with `java -cp JAR` (API-11).
+"""Classes that are bundled in a jar must give the same values in a job as with `java -cp JAR`.
 
 The cases are ServiceLoader, the context class loader, ResourceBundle and a multi-release jar. With --control the
 program calls the provider directly and reads the resource with Class.getResourceAsStream.
-Uses the harness of `connectors`.
 """
 
 import subprocess

@@ -1,4 +1,4 @@
-"""A job whose jar_location is an absolute path must run or be refused, and must not block the queue (JOB-3, ST-1).
+"""A job whose jar_location is an absolute path must run or be refused, and must not block the queue.
 
 Every other location of a job may be an absolute path. With --control the same jar is named with `file:`.
 """

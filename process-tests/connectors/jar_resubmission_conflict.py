@@ -1,4 +1,4 @@
-"""Repeating a jar's upload and submission must return the first job, also after a failover (JOB-1).
+"""Repeating a jar's upload and submission must return the first job, also after a failover.
 
 Client A uploads a jar, the leader is killed, client B uploads the same jar, and both submit. B then repeats both
 requests, as a second submit_run(jar=..., submission_key=...) does. With --control the leader is not killed.

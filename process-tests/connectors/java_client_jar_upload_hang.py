@@ -1,4 +1,4 @@
-"""LorvikClient.uploadJar must fail over when the leader is paused (CL-1, CO-2).
+"""LorvikClient.uploadJar must fail over when the leader is paused.
 
 The client has made one call, so it knows the leader. That leader gets SIGSTOP, and the client uploads a 20 MB jar.
 With --control the jar has 20 kB.

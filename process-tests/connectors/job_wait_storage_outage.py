@@ -1,4 +1,4 @@
-"""`lorvik job wait` must not exit with 1 for a healthy job because of a short storage outage (CLI-1, CLI-4, CL-2).
+"""`lorvik job wait` must not exit with 1 for a healthy job because of a short storage outage.
 
 A job has run for so many supersteps that its first events are archived in the cluster's storage. That storage then
 answers 503 for 8 s, during which `job wait` starts. With --control there is no outage. Needs `weed`.

@@ -1,4 +1,4 @@
-"""A job that is paused for a missing or expired Kerberos ticket must resume after `kinit` (ST-1, ST-5, JOB-3).
+"""A job that is paused for a missing or expired Kerberos ticket must resume after `kinit`.
 
 Starts its own KDC and HDFS, as KerberosTest does, from the jars in the local Maven repository.
 

@@ -1,7 +1,6 @@
-"""A jar below the limit of 256 MiB must run, or fail only its own job (API-11, HTTP-2).
+"""A jar below the limit of 256 MiB must run, or fail only its own job.
 
 The jar has 240 resources of 1 MiB that the program never reads. With --control it has 20.
-Uses the harness of `connectors`.
 """
 
 import os

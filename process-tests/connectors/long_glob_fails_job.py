@@ -1,7 +1,6 @@
-"""A glob whose brace list has more than 255 bytes must read the matching directories (IO-1).
+"""A glob whose brace list has more than 255 bytes must read the matching directories.
 
 The glob lists 30 daily directories. With --control it lists 20, which take 221 bytes.
-Uses the harness of `connectors`.
 """
 
 import time

@@ -1,6 +1,6 @@
-"""A Parquet output with 64 numeric columns must not end its worker (VAL-4, IO-15).
+"""A Parquet output with 64 numeric columns must not end its worker.
 
-With --control the format is csv. Uses the harness of `connectors`.
+With --control the format is csv.
 """
 
 from harness import (

@@ -1,4 +1,4 @@
-"""The Python client must upload a jar to slow storage, and its retries must not crash the leader (CL-3, ST-2).
+"""The Python client must upload a jar to slow storage, and its retries must not crash the leader.
 
 The cluster's storage is S3 behind a proxy. Needs `weed`, and a Python with the client's dependencies: this one, the
 one in CLIENT_PYTHON, or the one that scripts/check-python installs in ~/.cache/lorvik.

@@ -1,4 +1,4 @@
-"""An empty S3 object with a directory's own key must not silently hide that directory's files (IO-1, IO-5).
+"""An empty S3 object with a directory's own key must not silently hide that directory's files.
 
 S3 allows both `vertices` and `vertices/part-0.txt`, and some tools mark a directory in this way. SeaweedFS cannot
 store both, so the proxy serves the empty object. With --control it does not exist. Needs `weed`.

@@ -1,4 +1,4 @@
-"""An S3 server that hangs during an upload must show as PAUSED within 90 s (ST-2, B4).
+"""An S3 server that hangs during an upload must show as PAUSED within 90 s.
 
 The server is stopped with SIGSTOP while `generate` writes a large file. No proxy is used. Needs `weed`.
 With --control the server is killed instead, and the job must show PAUSED too.

@@ -1,4 +1,4 @@
-"""A job must end although one prepared upload of its publication can no longer be completed (RES-5, ST-1, JOB-3).
+"""A job must end although one prepared upload of its publication can no longer be completed.
 
 The proxy gives each uploaded part a new ETag, as S3 does in a bucket with SSE-KMS, and answers InvalidPart to a
 completion that names a replaced part. The fault: the connection of one UploadPartCopy closes, and the server finishes

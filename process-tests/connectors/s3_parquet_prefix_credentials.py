@@ -1,4 +1,4 @@
-"""A Parquet directory must be readable with credentials that cover only a prefix of its bucket (IO-11, IO-1).
+"""A Parquet directory must be readable with credentials that cover only a prefix of its bucket.
 
 The proxy answers 403 AccessDenied outside s3://bucket/team/, as AWS does for such an IAM policy.
 With --control nothing is denied. Needs `weed`.

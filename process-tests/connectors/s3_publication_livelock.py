@@ -1,4 +1,4 @@
-"""A job must publish its output on an S3 server that has a request rate limit (RES-5, JOB-3, ST-1).
+"""A job must publish its output on an S3 server that has a request rate limit.
 
 The proxy answers 503 SlowDown above REQUESTS_PER_SECOND. The job is the only client, and has FILE_COUNT output
 files. Its 4 requests per file need about 10 s at that rate. With --control there is no limit. Needs `weed`.

@@ -1,7 +1,6 @@
-"""Two small cases: a truncated framed Snappy file (IO-9), and Parquet id columns with one name (IO-11).
+"""Two small cases: a truncated framed Snappy file, and Parquet id columns with one name.
 
 With --control the Snappy file is cut inside a data chunk, and the column names differ. Needs pyarrow.
-Uses the harness of `connectors`.
 """
 
 import struct

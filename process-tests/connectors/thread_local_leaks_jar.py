@@ -1,7 +1,6 @@
-"""Repeated jobs from a jar with a ThreadLocal scratch object must not exhaust a worker's heap (CLN-5, API-11).
+"""Repeated jobs from a jar with a ThreadLocal scratch object must not exhaust a worker's heap.
 
 The jar bundles one ordinary library of 17 MiB. With --control the scratch object is an instance field.
-Uses the harness of `connectors`.
 """
 
 import zipfile

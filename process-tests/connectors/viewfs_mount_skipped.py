@@ -1,4 +1,4 @@
-"""An input directory on viewfs: must include the subdirectories that are mount points (IO-1, ST-6, B4).
+"""An input directory on viewfs: must include the subdirectories that are mount points.
 
 viewfs://test/edges has the subdirectories 2025 and 2026. 2025 is a mount point, and 2026 is in the fallback file
 system. With --control both are in the fallback file system. Needs no HDFS server, since the targets are local.

@@ -1,7 +1,7 @@
-"""An input on webhdfs: must be read, or fail at once for its missing dependency (ST-6, ST-1).
+"""An input on webhdfs: must be read, or fail at once for its missing dependency.
 
 The input is on a healthy loopback HDFS. With --control the same file is read through hdfs:.
-Uses the harness of `connectors`, and `ss` to find the NameNode's HTTP port.
+Needs `ss` to find the NameNode's HTTP port.
 """
 
 import subprocess

@@ -1,7 +1,7 @@
-"""--max-bad-rows must not skip a damaged region of a text file (FIL-4, FIL-2).
+"""--max-bad-rows must not skip a damaged region of a text file.
 
 512 KiB of an edge list are zeros, as after an incomplete parallel download. With --control one row is malformed
-instead. Uses the harness of `connectors`.
+instead.
 """
 
 from harness import (

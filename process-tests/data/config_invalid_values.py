@@ -1,4 +1,4 @@
-"""CLI-8, INS-2: an invalid value in a --config file must stop the process with exit code 2.
+"""An invalid value in a --config file must stop the process with exit code 2.
 
 The values are references to an unset variable, and a coordinator id that the cluster file lacks. A directory with
 the literal name ${LORVIK_UNSET} passes too. --control uses invalid values without these forms.

@@ -1,4 +1,4 @@
-"""ST-1: a rejected write must pause a job, and fail it only if it recurs for 30 s.
+"""A rejected write must pause a job, and fail it only if it recurs for 30 s.
 
 Needs SeaweedFS. The proxy denies all writes below a stored graph, which is therefore read-only. Jobs run on it for
 40 s, and complete. Then the proxy denies one write of the next job's output, once. --control keeps the graph writable.

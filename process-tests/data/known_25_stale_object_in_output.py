@@ -1,4 +1,4 @@
-"""REC-4, B3, CLN-3: a paused worker must not add an object to a completed S3 output.
+"""A paused worker must not add an object to a completed S3 output.
 
 Needs SeaweedFS. The proxy delays a worker's CompleteMultipartUpload of a staged output file, and the worker is
 paused. Another worker completes the job. Then the request reaches the server, and the paused worker is killed.

@@ -1,4 +1,4 @@
-"""B1, INS-5: a worker of another build with the same version string must not change a result.
+"""A worker of another build with the same version string must not change a result.
 
 The other build is commit 5847312, which has no source files. LORVIK_OTHER_HOME may name a checkout of it; otherwise the
 script clones this repository and builds it. --control starts both workers from this checkout.

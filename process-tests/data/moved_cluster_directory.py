@@ -1,4 +1,4 @@
-"""CLI-7: `cluster stop` kills exactly the processes of its own directory.
+"""`cluster stop` kills exactly the processes of its own directory.
 
 1. `cp -a C backup; mv C renamed; cluster stop --cluster backup` must not kill the processes of `renamed`.
 2. `mv C renamed; cluster start --directory C; cluster stop --cluster renamed` must kill the old processes or fail.

@@ -1,4 +1,4 @@
-"""INS-1, IO-1, IO-15: jobs must work, or name the remedy, if java.io.tmpdir is mounted with noexec.
+"""Jobs must work, or name the remedy, if java.io.tmpdir is mounted with noexec.
 
 Needs `unshare --mount`, as root or in a user namespace. The mount exists only in that namespace. A foreground worker
 gets its java.io.tmpdir from TMPDIR. --control mounts the directory without noexec.

@@ -1,4 +1,4 @@
-"""CL-3, JOB-1: the Python client must submit what its arguments say.
+"""The Python client must submit what its arguments say.
 
 Needs the Python client's dependencies (see python/pyproject.toml).
 1. A dictionary in `fields` is reused for a second job. The first call's dotted filter must not apply to it.

@@ -1,4 +1,4 @@
-"""B1, IO-8, ALG-2: a job must not combine the state of one stored graph with the ids of another.
+"""A job must not combine the state of one stored graph with the ids of another.
 
 Two graphs have the same edges between sorted positions, but other string ids. `bfs --source b` runs on the first.
 The cluster is stopped, the graph is replaced, and the cluster is started again.

@@ -1,4 +1,4 @@
-"""REC-12, ST-3: concurrent S3 uploads must not overflow a worker's heap.
+"""Concurrent S3 uploads must not overflow a worker's heap.
 
 Needs SeaweedFS and 2 GB of disk. One worker with 64 threads and --worker-memory 1G writes 64 files of 18 MB to S3.
 --threads=N changes both counts. --control writes the same files to a local directory.

@@ -1,4 +1,4 @@
-"""IO-17: an output inside a finished output or a stored graph must be refused, also if S3 throttles the check.
+"""An output inside a finished output or a stored graph must be refused, also if S3 throttles the check.
 
 Needs SeaweedFS. For 10 s from a submission, the proxy answers 503 SlowDown to HEAD requests for the ancestor's
 _SUCCESS and graph.manifest. --control omits the errors.

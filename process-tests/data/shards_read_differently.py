@@ -1,4 +1,4 @@
-"""IO-3, GR-1: the files of one input must be read in one way, or be refused.
+"""The files of one input must be read in one way, or be refused.
 
 The Parquet cases need pyarrow. The control stores the same rows in one file, or gives both files one schema.
 """
@@ -70,7 +70,7 @@ def check_numeric_first_row(cluster, has_trigger):
 
 
 def check_late_binary_id(cluster, has_trigger):
-    """FIL-4: an ambiguity that binary_ids settles is not a bad row. The control reverses the file order."""
+    """An ambiguity that binary_ids settles is not a bad row. The control reverses the file order."""
     shards = [{"source": [b"page"], "target": [b"home"]}, {"source": [b"\xff\xfe"], "target": [b"home"]}]
     directory = write_parquet_shards(cluster, *(shards if has_trigger else shards[::-1]))
     result = cluster.run_job("wcc", directory, "--max-bad-rows", 100)

@@ -1,4 +1,4 @@
-"""IO-3, IO-11, VAL-1, GR-5: five small cases. The Parquet cases need pyarrow."""
+"""Five small cases. The Parquet cases need pyarrow."""
 
 from input_cases import run_cases
 

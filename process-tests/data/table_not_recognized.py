@@ -1,4 +1,4 @@
-"""IO-12: a Delta Lake, Iceberg or Hudi table must never be read with the files of its old versions.
+"""A Delta Lake, Iceberg or Hudi table must never be read with the files of its old versions.
 
 Needs pyarrow and deltalake. Each table has a superseded file with two rows, and a current file with one of them.
 The Iceberg and Hudi tables have only their formats' directory layout. The controls give the data files the

@@ -1,4 +1,4 @@
-"""REC-12, docs/configuration.md: a zstd reader's window must count towards --worker-memory.
+"""A zstd reader's window must count towards --worker-memory.
 
 Needs zstandard and 2.5 GB of memory. A worker with --worker-memory 256M and a heap of 512 MiB imports 2 GB of text
 that is compressed as by `zstd --long=31`. --control uses a window of 8 MiB. A refusal passes.

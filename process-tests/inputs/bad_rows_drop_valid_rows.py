@@ -1,4 +1,4 @@
-"""FIL-4, FIL-1: --max-bad-rows must not skip an ambiguity, and a dropped row must not affect other rows.
+"""--max-bad-rows must not skip an ambiguity, and a dropped row must not affect other rows.
 
 Needs pyarrow. The control sets the settling option, or gives the bad row a small source id.
 """

@@ -1,4 +1,4 @@
-"""IO-3, IO-4: conflicting evidence must be an error, instead of another graph with exit code 0.
+"""Conflicting evidence must be an error, instead of another graph with exit code 0.
 
 Needs pyarrow. Each control changes only the name or character that triggers the case.
 """

@@ -1,4 +1,4 @@
-"""IO-2, IO-3, GR-1: punctuation in the URL of a file's first page must not become the delimiter.
+"""Punctuation in the URL of a file's first page must not become the delimiter.
 
 The control has the same lines, with that page's 40 links last.
 """

@@ -1,4 +1,4 @@
-"""IO-12: a symbolic link to a partition of a Delta Lake table must not expose removed files.
+"""A symbolic link to a partition of a Delta Lake table must not expose removed files.
 
 Needs pyarrow and deltalake. The control names the partition directory itself.
 """

@@ -1,4 +1,4 @@
-"""FIL-3: a filter must compare numbers as numbers, and a null must not satisfy an order comparison.
+"""A filter must compare numbers as numbers, and a null must not satisfy an order comparison.
 
 The control spells the same numbers as plain decimals, the null as an empty field, and yes as true.
 """

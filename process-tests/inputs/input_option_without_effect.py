@@ -1,4 +1,4 @@
-"""IO-2, IO-3: an input option must take effect or be refused, and the summary must show the reading.
+"""An input option must take effect or be refused, and the summary must show the reading.
 
 The control uses the flags --undirected and --filter.
 """

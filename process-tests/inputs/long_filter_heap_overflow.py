@@ -1,4 +1,4 @@
-"""FIL-3, IO-1: a filter with 1,000 blocked hosts (22 KB) on 12,000 files must not overflow a worker's heap.
+"""A filter with 1,000 blocked hosts (22 KB) on 12,000 files must not overflow a worker's heap.
 
 The control lists 10 hosts.
 """

@@ -1,4 +1,4 @@
-"""IO-7, IO-11, FIL-4: a pandas Parquet file without rows or values must not fail or retype an input.
+"""A pandas Parquet file without rows or values must not fail or retype an input.
 
 Needs pandas and pyarrow. The control writes the same rows with an explicit schema.
 """

@@ -1,4 +1,4 @@
-"""IO-11: a valid Parquet file must be read, or refused with the memory that it needs, without a worker exit.
+"""A valid Parquet file must be read, or refused with the memory that it needs, without a worker exit.
 
 Needs pyarrow 22 or later. The control writes the same rows with PLAIN encoding, and in one row group.
 """

@@ -1,4 +1,4 @@
-"""IO-15, REC-12: writing the components of a graph of URLs as Parquet must not overflow a worker's heap.
+"""Writing the components of a graph of URLs as Parquet must not overflow a worker's heap.
 
 Writes about 2 GB of temporary files. The control writes TSV.
 """

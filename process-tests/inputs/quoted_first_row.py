@@ -1,4 +1,4 @@
-"""GR-1, IO-8: the quoting of a file's first row must not change other rows' ids.
+"""The quoting of a file's first row must not change other rows' ids.
 
 Python's csv module, like pandas, quotes only fields with a comma. The control moves the first row to the end.
 """

@@ -1,4 +1,4 @@
-"""VAL-1, IO-11: a source table's ids must come from its id column, and a repeated id counts once.
+"""A source table's ids must come from its id column, and a repeated id counts once.
 
 Needs pyarrow. The control writes the table without partitioning, and lists each id once.
 """

@@ -1,4 +1,4 @@
-"""ST-1, RES-5: a job whose input directory has a cyclic symbolic link must end instead of staying PAUSED.
+"""A job whose input directory has a cyclic symbolic link must end instead of staying PAUSED.
 
 The control has no link.
 """

@@ -1,4 +1,4 @@
-"""IO-12, FIL-1, FIL-3: valid Delta Lake tables and partition filters must be read.
+"""Valid Delta Lake tables and partition filters must be read.
 
 Needs pyarrow and deltalake. The control has the column from version 0, a partition key without an
 underscore, and no malformed row in the rejected directory.

@@ -1,4 +1,4 @@
-"""VAL-2, IO-8: a job's TSV or CSV output must be readable as --vertex-values for the same graph.
+"""A job's TSV or CSV output must be readable as --vertex-values for the same graph.
 
 The control writes the first job's output as Parquet.
 """

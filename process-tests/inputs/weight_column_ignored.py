@@ -1,4 +1,4 @@
-"""IO-3, IO-4, IO-5: a column named cost must be used as the weight or refused, and a null weight is 1.
+"""A column named cost must be used as the weight or refused, and a null weight is 1.
 
 Needs pyarrow. The control stores cost as DOUBLE, and writes nulls as empty fields.
 """

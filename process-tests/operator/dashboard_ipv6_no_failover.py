@@ -1,7 +1,7 @@
 """With IPv6 addresses as the coordinators' hosts, a follower's dashboard never finds the leader.
 
 Needs root (a private network namespace), and chromium and chromedriver on PATH. The browser accepts the cluster's
-self-signed certificate. Imports the unchanged harness.py of the area `operator`. --control uses 127.0.0.1.
+self-signed certificate. --control uses 127.0.0.1.
 """
 
 import json

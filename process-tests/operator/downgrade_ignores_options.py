@@ -1,4 +1,4 @@
-"""Release 0.1.0 opens a coordinator directory of this version, and completes its jobs without their new options (INS-5).
+"""Release 0.1.0 opens a coordinator directory of this version, and completes its jobs without their new options.
 
 Needs release 0.1.0 in LORVIK_OLD_HOME. PageRank with --source-file is queued behind a long job. After the next Raft
 snapshot, the cluster is stopped, and 0.1.0 starts it. --control starts it with this version.

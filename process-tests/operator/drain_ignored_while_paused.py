@@ -1,6 +1,6 @@
 """A drain moves nothing while the active job is paused below --min-workers, so a stopped worker is lost.
 
-Imports the unchanged harness.py of the area `operator`. --control omits --min-workers.
+--control omits --min-workers.
 """
 
 import os

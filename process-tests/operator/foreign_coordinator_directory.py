@@ -1,4 +1,4 @@
-"""One coordinator that starts on another cluster's data directory replaces the state of its cluster (CO-3, CL-2).
+"""One coordinator that starts on another cluster's data directory replaces the state of its cluster.
 
 Two clusters from cluster init have different secrets and one storage location. The first is retired. In the second,
 a job completes and another is accepted. Then all processes restart, and only c2 has the retired cluster's directory.

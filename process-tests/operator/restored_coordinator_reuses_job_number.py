@@ -1,4 +1,4 @@
-"""After the only coordinator is restored from a backup, running workers confuse a new job with a forgotten one (B4).
+"""After the only coordinator is restored from a backup, running workers confuse a new job with a forgotten one.
 
 The coordinator refuses its old directory, and says to delete storage/consensus/ID "to accept the loss". The script
 does that and runs cluster start, which keeps the running workers. The next job has the number of a forgotten job.

@@ -1,4 +1,4 @@
-"""A copy of a cluster directory starts beside the original with its identity, and deletes its job's files (CLI-6, B4).
+"""A copy of a cluster directory starts beside the original with its identity, and deletes its job's files.
 
 The cluster has --storage. Its directory is copied while it is idle, and the copy is started. A short job on the
 copy gets the id of the original's running job, and its end deletes that job's checkpoints and imported graph.

@@ -1,4 +1,4 @@
-"""Retention drops finished jobs in submission order, so a job that has just completed becomes unknown (CLN-4).
+"""Retention drops finished jobs in submission order, so a job that has just completed becomes unknown.
 
 A job is paused while 200 later jobs end (here by cancellation). It then completes, and so does one more job.
 --control ends only 100 jobs meanwhile.

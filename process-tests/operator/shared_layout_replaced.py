@@ -1,4 +1,4 @@
-"""Two clusters with different memory per thread run cdlp on one stored graph at the same time (GR-3, B1).
+"""Two clusters with different memory per thread run cdlp on one stored graph at the same time.
 
 Both build the layout both-counted, with different hubs, and the later one replaces the manifest. A worker that
 then joins the other cluster's job reads the new manifest, while that job's other workers keep the old one.

@@ -1,4 +1,4 @@
-"""Ctrl-C, SIGTERM or SIGHUP during the submission of a foreground run does not cancel its job (CLI-3).
+"""Ctrl-C, SIGTERM or SIGHUP during the submission of a foreground run does not cancel its job.
 
 The leader constructs a jar's program before it answers POST jobs. The constructor creates a marker file and takes
 4 s, which exceeds the client's read timeout. The signal is sent when the marker exists.

@@ -1,9 +1,9 @@
 """Four small cases. Name some of tls, comma, resubmission and nested as arguments to run only those.
 
-tls: a cluster file with "TLS": true or "tls": "yes" silently serves plain HTTP (SEC-3).
-comma: a cluster directory with a comma in its path cannot start (CLI-6).
-resubmission: the same request and submission_key get 409 after an upgrade (JOB-1, INS-6). Needs LORVIK_OLD_HOME.
-nested: the upgrade fails a running job of 0.1.0 whose output is inside its input (INS-6). Needs LORVIK_OLD_HOME.
+tls: a cluster file with "TLS": true or "tls": "yes" silently serves plain HTTP.
+comma: a cluster directory with a comma in its path cannot start.
+resubmission: the same request and submission_key get 409 after an upgrade. Needs LORVIK_OLD_HOME.
+nested: the upgrade fails a running job of 0.1.0 whose output is inside its input. Needs LORVIK_OLD_HOME.
 --control uses "tls": true, a path without a comma, a restart without an upgrade, and an output beside the input.
 """
 

@@ -1,4 +1,4 @@
-"""A path with ".." after a symbolic link names another file for Lorvik than for the operating system (GR-5, IO-1).
+"""A path with ".." after a symbolic link names another file for Lorvik than for the operating system.
 
 work/current links to volume/project, so work/current/.. is volume. Lorvik resolves it to work: run reads the wrong
 input, and graph delete deletes the wrong graph. --control uses paths without "..". A refusal passes.

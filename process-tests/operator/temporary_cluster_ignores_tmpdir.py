@@ -1,4 +1,4 @@
-"""The processes of a temporary cluster ignore TMPDIR, and each worker leaves a Snappy library in /tmp (INS-1, CLI-5).
+"""The processes of a temporary cluster ignore TMPDIR, and each worker leaves a Snappy library in /tmp.
 
 The script finds the libraries that its own cluster's processes map, and deletes those that remain.
 --control passes -Djava.io.tmpdir through JAVA_TOOL_OPTIONS.

@@ -1,7 +1,7 @@
 """No client can reach a cluster from `cluster init` whose host has an underscore or a trailing dot.
 
 Needs root: it re-executes itself in private network and mount namespaces, with its own /etc/hosts.
-Imports the unchanged harness.py of the area `operator`. --control uses hyphens and no trailing dot.
+--control uses hyphens and no trailing dot.
 """
 
 import os

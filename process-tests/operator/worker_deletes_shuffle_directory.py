@@ -1,4 +1,4 @@
-"""A worker deletes DATA_DIRECTORY/shuffle recursively at its start, whoever wrote it (B4, RES-3).
+"""A worker deletes DATA_DIRECTORY/shuffle recursively at its start, whoever wrote it.
 
 The directory holds a file of another program and the output of a COMPLETED job. --control names it shuffled.
 A worker that keeps the files, or that refuses to start, passes. So does a refusal of the job's output.

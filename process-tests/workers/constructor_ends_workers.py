@@ -1,7 +1,7 @@
 """Checks that a constructor that fills the heap fails only its job.
 
 Two workers have eight threads and a heap of 512 MiB, which `cluster start --worker-memory 1G` gives. Each instance of the
-program has a scratch array of 64 MB, or 8 MB with --control. Imports workers/fault_cluster.py unchanged.
+program has a scratch array of 64 MB, or 8 MB with --control.
 """
 
 import os

@@ -1,7 +1,6 @@
 """Checks that equal graphs with equal partition counts and vertex orders give equal outputs.
 
 Both inputs are read with drop_duplicate_edges. The second repeats some lines; with --control, it only reorders them.
-Imports workers/fault_cluster.py unchanged.
 """
 
 import random

@@ -2,7 +2,6 @@
 
 Takes 6 minutes and little CPU time, because the five minutes are a constant. The job has 26 supersteps of 10 s, and then
 short ones. The coordinator is restarted once, at superstep 40. With --control, it is not.
-Imports workers/fault_cluster.py unchanged.
 """
 
 import time

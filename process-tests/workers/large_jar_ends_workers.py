@@ -1,7 +1,7 @@
 """Checks that a jar below the limit of 256 MiB does not end the workers.
 
 `lorvik run --workers 2 --worker-memory 1G` gets a jar of about 150 MiB, whose 6,000 entries of 64 KiB compress like class
-files and are never read. With --control, it has 600 entries. Imports workers/fault_cluster.py unchanged.
+files and are never read. With --control, it has 600 entries.
 """
 
 import os

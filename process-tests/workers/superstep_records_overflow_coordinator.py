@@ -2,7 +2,7 @@
 
 The coordinator has a heap of 256 MiB, the JVM's default on a machine with 1 GiB; an argument such as -Xmx512m changes it.
 It is restarted after each exit, as by systemd. The job has 30,000 double globals
-and 2,600 supersteps. With --control, it has 1,000 globals. Imports workers/fault_cluster.py unchanged.
+and 2,600 supersteps. With --control, it has 1,000 globals.
 """
 
 import os

@@ -2,7 +2,6 @@
 
 The same job runs up to 7 times on two workers with a heap of 512 MiB, which `cluster start --worker-memory 1G` gives.
 Its jar has a static table of 96 MB and a ThreadLocal scratch object. With --control, the scratch object is a field.
-Imports workers/fault_cluster.py unchanged.
 """
 
 import os
