@@ -2,7 +2,7 @@
 
 c0 is down while the others take a snapshot and purge their logs. It restarts, and gets SIGKILL when the received snapshot
 appears. --control kills it only after it has also deleted its old log. Needs root: the files are on a tmpfs in a private
-mount namespace, only to write 4,096 entries quickly.
+mount namespace, only to write 4,096 entries quickly. Imports the unchanged harness.py of the area `operator`.
 """
 
 import glob

@@ -1,6 +1,6 @@
 """Two hosts run as c0. The status shows three healthy coordinators, but the loss of one stops the cluster.
 
---control gives the second host the id c1.
+Imports the unchanged harness.py of the area `operator`. --control gives the second host the id c1.
 """
 
 import time

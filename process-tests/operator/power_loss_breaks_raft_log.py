@@ -4,6 +4,7 @@
 
 Needs root, a loop device and mkfs.btrfs (Debian: btrfs-progs). It mounts an image with default options in a private mount
 namespace. A copy of the image, which has only the writes that reached the device, is the disk after the power loss.
+Imports the unchanged harness.py of the area `operator`.
 """
 
 import filecmp
