@@ -5,9 +5,6 @@ Most causes come from reading the code, and none of the fixes has been tried.
 
 | Test | Cause | Possible fix |
 |---|---|---|
-| `operator/power_loss_breaks_raft_log` | When Ratis rolls a segment, it renames the old file and syncs only the new one, so btrfs can lose the rename alone. Two open segments then stop every start. Not seen on ext4 or XFS. | Sync the directory, and close all open segments but the last before the start. |
-| `operator/crash_after_snapshot_blocks_follower` | Ratis installs a snapshot before it purges the log. After a crash in between, it checks each append against the old open segment, and that failure never reaches `notifyLogFailed`. | Before the start, delete a log that ends before the snapshot. |
-| `operator/duplicate_coordinator_id` | `RaftRpc.handleCall` ignores a request's `replyId`, and the status reply has no id, so whoever answers at a member's address counts as that member. Two votes in one term are suspected, but were not seen. | Put the id in the status, and refuse requests for another id. |
 | `workers/superstep_records_overflow_coordinator` | `HistoryArchive` keeps 2,048 records on the heap, and the Raft log 4,096 entries between snapshots, whatever their size. A snapshot copies the state twice more. | Archive and take snapshots by size too. |
 | `workers/constructor_ends_workers` | The master process checks one instance, but `JobContext` creates one per thread and one more. `-XX:+ExitOnOutOfMemoryError` precedes the catch in `ProgramClass.createInstance`. | Measure one instance, and compare the total with each worker's heap. |
 | `workers/system_exit_loops_forever` | `System.exit` runs the shutdown hook, which requests a drain, so the exit does not count as a crash. | Drain only for a signal. |
