@@ -19,6 +19,7 @@ import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.OptionalAllocations;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
@@ -185,9 +186,11 @@ final class Shard implements AutoCloseable {
         (_, index) ->
             snapshot.addState(
                 assignment.getFirstPartition() + index,
-                partitions[index]
-                    .getIncrementalCodec()
-                    .encodeState(completedSuperstep, baseSuperstep)));
+                OptionalAllocations.runWork(
+                    () ->
+                        partitions[index]
+                            .getIncrementalCodec()
+                            .encodeState(completedSuperstep, baseSuperstep))));
   }
 
   /** Drops what a recovery from a committed checkpoint does not need. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Failure;
@@ -134,17 +136,24 @@ public final class ShardSupersteps {
     return snapshots;
   }
 
-  /** Copies every partition's state for a peer checkpoint. The caller closes the result. */
-  public PeerSnapshot takePeerSnapshot(int superstep, int baseSuperstep, BufferPool pool) {
+  /**
+   * Copies every partition's state for a peer checkpoint, if that fits in the free memory. The
+   * caller closes the result.
+   */
+  public Optional<PeerSnapshot> takePeerSnapshot(
+      int superstep, int baseSuperstep, BufferPool pool) {
     prepareCheckpoint(superstep);
     PeerSnapshot snapshot = new PeerSnapshot(pool);
     try {
       shards.values().forEach(shard -> shard.addStates(snapshot, baseSuperstep));
     } catch (RuntimeException exception) {
       snapshot.close();
+      if (exception instanceof MemoryLimitException) {
+        return Optional.empty();
+      }
       throw exception;
     }
-    return snapshot;
+    return Optional.of(snapshot);
   }
 
   /** Throws the failure of an earlier delivery or superstep, if there was one. */

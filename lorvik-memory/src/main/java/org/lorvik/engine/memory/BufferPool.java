@@ -102,6 +102,10 @@ public final class BufferPool {
       synchronized (this) {
         // Buffers of other sizes must not fail a job.
         freeUnusedMemory();
+        if (OptionalAllocations.isActive() && !NativeAllocator.canAllocateBytes(requiredBytes)) {
+          throw NativeAllocator.createException(
+              NativeAllocator.getAllocatedBytes() + requiredBytes, NativeAllocator.getLimitBytes());
+        }
         if (spillFile != null && !NativeAllocator.canAllocateBytes(requiredBytes)) {
           long address =
               overdraft == null
@@ -114,7 +118,7 @@ public final class BufferPool {
       }
     }
     long address =
-        overdraft == null
+        overdraft == null || OptionalAllocations.isActive()
             ? NativeAllocator.allocateBytes(capacity)
             : overdraft.allocateBytes(capacity);
     memoryBytes.addAndGet(capacity);

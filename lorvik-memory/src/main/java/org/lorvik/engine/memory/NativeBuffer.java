@@ -50,7 +50,7 @@ public final class NativeBuffer implements AutoCloseable {
       return new NativeBuffer(NativeAllocator.allocateBytes(size), size, size, null);
     } catch (MemoryLimitException refusal) {
       MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
-      if (overdraft == null) {
+      if (overdraft == null || OptionalAllocations.isActive()) {
         throw refusal;
       }
       return overdraft.allocateLongLived(size);

@@ -41,6 +41,16 @@ class MemoryOverdraftTest {
   }
 
   @Test
+  void refusesOptionalWorkWithoutReport() {
+    enableOverdraft("spill");
+    assertThatThrownBy(() -> OptionalAllocations.runWork(() -> pool.acquireBuffer(16 * MIB)))
+        .isInstanceOf(MemoryLimitException.class);
+    assertThatThrownBy(() -> OptionalAllocations.runWork(() -> NativeBuffer.allocate(16 * MIB)))
+        .isInstanceOf(MemoryLimitException.class);
+    assertThat(reports).isEmpty();
+  }
+
+  @Test
   void extendsSpillFileUpToBound() {
     enableOverdraft("spill");
     try (var _ = pool.acquireBuffer(16 * MIB)) {

@@ -189,6 +189,14 @@ final class CheckpointScheduler {
     }
   }
 
+  /** Disables peer checkpoints if one is in progress, and returns whether it did. */
+  boolean abandonPeerCheckpoints() {
+    if (peers.isPending()) {
+      peerTrigger.disableCheckpoints();
+    }
+    return peers.isPending();
+  }
+
   void addPeerCopy(PeerCopy copy) {
     peers.addCopy(copy);
   }

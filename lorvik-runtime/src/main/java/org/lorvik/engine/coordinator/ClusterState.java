@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
@@ -27,6 +28,7 @@ final class ClusterState {
   private @Nullable ReplicatedJob activeJob;
   private long lastJobNumber;
   private long lastEpoch;
+  private long peakPartitionBytes;
 
   ClusterState(ClusterSnapshot snapshot) {
     clusterName = snapshot.getClusterName();
@@ -37,6 +39,13 @@ final class ClusterState {
     jobs.values().stream().filter(job -> !job.hasEnded()).forEach(unfinishedJobs::add);
     lastJobNumber = snapshot.getLastJobNumber();
     lastEpoch = snapshot.getLastEpoch();
+    peakPartitionBytes = snapshot.getPeakPartitionBytes();
+    if (peakPartitionBytes == 0) {
+      // The jobs of an earlier release's snapshot may be waiting for the lost workers.
+      peakPartitionBytes =
+          sumPartitionBytes(workers.values())
+              + (unfinishedJobs.isEmpty() ? 0 : sumPartitionBytes(lostWorkers.values()));
+    }
     activeJob = jobs.get(snapshot.getActiveJobId());
     selectActiveJob();
   }
@@ -50,6 +59,7 @@ final class ClusterState {
         .addAllJobs(jobs.values().stream().map(ReplicatedJob::takeSnapshot).toList())
         .setLastJobNumber(lastJobNumber)
         .setLastEpoch(lastEpoch)
+        .setPeakPartitionBytes(peakPartitionBytes)
         .setActiveJobId(activeJob == null ? "" : activeJob.getData().getId())
         .build();
   }
@@ -66,6 +76,19 @@ final class ClusterState {
 
   Collection<WorkerInfo> getLostWorkers() {
     return lostWorkers.values();
+  }
+
+  /** Returns the most memory for partitions that the workers have had at one time. */
+  long getPeakPartitionBytes() {
+    return peakPartitionBytes;
+  }
+
+  /** Returns the memory for partitions of those of {@code members} that are not draining. */
+  long sumPartitionBytes(Collection<WorkerInfo> members) {
+    return members.stream()
+        .filter(worker -> !isDraining(worker.getIncarnation()))
+        .mapToLong(worker -> MemoryReserve.getPartitionBytes(worker.getMemoryBytes()))
+        .sum();
   }
 
   boolean isDraining(long incarnation) {
@@ -149,6 +172,7 @@ final class ClusterState {
       case ADD_WORKER -> {
         workers.put(command.getAddWorker().getIncarnation(), command.getAddWorker());
         lostWorkers.remove(command.getAddWorker().getId());
+        peakPartitionBytes = Math.max(peakPartitionBytes, sumPartitionBytes(workers.values()));
       }
       case REMOVE_WORKER -> removeWorker(command);
       case DRAIN_WORKER -> {

@@ -80,6 +80,10 @@ final class EpochBarrier {
     return owners.areAllConnected();
   }
 
+  boolean abandonPeerCheckpoints() {
+    return checkpoints.abandonPeerCheckpoints();
+  }
+
   boolean isSynced() {
     return !(phase instanceof Syncing);
   }

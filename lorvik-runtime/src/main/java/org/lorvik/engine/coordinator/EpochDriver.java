@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.placement.AdopterMap;
@@ -36,8 +35,11 @@ final class EpochDriver {
   private final PeerFaults peerFaults = new PeerFaults();
   private final SpeculativeLoads speculativeLoads;
   private final AccessFailures accessFailures;
+  private final ShardExits exits;
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
+  // At the first placement.
+  private boolean wasCapacityReduced;
   private String damagedCheckpoint = "";
   private String peerCheckpointError = "";
   private String recoveryReason = "";
@@ -59,6 +61,7 @@ final class EpochDriver {
     this.membership = membership;
     this.memory = memory;
     this.accessFailures = new AccessFailures(job, context, membership);
+    this.exits = new ShardExits(job, context, membership);
     this.revocations = new ShardRevocations(job, memory);
     this.factory =
         new EpochFactory(
@@ -78,6 +81,10 @@ final class EpochDriver {
     } else if (!isEpochProposed) {
       planEpoch();
     }
+  }
+
+  boolean isBlockedByExits() {
+    return exits.isBlocked();
   }
 
   /** Without a log, the next epoch would restart an intact job from its input. */
@@ -103,6 +110,7 @@ final class EpochDriver {
     if (current == null || message.getEpoch() != job.getData().getEpoch()) {
       return;
     }
+    exits.observeMessage(worker.getIncarnation(), message);
     Failure failure = message.getFailure();
     if (message.hasMovePrepared()) {
       moves.confirmAdvanceRound(worker.getIncarnation(), message.getMovePrepared());
@@ -146,12 +154,16 @@ final class EpochDriver {
     }
   }
 
-  /** Takes from {@code worker} what it adopted or preloaded. It keeps its other shards. */
+  /**
+   * Takes from {@code worker} what it adopted or preloaded, or all if its overdraft is exhausted.
+   */
   private void handleMemoryShortage(EpochBarrier current, WorkerInfo worker, Failure failure) {
-    // If a recovery, a move or a paused job took the memory, another placement may fit.
-    boolean isFirstPlacement =
+    // If a recovery, a move, a paused job or an absent worker took the memory, another placement
+    // may fit.
+    boolean hadAllMemory =
         job.getData().getNextShardId() == job.getData().getShardsCount()
             && !moves.hasPreloads()
+            && !wasCapacityReduced
             && memory.getOtherJobsBytes() == 0;
     if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
       barrier = null;
@@ -159,8 +171,16 @@ final class EpochDriver {
         && speculativeLoads.disableLoads(worker.getIncarnation())) {
       // The next epoch drops the worker's speculative loads.
       barrier = null;
-    } else if (isFirstPlacement || failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
+    } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT
+        && current.abandonPeerCheckpoints()) {
+      // The next epoch drops the uncommitted copies.
+      barrier = null;
+    } else if (hadAllMemory) {
       job.failJob(failure.getMessage());
+    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
+      // A refused allocation leaves the worker's shards unusable. It rejoins without them.
+      memory.lowerMemoryLimit(worker, /* revokedBytes= */ Long.MAX_VALUE);
+      membership.evictWorker(worker.getIncarnation(), failure.getMessage(), /* hasExited= */ false);
     } else if (moves.isGainingPartitions(worker)) {
       // The next epoch drops the preloads that exceed the limit.
       memory.lowerMemoryLimit(worker, /* revokedBytes= */ 0);
@@ -210,7 +230,7 @@ final class EpochDriver {
     List<ShardAssignment> shards = job.getData().getShardsList();
     List<ShardAssignment> liveShards =
         shards.stream().filter(shard -> membership.isLive(shard.getIncarnation())).toList();
-    if (!isMembershipStable(liveShards) || !checkRepeatedExits()) {
+    if (!isMembershipStable(liveShards) || !exits.checkPlacement(records.getCount())) {
       return;
     }
     boolean hasLostShard = liveShards.size() < shards.size();
@@ -221,15 +241,17 @@ final class EpochDriver {
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = factory.createPlanner().planRecovery(restoresAll);
     if (plan.shards().isEmpty()) {
-      // A graph that fitted before a worker was lost waits for another worker.
-      boolean neverFitted =
-          shards.isEmpty() && !membership.getUsableWorkers().isEmpty() && !hasLostWorker();
-      if (neverFitted && memory.getOtherJobsBytes() == 0) {
+      if (shards.isEmpty()
+          && !membership.getUsableWorkers().isEmpty()
+          && (memory.exceedsPeakCapacity() || !memory.isCapacityReduced())) {
         job.failJob(plan.failureReason());
       } else {
         memory.pauseForMemory(plan.failureReason());
       }
       return;
+    }
+    if (shards.isEmpty()) {
+      wasCapacityReduced = memory.isCapacityReduced();
     }
     boolean revokesAdoption =
         job.getData().getRecoveringShardsList().stream().anyMatch(revocations::isRevoked);
@@ -280,10 +302,6 @@ final class EpochDriver {
             || membership.getMillisSinceLastJoin() >= JOIN_DELAY_MILLIS);
   }
 
-  private boolean hasLostWorker() {
-    return job.getData().getEventTotals().getLostWorkerCount() > 0;
-  }
-
   private void proposeEpoch(StartEpoch.Builder start) {
     Set<ShardAssignment> keptShards = new HashSet<>(start.getShardsList());
     List<ShardAssignment> retiredShards =
@@ -305,31 +323,12 @@ final class EpochDriver {
         Command.newBuilder().setStartEpoch(start),
         () -> {
           isEpochProposed = false;
+          exits.startEpoch();
           EpochOwners owners = factory.createOwners();
           if (!job.isOutcomeProposed() && owners.areAllConnected()) {
             barrier = factory.createBarrier(records, owners, moves, startNanos);
           }
         });
-  }
-
-  /**
-   * Fails the job if a partition keeps killing its workers, and returns whether to place it now.
-   */
-  private boolean checkRepeatedExits() {
-    int[] exitCounts = new int[job.getData().getGraph().getPartitionCostsCount()];
-    int maxCount = 0;
-    for (ShardAssignment shard : job.getData().getCrashedShardsList()) {
-      for (int partition : PartitionRange.of(shard).streamPartitions().toArray()) {
-        maxCount = Math.max(maxCount, ++exitCounts[partition]);
-        if (maxCount == Membership.MAX_EXIT_COUNT) {
-          job.failJob(
-              "%d worker processes in a row exited while they owned partition %d, before superstep %d completed"
-                  .formatted(maxCount, partition, records.getCount()));
-          return false;
-        }
-      }
-    }
-    return !membership.shouldDelayAttempt(maxCount);
   }
 
   /** Delivers the lost frames again in a new epoch, or evicts one of a pair that keeps failing. */

@@ -118,7 +118,9 @@ final class JobDriver {
     return job.isOutcomeProposed()
         ? finisher.isPublicationPaused()
         : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
-            || memory.lacksMemory();
+            || memory.lacksMemory()
+            || (stages != null && stages.isBlockedByExits())
+            || (epochs != null && epochs.isBlockedByExits());
   }
 
   long getBlockedMillis() {

@@ -71,6 +71,23 @@ final class JobMemory {
     return membership.getLiveWorkers().stream().mapToLong(this::getOtherJobsBytes).sum();
   }
 
+  /** Returns the most memory for partitions that the cluster has had. A job may wait for it. */
+  long getPeakClusterBytes() {
+    return cluster.getPeakPartitionBytes();
+  }
+
+  /** Returns whether memory is missing that the cluster has had, or is held by other jobs. */
+  boolean isCapacityReduced() {
+    return cluster.sumPartitionBytes(membership.getUsableWorkers()) < getPeakClusterBytes()
+        || getOtherJobsBytes() > 0;
+  }
+
+  /** Returns whether the graph's estimated size exceeds what the cluster has ever had. */
+  boolean exceedsPeakCapacity() {
+    int partitionCount = job.getData().getGraph().getPartitionCostsCount();
+    return getPartitionSizes().getMemoryBytes(0, partitionCount) > getPeakClusterBytes();
+  }
+
   /** Pauses the job. It lacks memory until the workers or the partitions on them change. */
   void pauseForMemory(String reason) {
     memoryShortageVersion = getCapacityVersion();

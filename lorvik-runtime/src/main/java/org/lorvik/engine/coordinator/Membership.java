@@ -1,12 +1,11 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
@@ -24,12 +23,11 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   static final long NO_CONNECTION = -1;
 
-  /** A partition or task with which this many workers exit in a row fails its job. */
-  static final int MAX_EXIT_COUNT = 5;
+  /** The end of a process that was not draining. Each leader numbers these from 1. */
+  record Exit(long number, long incarnation, long timeMillis) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
-  private static final long EXIT_BACKOFF_MILLIS = 3000;
   private static final long QUARANTINE_MILLIS = 30_000;
   // When every worker is silent, the coordinator's own network is the likelier cause.
   private static final int TOTAL_SILENCE_FACTOR = 3;
@@ -63,11 +61,11 @@ final class Membership {
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
   private final Map<String, Long> quarantineEndMillis = new HashMap<>();
-  private final SequencedSet<Long> exitedIncarnations = new LinkedHashSet<>();
+  private final List<Exit> exits = new ArrayList<>();
   private final HeartbeatBackoff backoff = new HeartbeatBackoff();
   private long version;
   private long lastJoinMillis;
-  private long lastExitMillis = Long.MIN_VALUE;
+  private long exitCount;
   private long lastTickMillis;
 
   Membership(LeaderContext context, ClusterState cluster, CoordinatorNetwork network) {
@@ -114,19 +112,10 @@ final class Membership {
     return members.containsKey(incarnation);
   }
 
-  /** Returns whether this leader recently evicted the worker because its process had ended. */
-  boolean hasExited(long incarnation) {
-    return exitedIncarnations.contains(incarnation);
-  }
-
-  /**
-   * Returns whether work that {@code exitCount} workers have exited with must wait before its last
-   * attempts. When many machines fail within seconds, it would pass from one to the next and be
-   * blamed for their exits.
-   */
-  boolean shouldDelayAttempt(int exitCount) {
-    return exitCount >= MAX_EXIT_COUNT - 2
-        && context.getNowMillis() - EXIT_BACKOFF_MILLIS < lastExitMillis;
+  /** Returns the recent exits with a higher number, in order. */
+  List<Exit> listExitsAfter(long number) {
+    int count = (int) Math.min(exits.size(), exitCount - number);
+    return List.copyOf(exits.subList(exits.size() - count, exits.size()));
   }
 
   boolean isConnected(long incarnation) {
@@ -299,12 +288,11 @@ final class Membership {
       return;
     }
 
-    if (hasExited) {
-      exitedIncarnations.add(incarnation);
-      if (exitedIncarnations.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
-        exitedIncarnations.removeFirst();
+    if (hasExited && !member.isLeaving && !cluster.isDraining(incarnation)) {
+      exits.add(new Exit(++exitCount, incarnation, context.getNowMillis()));
+      if (exits.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
+        exits.removeFirst();
       }
-      lastExitMillis = context.getNowMillis();
     }
     LOGGER.warn("evicting worker {}: {}", member.info.getId(), cause);
     closeConnection(member);

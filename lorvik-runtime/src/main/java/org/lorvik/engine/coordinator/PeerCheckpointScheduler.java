@@ -51,7 +51,9 @@ final class PeerCheckpointScheduler {
     this.storageTrigger = storageTrigger;
     this.owners = owners;
     this.interval =
-        owners.getIncarnations().size() > 1 ? job.getRun().getPeerCheckpointInterval() : 0;
+        owners.getIncarnations().size() > 1 && !peerTrigger.isDisabled()
+            ? job.getRun().getPeerCheckpointInterval()
+            : 0;
     this.lastStartedSuperstep = job.getReplicated().getRestoreSuperstep();
     this.lostHolderCount =
         job.getData().getPeerCheckpoint().getCopiesList().stream()

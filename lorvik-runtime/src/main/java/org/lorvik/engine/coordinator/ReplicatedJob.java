@@ -167,9 +167,6 @@ final class ReplicatedJob {
 
   void recordLostWorker(WorkerInfo worker, Command removal) {
     List<ShardAssignment> shards = getShardsOf(worker.getIncarnation());
-    if (removal.getRemoveWorker().getHasExited()) {
-      data.addAllCrashedShards(shards);
-    }
     addEvent(
         removal.getTimeMs(),
         JobEvent.newBuilder()
@@ -192,8 +189,7 @@ final class ReplicatedJob {
         .clearStage()
         .clearPreviousCheckpoint()
         .clearAdopters()
-        .clearPeerCheckpoint()
-        .clearCrashedShards();
+        .clearPeerCheckpoint();
     if (data.hasGraph()) {
       data.setGraph(
           data.getGraph().toBuilder()
@@ -272,7 +268,7 @@ final class ReplicatedJob {
   private void appendRecord(SuperstepRecord record) {
     if (record.getSuperstep() == history.getRecordCount()) {
       history.addRecord(record);
-      data.putAllSummary(record.getSummaryMap()).clearCrashedShards();
+      data.putAllSummary(record.getSummaryMap());
       addEvent(
           record.getMetrics().getTimeMs(),
           JobEvent.newBuilder().setSuperstepCompleted(record.getMetrics()));

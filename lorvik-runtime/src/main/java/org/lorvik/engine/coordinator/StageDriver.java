@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.TaskAttempts.Attempt;
 import org.lorvik.engine.job.Failures;
-import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.GraphRequirements;
@@ -40,15 +39,13 @@ final class StageDriver {
   /** Local files need a connection between each pair of workers. */
   private static final int MAX_CONNECTIONS_PER_HOST = 8192;
 
-  // The rest of a worker's memory is for its JVM and for estimates that are too low.
-  private static final double TASK_MEMORY_FRACTION = 0.7;
-
   private static final long SLOW_TASK_CHECK_MILLIS = 250;
 
   private final ActiveJob job;
   private final LeaderContext context;
   private final Membership membership;
   private final JobMemory memory;
+  private final TaskMemory taskMemory;
   private final TaskSpeeds speeds;
   private final AccessFailures accessFailures;
   private final GraphRequirements requirements;
@@ -66,7 +63,8 @@ final class StageDriver {
 
   private final StageResults results = new StageResults();
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
-  private final Map<Integer, Integer> exitCounts = new HashMap<>();
+  private final RepeatedExits exits;
+  // The attempts whose workers are disconnected, and may turn out to have exited.
   private final List<Attempt> lostAttempts = new ArrayList<>();
   // Not replicated: a power loss also ends the leadership, and so never counts toward the limit.
   private int restartCount;
@@ -92,6 +90,8 @@ final class StageDriver {
     this.membership = membership;
     this.memory = memory;
     this.accessFailures = new AccessFailures(job, context, membership);
+    this.exits = new RepeatedExits(job, context, membership, /* runsUserCode= */ false);
+    this.taskMemory = new TaskMemory(membership, memory, job.getData().getStage());
     this.speeds = new TaskSpeeds(hostSpeeds);
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
@@ -104,6 +104,10 @@ final class StageDriver {
 
   boolean hasRunningAttempt() {
     return attempts.hasRunningAttempt();
+  }
+
+  boolean isBlockedByExits() {
+    return exits.isBlocked();
   }
 
   void advanceStages() {
@@ -120,15 +124,21 @@ final class StageDriver {
       finalPlan = null;
       return;
     }
-    if (hasNewWork
-        && membership.areAllConnected()
-        && exitCounts.values().stream().noneMatch(membership::shouldDelayAttempt)) {
+    if (!exits.checkAttempt(
+        taskIndex -> "ran task %d of stage '%s'".formatted(taskIndex, getStage().getName()))) {
+      return;
+    }
+    if (hasNewWork && membership.areAllConnected()) {
       hasNewWork = false;
       startAttempts();
     }
     duplicateSlowTasks();
     if (attempts.isEmpty() && !hasNewWork && !waitingTasks.isEmpty()) {
-      job.proposeState(JobState.PAUSED, "every live worker is draining");
+      if (membership.getUsableWorkers().isEmpty()) {
+        job.proposeState(JobState.PAUSED, "every live worker is draining");
+      } else {
+        memory.pauseForMemory(taskMemory.describeShortage());
+      }
     } else {
       job.proposeState(pauseReason.isEmpty() ? JobState.LOADING : JobState.PAUSED, pauseReason);
     }
@@ -159,6 +169,7 @@ final class StageDriver {
       return;
     }
     pauseReason = "";
+    exits.clearExits(taskIndex);
     results.addResult(new StageLineage.Output(attempt.task(), result, stageNumber, incarnation));
     if (result.hasPlan()) {
       followPlan(result.getPlan());
@@ -280,8 +291,13 @@ final class StageDriver {
     attempts.cancelAttempts(_ -> true);
     results.clearResults();
     failureCounts.clear();
-    exitCounts.clear();
-    job.proposeCommand(Command.newBuilder().setStartStage(stage), this::beginStage);
+    exits.clearExits();
+    lostAttempts.clear();
+    job.proposeCommand(
+        Command.newBuilder()
+            .setStartStage(
+                stage.toBuilder().setMaxTaskMemoryBytes(taskMemory.getMaxGrantedBytes())),
+        this::beginStage);
   }
 
   private void handleFailure(WorkerInfo worker, int taskIndex, Failure failure) {
@@ -315,14 +331,14 @@ final class StageDriver {
           failure,
           () -> {
             if (isCurrent.getAsBoolean()) {
-              handleConfirmedFailure(taskIndex, failure);
+              handleConfirmedFailure(worker, taskIndex, failure);
             }
           },
           retry);
     }
   }
 
-  private void handleConfirmedFailure(int taskIndex, Failure failure) {
+  private void handleConfirmedFailure(WorkerInfo worker, int taskIndex, Failure failure) {
     if (failure.getKind() == Failure.Kind.DAMAGED_FILE && restartCount < MAX_RESTART_COUNT) {
       // Temporary files do not survive a power loss, but the input does.
       restartCount++;
@@ -332,6 +348,9 @@ final class StageDriver {
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.getOtherJobsBytes() > 0) {
       waitingTasks.addLastTask(taskIndex);
       memory.pauseForMemory(failure.getMessage());
+    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && taskMemory.excludeWorker(worker)) {
+      waitingTasks.addLastTask(taskIndex);
+      hasNewWork = true;
     } else {
       job.failJob(failure.getMessage());
     }
@@ -345,7 +364,11 @@ final class StageDriver {
         lostAttempts.add(attempt);
       }
     }
-    lostAttempts.removeIf(this::countExit);
+    exits.countExits(this::listLostWork);
+    lostAttempts.removeIf(
+        attempt ->
+            !membership.isLive(attempt.worker().getIncarnation())
+                || membership.isConnected(attempt.worker().getIncarnation()));
   }
 
   private void requeueTask(Attempt ended) {
@@ -355,24 +378,21 @@ final class StageDriver {
     }
   }
 
-  /** Counts an attempt whose worker has exited. Returns false while that is still unknown. */
-  private boolean countExit(Attempt attempt) {
-    long incarnation = attempt.worker().getIncarnation();
-    int taskIndex = attempt.task().getTaskIndex();
-    if (membership.isLive(incarnation)) {
-      return membership.isConnected(incarnation);
-    }
-    if (membership.hasExited(incarnation)
-        && exitCounts.merge(taskIndex, 1, Integer::sum) == Membership.MAX_EXIT_COUNT) {
-      job.failJob(
-          "%d worker processes in a row exited while they ran task %d of stage '%s'"
-              .formatted(Membership.MAX_EXIT_COUNT, taskIndex, getStage().getName()));
-    }
-    return true;
+  private List<RepeatedExits.Work> listLostWork(long incarnation) {
+    return lostAttempts.stream()
+        .filter(attempt -> attempt.worker().getIncarnation() == incarnation)
+        .map(
+            attempt ->
+                new RepeatedExits.Work(
+                    attempt.task().getTaskIndex(),
+                    /* superstep= */ -1,
+                    attempt.startMillis(),
+                    /* hasReported= */ false))
+        .toList();
   }
 
   private void startAttempts() {
-    List<WorkerInfo> workers = membership.getUsableWorkers();
+    List<WorkerInfo> workers = taskMemory.listEligibleWorkers();
     if (workers.isEmpty() || waitingTasks.isEmpty()) {
       return;
     }
@@ -447,7 +467,7 @@ final class StageDriver {
     }
     slowTaskCheckMillis = nowMillis;
     Map<Long, Integer> runningCounts = attempts.countByIncarnation();
-    List<WorkerInfo> idleWorkers = new ArrayList<>(membership.getUsableWorkers());
+    List<WorkerInfo> idleWorkers = new ArrayList<>(taskMemory.listEligibleWorkers());
     idleWorkers.removeIf(worker -> runningCounts.containsKey(worker.getIncarnation()));
     for (Attempt attempt : attempts.streamActive().toList()) {
       int taskIndex = attempt.task().getTaskIndex();
@@ -474,14 +494,6 @@ final class StageDriver {
   }
 
   private RunTask createTaskTemplate(List<WorkerInfo> workers) {
-    long bytesPerThread =
-        workers.stream()
-            .mapToLong(
-                worker ->
-                    (worker.getMemoryBytes() - memory.getOtherJobsBytes(worker))
-                        / worker.getThreadCount())
-            .min()
-            .orElseThrow();
     long hostCount = workers.stream().map(WorkerInfo::getHost).distinct().count();
     return RunTask.newBuilder()
         .setSpec(job.getData().getSpec())
@@ -499,15 +511,8 @@ final class StageDriver {
             getStage().getRestartCount() < MAX_LOCAL_RESTART_COUNT
                 && (long) workers.size() * workers.size() <= hostCount * MAX_CONNECTIONS_PER_HOST)
         .setClusterThreadCount(workers.stream().mapToInt(WorkerInfo::getThreadCount).sum())
-        .setTaskMemoryBytes((long) (bytesPerThread * TASK_MEMORY_FRACTION))
-        // After a loss, a job waits for more memory instead of failing.
-        .setClusterMemoryBytes(
-            job.getData().getEventTotals().getLostWorkerCount() > 0
-                ? Long.MAX_VALUE
-                : workers.stream()
-                    .mapToLong(WorkerInfo::getMemoryBytes)
-                    .map(MemoryReserve::getPartitionBytes)
-                    .sum())
+        .setTaskMemoryBytes(taskMemory.grantMemory(workers))
+        .setClusterMemoryBytes(memory.getPeakClusterBytes())
         .build();
   }
 }

@@ -9,6 +9,7 @@ import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.OptionalAllocations;
 import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.PeerCopy;
@@ -56,18 +57,17 @@ final class PeerCopySender {
     responsesByHolder.clear();
     steps.runStep(
         () -> shardSet.getSupersteps().takePeerSnapshot(newSuperstep, baseSuperstep, pool),
-        snapshot ->
-            channel.submitWork(
-                Scheduler.ExecutorKind.CONCURRENT,
-                () -> sendSnapshot(snapshot, newSuperstep),
-                this::awaitResponses,
-                throwable -> {
-                  LOGGER.warn(
-                      "{} skips a peer checkpoint: {}",
-                      channel.getLogPrefix(),
-                      Failures.classifyFailure(throwable).getMessage());
-                  awaitResponses(PeerCopy.getDefaultInstance());
-                }));
+        result ->
+            result.ifPresentOrElse(
+                snapshot ->
+                    channel.submitWork(
+                        Scheduler.ExecutorKind.CONCURRENT,
+                        () ->
+                            OptionalAllocations.runWork(() -> sendSnapshot(snapshot, newSuperstep)),
+                        this::awaitResponses,
+                        throwable ->
+                            skipCheckpoint(Failures.classifyFailure(throwable).getMessage())),
+                () -> skipCheckpoint("its states do not fit in the free memory")));
   }
 
   void handleResponse(Frame frame) {
@@ -98,6 +98,11 @@ final class PeerCopySender {
                   blockCount,
                   content));
     }
+  }
+
+  private void skipCheckpoint(String cause) {
+    LOGGER.warn("{} skips a peer checkpoint: {}", channel.getLogPrefix(), cause);
+    awaitResponses(PeerCopy.getDefaultInstance());
   }
 
   private void awaitResponses(PeerCopy copy) {

@@ -26,6 +26,7 @@ final class TaskExecutor {
 
   private final JobChannel channel;
   private final WorkerResources resources;
+  private final TaskSlots slots;
 
   // The running attempts that are not cancelled. Their threads poll this set.
   private final Set<String> attemptNames = ConcurrentHashMap.newKeySet();
@@ -35,7 +36,8 @@ final class TaskExecutor {
 
   private volatile boolean hasStartedTask;
 
-  TaskExecutor(JobChannel channel, WorkerResources resources) {
+  TaskExecutor(JobChannel channel, WorkerResources resources, TaskSlots slots) {
+    this.slots = slots;
     this.channel = channel;
     this.resources = resources;
   }
@@ -49,6 +51,11 @@ final class TaskExecutor {
     } else if (message.hasConfigure()) {
       deleteFilesBefore(Integer.MAX_VALUE);
     }
+  }
+
+  /** The leader forgets the attempts of a connection that has ended, and starts new ones. */
+  void cancelAttempts() {
+    attemptNames.clear();
   }
 
   /** Deletes the job's local files. Runs in the background, after the last task has ended. */
@@ -91,6 +98,14 @@ final class TaskExecutor {
     attemptNames.add(task.getAttemptName());
     deleteFilesBefore(task.getStage().getChainNumber());
     chainNumbers.add(task.getStage().getChainNumber());
+    slots.acquireSlot(() -> submitTask(task));
+  }
+
+  private void submitTask(RunTask task) {
+    if (channel.isClosed()) {
+      slots.releaseSlot();
+      return;
+    }
     channel.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () -> runTask(task),
@@ -118,6 +133,7 @@ final class TaskExecutor {
     attemptNames.remove(task.getAttemptName());
     channel.sendMessage(
         WorkerMessage.newBuilder().setTaskResult(result.setAttemptName(task.getAttemptName())));
+    slots.releaseSlot();
   }
 
   private TaskResult.Builder runTask(RunTask task) throws IOException {

@@ -39,6 +39,7 @@ public final class Worker implements WorkerEvents {
   private final WorkerNetwork network;
   private final NonceGuard nonceGuard;
   private final WorkerResources resources;
+  private final TaskSlots taskSlots;
   private final EpochFence fence = new EpochFence();
   private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
   private long keepaliveIntervalMillis;
@@ -59,6 +60,7 @@ public final class Worker implements WorkerEvents {
     this.config = config;
     this.scheduler = scheduler;
     this.network = network;
+    this.taskSlots = new TaskSlots(config.info().getThreadCount());
     this.nonceGuard = new NonceGuard(resources.storage());
     this.resources = resources.withStorage(new GuardedStorage(resources.storage(), nonceGuard));
     this.incarnation = scheduler.nextRandomLong() | 1;
@@ -78,6 +80,7 @@ public final class Worker implements WorkerEvents {
   @Override
   public void onCoordinatorConnected() {
     unacknowledgedHeartbeatCount = 0;
+    jobs.cancelTasks();
     sendRegistration();
   }
 
@@ -175,7 +178,7 @@ public final class Worker implements WorkerEvents {
   private WorkerJob createJob(long jobNumber) {
     JobChannel channel =
         new JobChannel(jobNumber, config.info().getId(), incarnation, scheduler, network);
-    return new WorkerJob(channel, config, resources, fence);
+    return new WorkerJob(channel, config, resources, fence, taskSlots);
   }
 
   private void endJobs(long lastNumber, CoordinatorMessage message, Runnable onStopped) {

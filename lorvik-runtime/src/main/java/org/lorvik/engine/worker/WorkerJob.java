@@ -47,11 +47,16 @@ final class WorkerJob {
   private @Nullable WorkerEpoch epoch;
   private double lastBusyMillis;
 
-  WorkerJob(JobChannel channel, WorkerConfig config, WorkerResources resources, EpochFence fence) {
+  WorkerJob(
+      JobChannel channel,
+      WorkerConfig config,
+      WorkerResources resources,
+      EpochFence fence,
+      TaskSlots taskSlots) {
     this.channel = channel;
     this.resources = resources;
     this.fence = fence;
-    this.taskExecutor = new TaskExecutor(channel, resources);
+    this.taskExecutor = new TaskExecutor(channel, resources, taskSlots);
     long budgetBytes = config.logBudgetBytes();
     this.peerBlocks = new PeerBlockStore(resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
     this.standbyCopies =
@@ -127,6 +132,10 @@ final class WorkerJob {
         standbyCopier.observeCommand(message);
       }
     }
+  }
+
+  void cancelTasks() {
+    taskExecutor.cancelAttempts();
   }
 
   void reportMemoryLimit(String message) {

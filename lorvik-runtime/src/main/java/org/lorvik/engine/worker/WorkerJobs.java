@@ -38,6 +38,10 @@ final class WorkerJobs {
     return jobsByNumber.values().stream().mapToLong(WorkerJob::getLogBytes).sum();
   }
 
+  void cancelTasks() {
+    jobsByNumber.values().forEach(WorkerJob::cancelTasks);
+  }
+
   /** Makes a job the active one. The previous one keeps its shards and its log. */
   void activateJob(long jobNumber, Function<Long, WorkerJob> createJob) {
     WorkerJob previous = findActiveJob();

@@ -20,7 +20,7 @@ class WorkerTest {
   private final List<Runnable> timers = new ArrayList<>();
   private final Worker worker =
       new Worker(
-          new WorkerConfig(WorkerInfo.getDefaultInstance(), 1),
+          new WorkerConfig(WorkerInfo.newBuilder().setThreadCount(1).build(), 1),
           createRecorder(Scheduler.class),
           createRecorder(WorkerNetwork.class),
           new WorkerResources(
@@ -56,6 +56,16 @@ class WorkerTest {
         createMessage(1).setJobNumber(1).setRunTask(RunTask.getDefaultInstance()).build());
 
     assertThat(calls).containsExactly("submitWork");
+  }
+
+  @Test
+  void startsNoTaskWhileThatOfEarlierConnectionHasItsThread() {
+    var message = createMessage(1).setJobNumber(1).setRunTask(RunTask.getDefaultInstance()).build();
+    worker.onCoordinatorMessage(message);
+    worker.onCoordinatorConnected();
+    worker.onCoordinatorMessage(message);
+
+    assertThat(calls).containsOnlyOnce("submitWork");
   }
 
   @Test

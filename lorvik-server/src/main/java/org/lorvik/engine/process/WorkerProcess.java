@@ -47,8 +47,19 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  /** Moves this worker's partitions to other workers, and waits a limited time for that. */
+  /**
+   * Moves this worker's partitions to other workers, and waits a limited time for that. Does
+   * nothing unless a signal has begun the JVM's shutdown: a program's {@code System.exit} must look
+   * like a crash.
+   */
   public void drainWorker() {
+    // The JDK's thread for a signal, such as "SIGTERM handler", waits for the shutdown hooks.
+    if (Thread.getAllStackTraces().keySet().stream()
+        .noneMatch(thread -> thread.getName().matches("SIG[A-Z]+ handler"))) {
+      LoggerFactory.getLogger(WorkerProcess.class)
+          .warn("this worker exits without a signal; a program may have called System.exit");
+      return;
+    }
     leaveRequest.run();
     try {
       if (!drainLatch.await(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
@@ -43,12 +44,26 @@ final class Cluster {
   /** Runs after each event, so that a script can start a fault in a state that lasts no time. */
   Runnable eventListener = () -> {};
 
+  /** Runs at the start of each task of a stage, with the stage's name. It may throw. */
+  Consumer<String> taskListener = _ -> {};
+
+  /** Runs after each call of {@code computeVertex}. */
+  Consumer<JobResult.Call> computeListener = _ -> {};
+
+  /** The memory for partitions of the workers that start from now on. */
+  long workerMemoryBytes;
+
+  /** The time that a script's slow work and faults add to the simulation's timeouts. */
+  long scriptDuration;
+
+  int peakMemberCount;
   long maxTaskMemoryBytes = Long.MAX_VALUE;
   private long connectionCount;
 
   Cluster(EventQueue queue, Scenario scenario) {
     this.queue = queue;
     this.scenario = scenario;
+    this.workerMemoryBytes = scenario.workerMemoryBytes();
     this.links = new Links(queue, scenario.maxLatency());
     this.storage = new FaultyStorage(queue);
     this.log = new SimulatedLog(this);
@@ -99,6 +114,7 @@ final class Cluster {
   void observeCommand(Command command) {
     if (command.hasAddWorker()) {
       members.add(command.getAddWorker().getIncarnation());
+      peakMemberCount = Math.max(peakMemberCount, members.size());
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
       checkEviction(command.getRemoveWorker());
@@ -147,6 +163,8 @@ final class Cluster {
       countEvent("eviction for storage");
     } else if (cause.contains("that the leader can read")
         && getEventCount("worker without mount") > 0) {
+      return;
+    } else if (cause.startsWith("not enough memory") && getEventCount("exhausted overdraft") > 0) {
       return;
     } else {
       explanations = cause.contains("segment-") ? List.of(Fault.DAMAGE_LOG) : List.of();

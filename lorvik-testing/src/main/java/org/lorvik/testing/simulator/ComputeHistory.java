@@ -174,6 +174,7 @@ final class ComputeHistory {
       hasRedoneCommittedCall |=
           !hasOutcome && superstep <= committedSuperstep && rollbackEpoch == rollbackEpochs.last();
     }
+    cluster.computeListener.accept(call);
     if (call.equals(failingCall)) {
       throw new IllegalStateException(INJECTED_FAILURE);
     }

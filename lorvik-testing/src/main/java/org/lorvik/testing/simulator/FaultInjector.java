@@ -173,7 +173,7 @@ final class FaultInjector {
     queue.scheduleEvent(HOLD_DURATION - 1, () -> cluster.checkPause(expectedReason));
   }
 
-  private void restartWorker(WorkerNode worker, long delay) {
+  void restartWorker(WorkerNode worker, long delay) {
     if (worker.process.isAlive()) {
       cluster.countEvent("worker exit");
       worker.killProcess();

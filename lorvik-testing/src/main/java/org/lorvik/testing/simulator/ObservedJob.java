@@ -24,12 +24,14 @@ import org.lorvik.storage.FileStatus;
 
 /** One job's client, and the checks of what that client and the storage show. */
 final class ObservedJob {
-  // The engine fails a job after this many exits without progress, in case the job causes them.
-  private static final int MAX_EXIT_COUNT = 5;
   private static final String MEMORY_REASON = "not enough memory";
 
   final Scenario.JobPlan plan;
   final ComputeHistory history;
+
+  /** Whether a script ends workers on behalf of this job's program or tasks. */
+  boolean killsWorkers;
+
   private final Cluster cluster;
   private final JobSpec spec;
   private final @Nullable JobResult expected;
@@ -38,6 +40,8 @@ final class ObservedJob {
   private JobStatus status = JobStatus.newBuilder().setSuperstep(-1).build();
   private boolean isCancellationRequested;
   private boolean hasSuccessFile;
+  // Whether the cluster had its largest size so far when the outcome was decided.
+  private boolean hadAllWorkers;
   private long checkedStorageVersion;
 
   /** {@code expected} is null in the reference run itself. */
@@ -109,6 +113,9 @@ final class ObservedJob {
   void observeCommand(Command command) {
     if (command.getJobId().equals(id) || command.hasRemoveWorker()) {
       history.observeCommand(command);
+      if (command.hasDecideOutcome()) {
+        hadAllWorkers |= cluster.members.size() == cluster.peakMemberCount;
+      }
       if (command.hasSetGraph()) {
         partitionMemoryBytes = command.getSetGraph().getPartitionMemoryBytesList();
       }
@@ -238,11 +245,10 @@ final class ObservedJob {
               history.explainsFailure(reason)
                   || (reason.startsWith(MEMORY_REASON)
                       && !history.hasChangedPlacement()
-                      && (status.getPartitionsCount() == 0
-                          || cluster.getEventCount(Fault.FAIL_ALLOCATION.name()) > 0)
+                      && (cluster.getEventCount(Fault.FAIL_ALLOCATION.name()) > 0
+                          || (status.getPartitionsCount() == 0 && hadAllWorkers))
                       && cluster.scenario.workerMemoryBytes() < Scenario.AMPLE_MEMORY_BYTES)
-                  || (reason.contains("in a row exited")
-                      && cluster.getEventCount("worker exit") >= MAX_EXIT_COUNT);
+                  || (reason.contains("in a row exited") && killsWorkers);
           case PAUSED -> !reason.isEmpty();
           default -> true;
         };

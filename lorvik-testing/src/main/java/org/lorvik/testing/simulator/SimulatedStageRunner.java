@@ -13,6 +13,7 @@ import org.lorvik.engine.proto.StagePlan;
 record SimulatedStageRunner(Cluster cluster) implements StageRunner {
   @Override
   public ByteString runTask(TaskContext context, Stage stage, int taskIndex) throws IOException {
+    cluster.taskListener.accept(stage.getName());
     return new GraphPreparation()
         .runTask(context.limitMemory(cluster.maxTaskMemoryBytes), stage, taskIndex);
   }

@@ -90,7 +90,8 @@ final class Simulation {
     while (!cluster.jobs.stream().allMatch(ObservedJob::hasEnded)) {
       runEvent();
       checkThat(
-          queue.getTime() < cluster.faults.getEndTime() + TERMINATION_TIMEOUT,
+          queue.getTime()
+              < cluster.faults.getEndTime() + cluster.scriptDuration + TERMINATION_TIMEOUT,
           Invariant.TERMINATION,
           () -> "the jobs are " + cluster.jobs.stream().map(ObservedJob::describeStatus).toList());
     }
@@ -106,7 +107,10 @@ final class Simulation {
       }
       leak = findLeak(initialBytes);
     } while (!leak.isEmpty()
-        && queue.getTime() < Math.max(endTime, cluster.faults.getEndTime()) + CLEANUP_TIMEOUT);
+        && queue.getTime()
+            < Math.max(endTime, cluster.faults.getEndTime())
+                + cluster.scriptDuration
+                + CLEANUP_TIMEOUT);
     if (!leak.isEmpty()) {
       throw new Violation(Invariant.NO_LEAK, leak);
     }

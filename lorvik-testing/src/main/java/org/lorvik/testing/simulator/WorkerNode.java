@@ -57,7 +57,7 @@ final class WorkerNode implements WorkerNetwork {
             .setPort(host)
             .setCoreCount(Short.MAX_VALUE)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
-            .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.scenario.workerMemoryBytes(), 1))
+            .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.workerMemoryBytes, 1))
             .build();
     this.worker =
         new Worker(
@@ -99,6 +99,9 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasSpeculativeLoad()) {
       cluster.countEvent("speculative load");
       hasSpeculativeLoad = true;
+    }
+    if (message.hasTakePeerCheckpoint()) {
+      cluster.countEvent("peer checkpoint request");
     }
     if (message.hasCancelAttempt()) {
       cluster.countEvent("cancelled attempt");

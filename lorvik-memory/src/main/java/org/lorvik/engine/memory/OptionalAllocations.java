@@ -1,0 +1,19 @@
+package org.lorvik.engine.memory;
+
+import java.util.function.Supplier;
+
+/** Marks work that a job can do without. It gets free memory, but no spill file or overdraft. */
+public final class OptionalAllocations {
+  private static final ScopedValue<Boolean> IS_OPTIONAL = ScopedValue.newInstance();
+
+  private OptionalAllocations() {}
+
+  /** Runs {@code work} on this thread. Its allocations beyond the free memory are refused. */
+  public static <T> T runWork(Supplier<T> work) {
+    return ScopedValue.where(IS_OPTIONAL, true).call(work::get);
+  }
+
+  static boolean isActive() {
+    return IS_OPTIONAL.isBound();
+  }
+}

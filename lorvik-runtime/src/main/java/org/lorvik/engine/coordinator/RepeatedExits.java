@@ -1,0 +1,164 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import org.lorvik.engine.proto.JobState;
+
+/**
+ * Delays the partitions or tasks whose workers keep exiting, and fails the job if they cause that.
+ *
+ * <p>An exit does not show its cause. But only the work's own exits follow each start promptly,
+ * however long that start was delayed. See journal/bug-five-exits-fail-job.md.
+ */
+final class RepeatedExits {
+  /**
+   * A partition or task of a worker.
+   *
+   * @param superstep the last one that it has completed
+   * @param progressMillis the time of its start or its last report
+   * @param hasReported whether the worker is known to have been alive after it got this work
+   */
+  record Work(int index, int superstep, long progressMillis, boolean hasReported) {}
+
+  private static final int MAX_ATTRIBUTED_EXIT_COUNT = 5;
+  private static final int MAX_UNDELAYED_EXIT_COUNT = 2;
+  private static final long BACKOFF_MILLIS = 3000;
+  // A backoff of at least this length lets other jobs run.
+  private static final long BLOCKING_BACKOFF_MILLIS = 30_000;
+  // An exit is prompt within BACKOFF_MILLIS, or within this fraction of the preceding backoff.
+  private static final int PROMPT_EXIT_DIVISOR = 4;
+
+  /** The consecutive exits with one partition or task. */
+  private static final class Series {
+    int exitCount;
+    int attributedCount;
+    int superstep;
+    long lastExitMillis;
+
+    long getBackoffMillis() {
+      long stepCount = Math.max(0, exitCount - MAX_UNDELAYED_EXIT_COUNT);
+      return BACKOFF_MILLIS * stepCount * (stepCount + 1) / 2;
+    }
+
+    void addExit(Work work, long exitMillis) {
+      long promptMillis = Math.max(BACKOFF_MILLIS, getBackoffMillis() / PROMPT_EXIT_DIVISOR);
+      if (exitCount == 0
+          || work.superstep() != superstep
+          || exitMillis - work.progressMillis() > promptMillis) {
+        attributedCount = 1;
+      } else if (work.hasReported() || getBackoffMillis() > 0) {
+        // Otherwise the worker may have been dead before it got the work.
+        attributedCount++;
+      }
+      exitCount++;
+      superstep = work.superstep();
+      lastExitMillis = exitMillis;
+    }
+  }
+
+  private final ActiveJob job;
+  private final LeaderContext context;
+  private final Membership membership;
+  private final boolean runsUserCode;
+  private final Map<Integer, Series> seriesByIndex = new TreeMap<>();
+  private long lastExitNumber;
+  private long lastExitMillis;
+  private long blockEndMillis = Long.MIN_VALUE;
+
+  /** {@code runsUserCode} is whether the work can end its JVM, and so all workers at once. */
+  RepeatedExits(ActiveJob job, LeaderContext context, Membership membership, boolean runsUserCode) {
+    this.job = job;
+    this.context = context;
+    this.membership = membership;
+    this.runsUserCode = runsUserCode;
+  }
+
+  /** Counts the exits since the last call. {@code listWork} takes a worker's incarnation. */
+  void countExits(LongFunction<List<Work>> listWork) {
+    for (Membership.Exit exit : membership.listExitsAfter(lastExitNumber)) {
+      lastExitNumber = exit.number();
+      lastExitMillis = exit.timeMillis();
+      List<Work> lostWork = listWork.apply(exit.incarnation());
+      if (lostWork.isEmpty()) {
+        // An idle worker's exit shows that something else ends workers.
+        clearExits();
+      } else if (!runsUserCode) {
+        discountMassFailure(lostWork);
+      }
+      for (Work work : lostWork) {
+        seriesByIndex
+            .computeIfAbsent(work.index(), _ -> new Series())
+            .addExit(work, lastExitMillis);
+      }
+    }
+  }
+
+  void clearExits() {
+    seriesByIndex.clear();
+    blockEndMillis = Long.MIN_VALUE;
+  }
+
+  void clearExits(int index) {
+    seriesByIndex.remove(index);
+  }
+
+  /**
+   * Returns whether lost work may start now. Otherwise it may pause or fail the job.
+   *
+   * @param describeWork completes "exited while they" for an index
+   */
+  boolean checkAttempt(IntFunction<String> describeWork) {
+    long nowMillis = context.getNowMillis();
+    long endMillis = nowMillis;
+    Map.Entry<Integer, Series> delayed = null;
+    for (Map.Entry<Integer, Series> entry : seriesByIndex.entrySet()) {
+      Series series = entry.getValue();
+      if (series.attributedCount >= MAX_ATTRIBUTED_EXIT_COUNT) {
+        job.failJob(describeExits(entry, describeWork));
+        return false;
+      }
+      long startMillis =
+          Math.max(
+              series.lastExitMillis + series.getBackoffMillis(), lastExitMillis + BACKOFF_MILLIS);
+      if (series.getBackoffMillis() > 0 && startMillis > endMillis) {
+        endMillis = startMillis;
+        delayed = entry;
+      }
+    }
+    if (delayed == null) {
+      return true;
+    }
+    long backoffMillis = delayed.getValue().getBackoffMillis();
+    if (backoffMillis > BACKOFF_MILLIS) {
+      job.proposeState(
+          JobState.PAUSED,
+          "%s; the next attempt is delayed by %d s"
+              .formatted(describeExits(delayed, describeWork), backoffMillis / 1000));
+    }
+    if (backoffMillis >= BLOCKING_BACKOFF_MILLIS) {
+      blockEndMillis = endMillis;
+    }
+    return false;
+  }
+
+  /** Returns whether the job is in a backoff that is long enough to let other jobs run. */
+  boolean isBlocked() {
+    return context.getNowMillis() < blockEndMillis;
+  }
+
+  /** The exit of a worker with other work shows that the earlier exits had a common cause. */
+  private void discountMassFailure(List<Work> lostWork) {
+    Map<Integer, Series> others = new TreeMap<>(seriesByIndex);
+    lostWork.forEach(work -> others.remove(work.index()));
+    others.values().forEach(series -> series.attributedCount = 0);
+  }
+
+  private static String describeExits(
+      Map.Entry<Integer, Series> entry, IntFunction<String> describeWork) {
+    return "%d worker processes in a row exited while they %s"
+        .formatted(entry.getValue().exitCount, describeWork.apply(entry.getKey()));
+  }
+}

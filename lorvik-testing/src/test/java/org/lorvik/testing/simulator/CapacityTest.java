@@ -1,0 +1,128 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.lorvik.engine.job.MemoryLimitException;
+
+/** A job waits for memory that the cluster has had, and optional work takes none that it needs. */
+class CapacityTest {
+  private static final Scenario.JobPlan JOB =
+      Scenario.JobPlan.createDefault(
+          new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 100);
+  private static final String REFUSAL = "exhausted overdraft";
+
+  @Test
+  void jobsWaitForWorkerThatLeftBeforeTheirSubmission() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB, JOB).limitMemory(),
+            cluster -> {
+              WorkerNode worker = cluster.workers.getLast();
+              cluster.queue.scheduleEvent(
+                  1500 * MILLISECOND,
+                  () ->
+                      worker.leaveCluster(() -> cluster.faults.restartWorker(worker, 60 * SECOND)));
+            });
+    assertThat(result.eventCounts)
+        .containsKey("PAUSED without memory")
+        .containsEntry("COMPLETED", 2);
+  }
+
+  @Test
+  void graphBeyondPeakMemoryFailsJob() {
+    Scenario scenario = createScenario(2, JOB).limitMemory();
+    Cluster result =
+        runScript(scenario.withWorkerMemory(scenario.workerMemoryBytes() / 2), _ -> {});
+    assertThat(result.eventCounts).containsKey("FAILED without memory");
+  }
+
+  @Test
+  void importWaitsForWorkerAsLargeAsThatWhichPlannedIt() {
+    Cluster result =
+        runScript(
+            createScenario(1, JOB),
+            cluster -> cluster.taskListener = _ -> replaceWorkerBySmallOne(cluster));
+    assertThat(result.eventCounts).containsKeys(REFUSAL, "PAUSED without memory", "COMPLETED");
+  }
+
+  @Test
+  void exhaustedOverdraftAfterRecoveryFailsNoJob() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              SecondFaultTest.runWhen(
+                  cluster,
+                  status -> status.getSuperstep() >= 1,
+                  () -> cluster.faults.restartWorker(cluster.workers.getLast(), 60 * SECOND));
+              cluster.computeListener =
+                  call -> {
+                    if (call.superstep() == 12 && cluster.getEventCount(REFUSAL) == 0) {
+                      refuseAllocation(cluster);
+                    }
+                  };
+            });
+    assertThat(result.eventCounts).containsKeys(REFUSAL, "PAUSED", "COMPLETED");
+  }
+
+  @Test
+  void peerCheckpointWithoutMemoryFailsNoJob() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              cluster.peerCheckpointInterval = 5;
+              cluster.eventListener =
+                  () -> {
+                    if (cluster.getEventCount("peer checkpoint request") == 2) {
+                      cluster.eventListener = () -> {};
+                      cluster.countEvent(Fault.FAIL_ALLOCATION.name());
+                      for (WorkerNode worker : cluster.workers) {
+                        worker.pool.freeUnusedBuffers();
+                        worker.process.limitNextComputation(1);
+                      }
+                    }
+                  };
+            });
+    assertThat(result.eventCounts).containsKeys(Fault.FAIL_ALLOCATION.name(), "COMPLETED");
+  }
+
+  /** The first worker returns after a minute. Every task on the other one lacks memory. */
+  private static void replaceWorkerBySmallOne(Cluster cluster) {
+    cluster.queue.scheduleEvent(
+        0,
+        () -> {
+          cluster.faults.restartWorker(cluster.workers.getFirst(), 60 * SECOND);
+          cluster.workerMemoryBytes /= 8;
+          cluster.addWorker();
+          cluster.workerMemoryBytes *= 8;
+        });
+    cluster.taskListener =
+        _ -> {
+          if (cluster.workers.indexOf(cluster.getComputingWorker()) == 1) {
+            refuseAllocation(cluster);
+          }
+        };
+  }
+
+  private static void refuseAllocation(Cluster cluster) {
+    cluster.countEvent(REFUSAL);
+    throw new MemoryLimitException("not enough memory: simulated");
+  }
+
+  private static Scenario createScenario(int workerCount, Scenario.JobPlan... jobs) {
+    return Scenario.createWithoutFaults(
+        workerCount, 50 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, jobs);
+  }
+
+  private static Cluster runScript(Scenario scenario, Consumer<Cluster> script) {
+    return Simulation.runScenario(
+        new EventQueue(0, false),
+        scenario,
+        script.andThen(cluster -> cluster.submitsInOrder = true));
+  }
+}

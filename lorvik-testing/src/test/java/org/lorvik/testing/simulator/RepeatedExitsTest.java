@@ -1,0 +1,121 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Worker exits fail a job only if it causes them, also with supersteps of minutes. */
+class RepeatedExitsTest {
+  private static final long SUPERSTEP_DURATION = 144 * SECOND;
+  private static final int FAULT_COUNT = 10;
+  private static final int FAULT_SUPERSTEP = 2;
+  private static final String FAULT = "scripted fault";
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 25})
+  void rollingRestartNeitherFailsNorPausesJob(long drainSeconds) {
+    Cluster result =
+        runWithFaults(
+            FAULT_COUNT,
+            100 * MILLISECOND,
+            (cluster, owner) -> {
+              owner.leaveCluster(() -> {});
+              cluster.queue.scheduleEvent(
+                  drainSeconds * SECOND, () -> restartWorker(cluster, owner));
+            });
+    assertThat(result.eventCounts)
+        .containsEntry(FAULT, FAULT_COUNT)
+        .containsKey("COMPLETED")
+        .doesNotContainKey("PAUSED after repeated exits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 60})
+  void massFailuresFailNoJob(long delaySeconds) {
+    Cluster result =
+        runWithFaults(
+            FAULT_COUNT,
+            delaySeconds * SECOND,
+            (cluster, _) -> cluster.workers.forEach(worker -> restartWorker(cluster, worker)));
+    assertThat(result.eventCounts).containsEntry(FAULT, FAULT_COUNT).containsKey("COMPLETED");
+  }
+
+  @Test
+  void killsOfEachOwnerOnlyPauseJob() {
+    Cluster result = runWithFaults(FAULT_COUNT, 40 * SECOND, RepeatedExitsTest::restartWorker);
+    assertThat(result.eventCounts)
+        .containsEntry(FAULT, FAULT_COUNT)
+        .containsKeys("PAUSED after repeated exits", "COMPLETED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20})
+  void partitionThatKillsItsWorkersFailsJob(long delaySeconds) {
+    Cluster result =
+        runWithFaults(
+            Integer.MAX_VALUE,
+            delaySeconds * SECOND,
+            (cluster, owner) -> {
+              cluster.jobs.getFirst().killsWorkers = true;
+              restartWorker(cluster, owner);
+            });
+    assertThat(result.jobs.getFirst().describeStatus())
+        .startsWith("FAILED '" + (delaySeconds == 0 ? 5 : 13) + " worker processes in a row")
+        // Partition 0 is empty.
+        .contains("owned partition 1, before superstep " + FAULT_SUPERSTEP);
+  }
+
+  @Test
+  void taskThatKillsItsWorkersFailsJob() {
+    Cluster result =
+        runScript(
+            cluster ->
+                cluster.taskListener =
+                    _ -> {
+                      cluster.jobs.getFirst().killsWorkers = true;
+                      WorkerNode worker = cluster.getComputingWorker();
+                      cluster.queue.scheduleEvent(0, () -> restartWorker(cluster, worker));
+                    });
+    assertThat(result.jobs.getFirst().describeStatus())
+        .startsWith("FAILED")
+        .contains("exited while they ran task 0");
+  }
+
+  private static void restartWorker(Cluster cluster, WorkerNode worker) {
+    cluster.faults.restartWorker(worker, SECOND);
+  }
+
+  /** Runs {@code fault} at {@code delay} after each start of vertex 0 in one slow superstep. */
+  private static Cluster runWithFaults(
+      int maxCount, long delay, BiConsumer<Cluster, WorkerNode> fault) {
+    return runScript(
+        cluster ->
+            cluster.computeListener =
+                call -> {
+                  WorkerNode worker = cluster.getComputingWorker();
+                  worker.process.delayResult(SUPERSTEP_DURATION);
+                  if (call.vertexId() == 0
+                      && call.superstep() == FAULT_SUPERSTEP
+                      && worker.process.isAlive()
+                      && cluster.getEventCount(FAULT) < maxCount) {
+                    cluster.countEvent(FAULT);
+                    cluster.queue.scheduleEvent(delay, () -> fault.accept(cluster, worker));
+                  }
+                });
+  }
+
+  private static Cluster runScript(Consumer<Cluster> script) {
+    Scenario.JobPlan job =
+        Scenario.JobPlan.createDefault(new Workload(Workload.Program.PAGERANK, 0), 100);
+    return Simulation.runScenario(
+        new EventQueue(0, false),
+        Scenario.createWithoutFaults(4, 50 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
+        script.andThen(cluster -> cluster.scriptDuration = 100 * SUPERSTEP_DURATION));
+  }
+}
