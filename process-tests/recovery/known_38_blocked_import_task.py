@@ -1,4 +1,4 @@
-"""Checks that a job starts, pauses or fails if one worker's reads of the input never return.
+"""Checks that a job completes if one worker's reads of the input never return.
 
 Needs root, unshare, nsenter, ip and strace, which delays w2's reads of the input files by 1000 s.
 Each worker has its own host, so the blocked task gets a second attempt, which finishes.
@@ -56,7 +56,7 @@ def check_promise(is_control):
             print("\n".join(re.findall(r".*(?:second attempt|stage=|evicting).*", cluster.read_log("c0"))))
             status = cluster.get_status(job_id)
             print(f"state={status['state']} stage={status['stage']}")
-            return violations
+            return violations if violations or status["state"] == "COMPLETED" else [f"the job is {status['state']}"]
         finally:
             tracer.kill()
             tracer.wait()

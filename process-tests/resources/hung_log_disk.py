@@ -1,4 +1,4 @@
-"""One worker's log disk stops answering writes. The job must complete, pause or fail within 100 s.
+"""One worker's log disk stops answering writes. The job must complete within 100 s.
 
 Needs strace, which delays every pwrite64 to that worker's log/segment-* files and nothing else.
 """
@@ -53,7 +53,7 @@ def check_hung_disk(is_control):
             if tracer.poll() is not None and lost_count == 0:
                 raise SetupError("strace could not attach to the worker")
             if status["state"] in FINAL_STATES + ("PAUSED",):
-                return None
+                return None if status["state"] == "COMPLETED" else f"the job is {status['state']}"
             print(
                 "warnings:",
                 [line for name in ("c0", "w1") for line in cluster.read_log(name).splitlines() if "WARN" in line],

@@ -1,4 +1,4 @@
-"""Checks that a job proceeds, pauses or fails if one worker's local disk stops answering.
+"""Checks that a job completes if one worker's local disk stops answering.
 
 Needs strace, which delays the writes of w1 to its message log files by 1000 s, and nothing else.
 With --control, strace traces the same writes without a delay.
@@ -37,7 +37,9 @@ def check_promise(is_control):
         try:
             if wait_until(tracer.poll, 1):
                 raise SetupError(f"strace exited with {tracer.returncode}")
-            return cluster.find_hang(job_id, MAX_STALL_SECONDS)
+            violations = cluster.find_hang(job_id, MAX_STALL_SECONDS)
+            state = cluster.get_status(job_id)["state"]
+            return violations if violations or state == "COMPLETED" else [f"the job is {state}"]
         finally:
             tracer.kill()
             tracer.wait()

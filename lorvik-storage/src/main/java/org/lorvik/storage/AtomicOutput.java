@@ -1,5 +1,9 @@
 package org.lorvik.storage;
 
+import static org.lorvik.storage.BlockingCall.Operation.DELETE;
+import static org.lorvik.storage.BlockingCall.Operation.SYNC;
+import static org.lorvik.storage.BlockingCall.Operation.WRITE;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
@@ -12,8 +16,12 @@ public abstract class AtomicOutput extends StorageOutput {
     CLOSED
   }
 
+  // A write may wait for this many bytes of earlier writes, which a client has buffered.
+  private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
   private final String location;
   private State state = State.OPEN;
+  private long writtenBytes;
 
   protected AtomicOutput(String location) {
     this.location = location;
@@ -33,14 +41,20 @@ public abstract class AtomicOutput extends StorageOutput {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException("cannot write " + location + ": the thread is interrupted");
     }
-    StorageExceptions.runBackend("write", location, () -> appendContent(source));
+    long byteCount = source.byteSize() + Math.min(writtenBytes, MAX_BUFFERED_BYTES);
+    try (var _ = BlockingCall.startCall(WRITE, location, byteCount)) {
+      StorageExceptions.runBackend("write", location, () -> appendContent(source));
+    }
+    writtenBytes += source.byteSize();
     state = State.OPEN;
   }
 
   @Override
   public final void commit() throws IOException {
     beginOperation();
-    StorageExceptions.runBackend("commit", location, this::publishContent);
+    try (var _ = BlockingCall.startCall(SYNC, location, writtenBytes)) {
+      StorageExceptions.runBackend("commit", location, this::publishContent);
+    }
     state = State.CLOSED;
   }
 
@@ -48,7 +62,9 @@ public abstract class AtomicOutput extends StorageOutput {
   public final void close() throws IOException {
     if (state != State.CLOSED) {
       state = State.CLOSED;
-      StorageExceptions.runBackend("discard", location, this::discardContent);
+      try (var _ = BlockingCall.startCall(DELETE, location, writtenBytes)) {
+        StorageExceptions.runBackend("discard", location, this::discardContent);
+      }
     }
   }
 

@@ -1,5 +1,9 @@
 package org.lorvik.storage;
 
+import static org.lorvik.storage.BlockingCall.Operation.DELETE;
+import static org.lorvik.storage.BlockingCall.Operation.READ;
+import static org.lorvik.storage.BlockingCall.Operation.SYNC;
+import static org.lorvik.storage.BlockingCall.Operation.WRITE;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
 import static org.lorvik.storage.StorageExceptions.wrapException;
@@ -32,7 +36,7 @@ public final class FileStorage implements Storage {
 
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
-    try {
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
       var attributes =
           Files.readAttributes(toPath(location), "unix:isDirectory,size,lastModifiedTime,ctime");
       if (Boolean.TRUE.equals(attributes.get("isDirectory"))) {
@@ -52,7 +56,9 @@ public final class FileStorage implements Storage {
 
   @Override
   public String resolveLocation(String location) throws IOException {
-    return PREFIX + SymbolicLinks.resolvePath(toPath(location));
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
+      return PREFIX + SymbolicLinks.resolvePath(toPath(location));
+    }
   }
 
   @Override
@@ -85,7 +91,7 @@ public final class FileStorage implements Storage {
   @Override
   public InputStream openStream(String location, long offset) throws IOException {
     FileChannel channel = openChannel(location);
-    try {
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
       if (offset > channel.size()) {
         throw createEndOfFileException(location, offset);
       }
@@ -100,7 +106,8 @@ public final class FileStorage implements Storage {
   public void readFully(String location, long offset, MemorySegment destination)
       throws IOException {
     FileChannel channel = openChannel(location);
-    try (channel) {
+    try (var _ = BlockingCall.startCall(READ, location, destination.byteSize());
+        channel) {
       if (Segments.fillSegment(channel::read, offset, destination)) {
         return;
       }
@@ -113,7 +120,7 @@ public final class FileStorage implements Storage {
   @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
     Path path = toPath(location);
-    try {
+    try (var _ = BlockingCall.startCall(WRITE, location, 0)) {
       try {
         return new FileOutput(location, path, durability, directorySync);
       } catch (NoSuchFileException exception) {
@@ -133,10 +140,12 @@ public final class FileStorage implements Storage {
     try {
       // A delayed move out of a deleted child must not recreate its parent.
       if (!source.startsWith(target)) {
-        Files.createDirectories(target);
+        try (var _ = BlockingCall.startCall(WRITE, targetDirectory, 0)) {
+          Files.createDirectories(target);
+        }
       }
       for (String name : names) {
-        try {
+        try (var _ = BlockingCall.startCall(WRITE, targetDirectory + "/" + name, 0)) {
           Files.move(source.resolve(name), target.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         } catch (NoSuchFileException exception) {
           if (!Files.exists(target.resolve(name))) {
@@ -144,13 +153,15 @@ public final class FileStorage implements Storage {
           }
         }
       }
-      directorySync.syncDirectoryAndAncestors(target);
+      try (var _ = BlockingCall.startCall(SYNC, targetDirectory, 0)) {
+        directorySync.syncDirectoryAndAncestors(target);
+      }
     } catch (NoSuchFileException exception) {
       throw exception;
     } catch (IOException exception) {
       throw wrapException("move files from " + sourceDirectory + " to", targetDirectory, exception);
     }
-    try {
+    try (var _ = BlockingCall.startCall(SYNC, sourceDirectory, 0)) {
       DirectorySync.syncPath(source);
     } catch (NoSuchFileException exception) {
       // An earlier move emptied the source directory, and it was deleted since.
@@ -179,7 +190,9 @@ public final class FileStorage implements Storage {
     try {
       for (String name : listNames(path)) {
         if (TemporaryNames.isTemporary(name)) {
-          Files.deleteIfExists(path.resolve(name));
+          try (var _ = BlockingCall.startCall(DELETE, directory + "/" + name, 0)) {
+            Files.deleteIfExists(path.resolve(name));
+          }
         }
       }
     } catch (IOException exception) {
@@ -189,7 +202,7 @@ public final class FileStorage implements Storage {
 
   @Override
   public void deleteEmptyDirectory(String location) {
-    if (Files.isDirectory(toPath(location), LinkOption.NOFOLLOW_LINKS)) {
+    if (isDirectory(toPath(location))) {
       var _ = toPath(location).toFile().delete();
     }
   }
@@ -212,12 +225,12 @@ public final class FileStorage implements Storage {
   /** Tolerates concurrent deleters and writers, and does not follow symbolic links. */
   private static void deleteTree(Path path) throws IOException {
     for (int attempt = 1; ; attempt++) {
-      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      if (isDirectory(path)) {
         for (String name : listNames(path)) {
           deleteTree(path.resolve(name));
         }
       }
-      try {
+      try (var _ = BlockingCall.startCall(DELETE, PREFIX + path, 0)) {
         Files.deleteIfExists(path);
         return;
       } catch (DirectoryNotEmptyException exception) {
@@ -228,21 +241,35 @@ public final class FileStorage implements Storage {
     }
   }
 
+  private static boolean isDirectory(Path path) {
+    try (var _ = BlockingCall.startCall(READ, PREFIX + path, 0)) {
+      return Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS);
+    }
+  }
+
   private static List<String> listNames(Path directory) throws IOException {
     List<String> names = new ArrayList<>();
+    String location = PREFIX + directory;
+    BlockingCall call = BlockingCall.startCall(READ, location, 0);
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
-      entries.forEach(entry -> names.add(entry.getFileName().toString()));
+      for (Path entry : entries) {
+        names.add(entry.getFileName().toString());
+        call.close();
+        call = BlockingCall.startCall(READ, location, 0);
+      }
     } catch (NoSuchFileException exception) {
       return List.of();
     } catch (DirectoryIteratorException exception) {
       throw new IOException(exception.getCause());
+    } finally {
+      call.close();
     }
     names.sort(null);
     return names;
   }
 
   private static FileChannel openChannel(String location) throws IOException {
-    try {
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
       return FileChannel.open(toPath(location));
     } catch (NoSuchFileException exception) {
       throw createMissingFileException(location);

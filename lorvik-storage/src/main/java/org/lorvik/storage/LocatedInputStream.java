@@ -1,5 +1,7 @@
 package org.lorvik.storage;
 
+import static org.lorvik.storage.BlockingCall.Operation.READ;
+
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +25,15 @@ final class LocatedInputStream extends FilterInputStream {
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    return StorageExceptions.callBackend("read", location, () -> in.read(bytes, offset, length));
+    try (var _ = BlockingCall.startCall(READ, location, length)) {
+      return StorageExceptions.callBackend("read", location, () -> in.read(bytes, offset, length));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
+      in.close();
+    }
   }
 }

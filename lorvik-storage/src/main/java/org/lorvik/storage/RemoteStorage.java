@@ -1,5 +1,7 @@
 package org.lorvik.storage;
 
+import static org.lorvik.storage.BlockingCall.Operation.READ;
+import static org.lorvik.storage.BlockingCall.Operation.WRITE;
 import static org.lorvik.storage.StorageExceptions.callBackend;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
@@ -52,7 +54,9 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final Optional<FileStatus> getStatus(String location) throws IOException {
-    return callBackend("access", location, () -> fetchStatus(location));
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
+      return callBackend("access", location, () -> fetchStatus(location));
+    }
   }
 
   @Override
@@ -71,21 +75,35 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final InputStream openStream(String location, long offset) throws IOException {
-    return new LocatedInputStream(
-        location, callBackend("open", location, () -> openInput(location, offset)));
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
+      return new LocatedInputStream(
+          location, callBackend("open", location, () -> openInput(location, offset)));
+    }
   }
 
   @Override
   public final void readFully(String location, long offset, MemorySegment destination)
       throws IOException {
-    if (!callBackend("read", location, () -> readRange(location, offset, destination))) {
-      throw createEndOfFileException(location, offset + destination.byteSize());
+    runRangeRead(
+        location, offset, destination.byteSize(), () -> readRange(location, offset, destination));
+  }
+
+  /** Runs {@code read}, which returns false if the file ends first. */
+  protected static void runRangeRead(
+      String location, long offset, long byteCount, StorageExceptions.BackendCall<Boolean> read)
+      throws IOException {
+    try (var _ = BlockingCall.startCall(READ, location, byteCount)) {
+      if (!callBackend("read", location, read)) {
+        throw createEndOfFileException(location, offset + byteCount);
+      }
     }
   }
 
   @Override
   public final StorageOutput createFile(String location, Durability durability) throws IOException {
-    return callBackend("create", location, () -> openOutput(location));
+    try (var _ = BlockingCall.startCall(WRITE, location, 0)) {
+      return callBackend("create", location, () -> openOutput(location));
+    }
   }
 
   @Override

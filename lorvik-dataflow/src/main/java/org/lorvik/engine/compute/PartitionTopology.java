@@ -179,7 +179,7 @@ public final class PartitionTopology implements AutoCloseable {
   }
 
   /** A storage error that passes through the vertex program, which did not cause it. */
-  static final class EdgeLoadException extends UncheckedIOException {
+  public static final class EdgeLoadException extends UncheckedIOException {
     private static final long serialVersionUID = 1;
 
     EdgeLoadException(IOException cause) {

@@ -1,5 +1,8 @@
 package org.lorvik.engine.log;
 
+import static org.lorvik.storage.BlockingCall.Operation.DELETE;
+import static org.lorvik.storage.BlockingCall.Operation.WRITE;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
+import org.lorvik.storage.BlockingCall;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +48,7 @@ public final class FileLogDisk implements LogDisk {
     unusedCachedFiles.clear();
     unusedDirectFiles.clear();
     for (OpenFile file : files) {
-      try {
+      try (var _ = BlockingCall.startCall(DELETE, "file:" + file.path(), 0)) {
         Files.deleteIfExists(file.path());
       } catch (IOException exception) {
         LOGGER.warn("cannot delete log file {}: {}", file.path(), exception.toString());
@@ -58,10 +62,13 @@ public final class FileLogDisk implements LogDisk {
 
   private synchronized OpenFile takeFile(boolean isDirect) throws IOException {
     OpenFile file = (isDirect ? unusedDirectFiles : unusedCachedFiles).pollLast();
-    return file != null
-        ? file
-        : OpenFile.createFile(
-            Files.createDirectories(directory).resolve("segment-" + fileCount++), isDirect);
+    if (file != null) {
+      return file;
+    }
+    try (var _ = BlockingCall.startCall(WRITE, "file:" + directory, 0)) {
+      return OpenFile.createFile(
+          Files.createDirectories(directory).resolve("segment-" + fileCount++), isDirect);
+    }
   }
 
   private synchronized void recycleFile(OpenFile file) {

@@ -13,6 +13,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import org.lorvik.storage.BlockingCall;
+import org.lorvik.storage.BlockingCall.Operation;
 
 /**
  * A local file with buffered or direct I/O.
@@ -42,7 +44,7 @@ record OpenFile(Path path, FileChannel channel, long alignment) {
   }
 
   void writeBytes(long offset, MemorySegment source) throws IOException {
-    try {
+    try (var _ = BlockingCall.startCall(Operation.WRITE, "file:" + path, source.byteSize())) {
       for (ByteBuffer bytes = source.asByteBuffer(); bytes.hasRemaining(); ) {
         channel.write(bytes, offset + bytes.position());
       }
@@ -72,7 +74,7 @@ record OpenFile(Path path, FileChannel channel, long alignment) {
   }
 
   private void readAlignedBytes(long offset, MemorySegment destination) throws IOException {
-    try {
+    try (var _ = BlockingCall.startCall(Operation.READ, "file:" + path, destination.byteSize())) {
       for (ByteBuffer bytes = destination.asByteBuffer(); bytes.hasRemaining(); ) {
         if (channel.read(bytes, offset + bytes.position()) < 0) {
           throw new EOFException("the file is truncated");

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.PartitionCodec;
+import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.PayloadSink;
@@ -184,9 +185,13 @@ public final class ShardSupersteps {
       boolean keepsKind =
           failure.getKind() == Failure.Kind.JOB_FAILED
               || failure.getKind() == Failure.Kind.MEMORY_LIMIT;
+      Failure.Kind faultKind =
+          throwable instanceof PartitionTopology.EdgeLoadException
+                  && failure.getKind() == Failure.Kind.DAMAGED_FILE
+              ? Failure.Kind.DAMAGED_EDGES
+              : Failure.Kind.WORKER_FAULT;
       permanentFailure =
-          Failures.reclassifyFailure(
-              failure, keepsKind ? failure.getKind() : Failure.Kind.WORKER_FAULT);
+          Failures.reclassifyFailure(failure, keepsKind ? failure.getKind() : faultKind);
       throw permanentFailure;
     }
   }

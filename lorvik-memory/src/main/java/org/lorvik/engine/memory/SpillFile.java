@@ -21,6 +21,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.MemoryLimitException;
+import org.lorvik.storage.BlockingCall;
+import org.lorvik.storage.BlockingCall.Operation;
 
 /**
  * Blocks in a mapped file, which the operating system pages to disk when memory is short. Not
@@ -121,7 +123,7 @@ final class SpillFile {
   /** Extends the file by {@code size} bytes, and returns their address. */
   @SuppressWarnings("MustBeClosedChecker") // deleteIfUnused closes the arena.
   private long appendRegion(long size) {
-    try {
+    try (var _ = BlockingCall.startCall(Operation.WRITE, "file:" + path, size)) {
       if (channel == null || arena == null) {
         // The suffix keeps the name apart from other programs' files. Linux unlinks it at once.
         Path uniquePath =

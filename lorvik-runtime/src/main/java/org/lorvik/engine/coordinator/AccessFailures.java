@@ -29,7 +29,7 @@ final class AccessFailures {
   // Machines mount a share again at different times.
   private static final long EVICTION_DELAY_MILLIS = 10_000;
   // Each further trial of an unrepaired worker costs a move and a recovery.
-  private static final long QUARANTINE_MILLIS = 300_000;
+  static final long QUARANTINE_MILLIS = 300_000;
   // Exceeds every retry delay, so a longer interval means that the operation has succeeded.
   private static final long MAX_FAILURE_INTERVAL_MILLIS = 4000;
 

@@ -17,6 +17,8 @@ final class ActiveJob {
   private final JobDataOrBuilder data;
   private final ComputeCounts computeCounts;
   private StateChanged proposedState;
+  private StateChanged requestedState;
+  private String stallReason = "";
   private boolean isOutcomeProposed;
 
   ActiveJob(LeaderContext context, ReplicatedJob replicated) {
@@ -25,6 +27,7 @@ final class ActiveJob {
     this.data = replicated.getData();
     this.computeCounts = new ComputeCounts(replicated);
     this.proposedState = data.getState();
+    this.requestedState = proposedState;
   }
 
   ReplicatedJob getReplicated() {
@@ -57,8 +60,25 @@ final class ActiveJob {
 
   /** Proposes the state that clients see, unless it equals the last proposed one. */
   void proposeState(JobState state, String reason) {
-    if (state != proposedState.getState() || !reason.equals(proposedState.getReason())) {
-      proposedState = StateChanged.newBuilder().setState(state).setReason(reason).build();
+    requestedState = StateChanged.newBuilder().setState(state).setReason(reason).build();
+    proposeVisibleState();
+  }
+
+  /** Shows the job as paused while {@code reason} is not empty, unless it has another reason. */
+  void setStallReason(String reason) {
+    if (!reason.equals(stallReason) && !isOutcomeProposed()) {
+      stallReason = reason;
+      proposeVisibleState();
+    }
+  }
+
+  private void proposeVisibleState() {
+    StateChanged state =
+        stallReason.isEmpty() || isOutcomeProposed() || requestedState.getState() == JobState.PAUSED
+            ? requestedState
+            : StateChanged.newBuilder().setState(JobState.PAUSED).setReason(stallReason).build();
+    if (!state.equals(proposedState)) {
+      proposedState = state;
       proposeCommand(Command.newBuilder().setSetState(proposedState), () -> {});
     }
   }

@@ -97,6 +97,10 @@ final class CheckpointScheduler {
     storageTrigger.cancelMeasurement();
   }
 
+  boolean isLogBudgetSpent() {
+    return logPressure > WAITING_PRESSURE;
+  }
+
   boolean isOverdue() {
     return pending != null && pending.isOverdue(context.getNowMillis());
   }
@@ -166,7 +170,8 @@ final class CheckpointScheduler {
       readyMove = canMove ? moves.getPreparedMove() : List.of();
       return !canMove;
     }
-    return logPressure <= WAITING_PRESSURE && (isOverdue() || !(isDue || canMove));
+    // A move has no timeout, since the checkpoint of its next attempt would take as long.
+    return !isLogBudgetSpent() && (canMove ? pending.isFailing() : isOverdue() || !isDue);
   }
 
   /** Called once {@link #passBarrier} has returned true. */

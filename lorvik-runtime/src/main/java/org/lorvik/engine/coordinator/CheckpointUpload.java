@@ -23,6 +23,10 @@ final class CheckpointUpload {
     isFailing = true;
   }
 
+  boolean isFailing() {
+    return isFailing;
+  }
+
   long getElapsedMillis(long nowMillis) {
     return nowMillis - startMillis;
   }

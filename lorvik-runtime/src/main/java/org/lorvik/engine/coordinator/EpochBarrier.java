@@ -106,7 +106,7 @@ final class EpochBarrier {
         phase != Supersteps.RUNNING || storageErrors.blocksSuperstep() || recovery.isLoading();
     String error = storageErrors.findOldestError();
     if (error == null || !needsStorage) {
-      return isBlocked && checkpoints.isOverdue()
+      return isBlocked && checkpoints.isOverdue() && checkpoints.isLogBudgetSpent()
           ? "the log budget is spent, and the checkpoint is still being written"
           : records.getReadError();
     }

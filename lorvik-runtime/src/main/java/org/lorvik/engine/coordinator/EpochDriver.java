@@ -45,6 +45,8 @@ final class EpochDriver {
   private String recoveryReason = "";
   // Why an owner has stopped in this epoch, although its files are not known to be lost.
   private String accessError = "";
+  // The number of completed supersteps when a worker last found an edge file damaged.
+  private int edgeDamageRecordCount = -1;
 
   EpochDriver(
       ActiveJob job,
@@ -121,6 +123,8 @@ final class EpochDriver {
       current.handleMessage(worker, message);
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
+    } else if (failure.getKind() == Failure.Kind.DAMAGED_EDGES) {
+      handleDamagedEdges(current, worker, failure);
     } else if (failure.getKind() == Failure.Kind.LOST_PEER_CHECKPOINT) {
       peerCheckpointError = failure.getMessage();
       barrier = null;
@@ -134,6 +138,26 @@ final class EpochDriver {
           () -> handleConfirmedFailure(current, failure),
           reason -> scheduleNewEpoch(current, reason));
     }
+  }
+
+  /** Evicts the first reader, and fails the job if the recovery finds damage too. */
+  private void handleDamagedEdges(EpochBarrier current, WorkerInfo worker, Failure failure) {
+    Runnable eviction =
+        () -> membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
+    if (edgeDamageRecordCount != records.getCount()) {
+      edgeDamageRecordCount = records.getCount();
+      eviction.run();
+      return;
+    }
+    accessFailures.confirmFailure(
+        worker,
+        failure,
+        () -> job.failJob(failure.getMessage()),
+        reason -> {
+          // Only a new incarnation can read the file again.
+          context.scheduleCallback(ACCESS_RETRY_DELAY_MILLIS, eviction);
+          scheduleNewEpoch(current, reason);
+        });
   }
 
   private void handleConfirmedFailure(EpochBarrier failed, Failure failure) {

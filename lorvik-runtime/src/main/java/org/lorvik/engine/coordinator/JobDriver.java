@@ -26,6 +26,7 @@ final class JobDriver {
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
   private long lastUnblockedMillis;
+  private long lastProgressMillis;
 
   JobDriver(
       ActiveJob job,
@@ -41,6 +42,7 @@ final class JobDriver {
     this.messages = new JobMessages(context.getTerm(), cluster, job.getData());
     this.memory = new JobMemory(job, cluster, membership);
     this.lastUnblockedMillis = context.getNowMillis();
+    this.lastProgressMillis = lastUnblockedMillis;
     this.accessFailures = new AccessFailures(job, context, membership);
     this.claimer = new OutputClaimer(job, context, accessFailures);
     this.finisher = new JobFinisher(job, context, membership, messages);
@@ -84,6 +86,9 @@ final class JobDriver {
 
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
+    // Supersteps may continue while an upload is blocked.
+    boolean hasProgress = context.getNowMillis() - lastProgressMillis < IoStalls.PAUSE_DELAY_MILLIS;
+    job.setStallReason(hasProgress ? "" : membership.getIoStalls().getPauseReason());
     boolean canProceed = claimer.advanceClaim();
     if (job.getData().hasOutcome()) {
       closeMaster();
@@ -146,10 +151,16 @@ final class JobDriver {
     if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       claimer.checkClaim();
     }
+    if (failure.equals(Failure.getDefaultInstance())) {
+      lastProgressMillis = context.getNowMillis();
+      job.setStallReason("");
+    }
     if (message.hasJobEnded()) {
       finisher.confirmStopped(worker.getIncarnation());
     } else if (job.isOutcomeProposed()) {
       return;
+    } else if (message.hasSizeError()) {
+      job.failJob(message.getSizeError());
     } else if (message.hasTaskResult() && stages != null) {
       stages.handleResult(message.getTaskResult());
     } else if (epochs != null) {

@@ -42,6 +42,13 @@ final class JobScheduler {
     return job.hasEnded() ? null : findDriver(job.getData().getNumber());
   }
 
+  void failJob(long jobNumber, String reason) {
+    JobDriver driver = findDriver(jobNumber);
+    if (driver != null) {
+      driver.getJob().failJob(reason);
+    }
+  }
+
   void closeMasters() {
     driversByNumber.values().forEach(JobDriver::closeMaster);
   }

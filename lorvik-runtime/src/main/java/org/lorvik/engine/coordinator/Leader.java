@@ -35,6 +35,7 @@ final class Leader {
     this.membership = new Membership(context, state, network);
     this.archive = new HistoryArchive(context, state);
     this.jobs = new JobScheduler(context, state, membership);
+    context.setSizeErrorHandler(jobs::failJob);
     this.registrar = new Registrar(context, state, membership);
     this.reports = new StatusReports(context, state, membership, registrar, jobs);
     new StorageSweeper(context, state, membership).scheduleSweep();
@@ -100,6 +101,8 @@ final class Leader {
       membership.handleLeaveRequest(worker.getIncarnation());
     } else if (message.hasHostProbed()) {
       membership.recordProbeResult(worker, message.getHostProbed());
+    } else if (message.hasIoProbed()) {
+      membership.getIoStalls().recordProbe(worker, message.getIoProbed());
     } else if (driver != null) {
       driver.handleMessage(worker, message);
     }

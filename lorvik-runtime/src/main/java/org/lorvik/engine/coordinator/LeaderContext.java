@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
+import org.lorvik.engine.protocol.MessageLimit;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.Storage;
 
@@ -28,6 +30,7 @@ final class LeaderContext {
   private final Supplier<String> clusterName;
   private final Runnable onChange;
   private boolean isActive = true;
+  private BiConsumer<Long, String> onSizeError = (_, _) -> {};
 
   LeaderContext(
       CoordinatorConfig config,
@@ -105,8 +108,20 @@ final class LeaderContext {
         job.getId());
   }
 
+  /** {@code handler} receives the job number and the description of an oversized message. */
+  void setSizeErrorHandler(BiConsumer<Long, String> handler) {
+    onSizeError = handler;
+  }
+
   void sendToWorker(long connectionId, CoordinatorMessage message) {
-    network.sendToWorker(connectionId, message);
+    if (message.getSerializedSize() <= MessageLimit.MAX_BYTES) {
+      network.sendToWorker(connectionId, message);
+    } else {
+      String reason =
+          MessageLimit.describeExcess(
+              "the leader", message.getTypeCase(), message.getSerializedSize());
+      scheduleCallback(0, () -> onSizeError.accept(message.getJobNumber(), reason));
+    }
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {

@@ -57,6 +57,7 @@ final class Membership {
   private final ClusterState cluster;
   private final CoordinatorNetwork network;
   private final UnreachableHosts unreachableHosts;
+  private final IoStalls ioStalls;
   // The replicated members, less those whose eviction is proposed.
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
@@ -75,6 +76,7 @@ final class Membership {
     this.hostDetector =
         new HostFailureDetector(context, cluster, network, this, this::evictUnreachableWorker);
     this.unreachableHosts = new UnreachableHosts(context);
+    this.ioStalls = new IoStalls(context, cluster, this);
     this.lastTickMillis = context.getNowMillis();
     for (WorkerInfo worker : cluster.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
@@ -192,6 +194,7 @@ final class Membership {
       member.metrics = message.getHeartbeat();
       hostDetector.recordMessage(member.info.getIncarnation(), message.getSendsKeepalives());
       context.sendToWorker(connectionId, unreachableHosts.createHeartbeat());
+      ioStalls.recordHeartbeat(member.info, message);
     }
   }
 
@@ -201,6 +204,10 @@ final class Membership {
 
   void recordProbeResult(WorkerInfo witness, HostProbe result) {
     hostDetector.recordProbeResult(witness, result);
+  }
+
+  IoStalls getIoStalls() {
+    return ioStalls;
   }
 
   Set<Long> getSuspects() {
@@ -303,6 +310,7 @@ final class Membership {
       long incarnation, String cause, boolean hasExited, Runnable onCommitted) {
     members.remove(incarnation);
     hostDetector.removeWorker(incarnation);
+    ioStalls.removeWorker(incarnation);
     context.proposeCommand(
         Command.newBuilder()
             .setRemoveWorker(

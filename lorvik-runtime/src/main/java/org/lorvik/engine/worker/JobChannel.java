@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.MessageLimit;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.WorkerNetwork;
 
@@ -63,7 +64,17 @@ final class JobChannel {
 
   void sendMessage(WorkerMessage.Builder message) {
     if (!isClosed) {
-      network.sendToCoordinator(message.setJobNumber(jobNumber).build());
+      WorkerMessage built = message.setJobNumber(jobNumber).build();
+      if (built.getSerializedSize() > MessageLimit.MAX_BYTES) {
+        built =
+            WorkerMessage.newBuilder()
+                .setJobNumber(jobNumber)
+                .setSizeError(
+                    MessageLimit.describeExcess(
+                        "a worker", built.getTypeCase(), built.getSerializedSize()))
+                .build();
+      }
+      network.sendToCoordinator(built);
     }
   }
 

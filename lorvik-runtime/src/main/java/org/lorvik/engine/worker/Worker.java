@@ -9,6 +9,7 @@ import org.lorvik.engine.job.NonceGuard;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
+import org.lorvik.engine.proto.IoStall;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerMetrics;
@@ -40,6 +41,7 @@ public final class Worker implements WorkerEvents {
   private final NonceGuard nonceGuard;
   private final WorkerResources resources;
   private final TaskSlots taskSlots;
+  private final IoWatchdog watchdog;
   private final EpochFence fence = new EpochFence();
   private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
   private long keepaliveIntervalMillis;
@@ -63,6 +65,7 @@ public final class Worker implements WorkerEvents {
     this.taskSlots = new TaskSlots(config.info().getThreadCount());
     this.nonceGuard = new NonceGuard(resources.storage());
     this.resources = resources.withStorage(new GuardedStorage(resources.storage(), nonceGuard));
+    this.watchdog = new IoWatchdog(scheduler, this.resources);
     this.incarnation = scheduler.nextRandomLong() | 1;
   }
 
@@ -107,6 +110,7 @@ public final class Worker implements WorkerEvents {
         }
       }
       case PROBE_HOST -> probeHost(message.getProbeHost());
+      case PROBE_IO -> probeIo(message.getProbeIo());
       case NONCE_LOCATION -> readNonce(message.getNonceLocation());
       case REFUSAL -> LOGGER.warn("the coordinator refused this worker: {}", message.getRefusal());
       case FENCED -> {
@@ -228,6 +232,10 @@ public final class Worker implements WorkerEvents {
   }
 
   private void sendRegistration() {
+    // New work would wait for the blocked thread. The unanswered heartbeats cause a reconnection.
+    if (!isMember && watchdog.hasStall()) {
+      return;
+    }
     network.sendToCoordinator(
         WorkerMessage.newBuilder()
             .setRegister(
@@ -270,8 +278,13 @@ public final class Worker implements WorkerEvents {
     }
     scheduleKeepalive();
     WorkerJob job = jobs.findActiveJob();
+    WorkerMessage.Builder message = WorkerMessage.newBuilder();
+    IoStall stall = watchdog.checkCalls(heartbeatTimeoutMillis / HEARTBEATS_PER_TIMEOUT);
+    if (stall != null) {
+      message.setIoStall(stall);
+    }
     network.sendToCoordinator(
-        WorkerMessage.newBuilder()
+        message
             .setSendsKeepalives(isKeepaliveScheduled)
             .setHeartbeat(
                 WorkerMetrics.newBuilder()
@@ -310,6 +323,11 @@ public final class Worker implements WorkerEvents {
             network.sendToCoordinator(WorkerMessage.newBuilder().setHostProbed(result).build());
           }
         });
+  }
+
+  private void probeIo(IoStall stall) {
+    WorkerMessage reply = WorkerMessage.newBuilder().setIoProbed(stall.getId()).build();
+    watchdog.probeLocation(stall, () -> network.sendToCoordinator(reply));
   }
 
   private void releaseIdleMemory() {

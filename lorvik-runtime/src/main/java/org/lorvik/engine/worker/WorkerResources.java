@@ -4,6 +4,7 @@ import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Storage;
 
@@ -12,12 +13,13 @@ public record WorkerResources(
     Storage storage,
     LogDisk logDisk,
     ShuffleDisk shuffleDisk,
+    IoMonitor ioMonitor,
     StageRunner stageRunner,
     BufferPool pool,
     ParallelExecutor executor,
     Runnable garbageCollector) {
   WorkerResources withStorage(Storage newStorage) {
     return new WorkerResources(
-        newStorage, logDisk, shuffleDisk, stageRunner, pool, executor, garbageCollector);
+        newStorage, logDisk, shuffleDisk, ioMonitor, stageRunner, pool, executor, garbageCollector);
   }
 }

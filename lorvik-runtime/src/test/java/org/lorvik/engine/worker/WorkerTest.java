@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.WorkerNetwork;
@@ -24,7 +25,14 @@ class WorkerTest {
           createRecorder(Scheduler.class),
           createRecorder(WorkerNetwork.class),
           new WorkerResources(
-              null, null, null, null, new BufferPool(), null, () -> calls.add("gc")));
+              null,
+              null,
+              null,
+              new IoMonitor(List::of, List.of()),
+              null,
+              new BufferPool(),
+              null,
+              () -> calls.add("gc")));
 
   @Test
   void collectsGarbageOnceAfterJob() {

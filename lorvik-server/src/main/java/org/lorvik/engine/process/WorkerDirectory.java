@@ -18,6 +18,17 @@ record WorkerDirectory(Path root) {
     return root.resolve("shuffle");
   }
 
+  Path getSpillPath() {
+    return root.resolve("spill");
+  }
+
+  /** Returns the locations of the worker's own files. Storage may be mounted beside them. */
+  List<String> listLocations() {
+    return Stream.of(getLogDirectory(), getShuffleDirectory(), getSpillPath())
+        .map(path -> "file:" + path)
+        .toList();
+  }
+
   /** Locks the directory, and deletes the files that an earlier worker left there. */
   void acquireDirectory(ProcessResources resources) throws IOException {
     // A worker of any release creates the lock file before any other.

@@ -13,6 +13,7 @@ import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.ShuffleService;
 import org.lorvik.engine.transport.Transport;
@@ -20,6 +21,7 @@ import org.lorvik.engine.transport.WorkerEndpoint;
 import org.lorvik.engine.worker.Worker;
 import org.lorvik.engine.worker.WorkerConfig;
 import org.lorvik.engine.worker.WorkerResources;
+import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.Storage;
 import org.slf4j.LoggerFactory;
@@ -86,7 +88,7 @@ public final class WorkerProcess implements AutoCloseable {
     workerDirectory.acquireDirectory(resources);
     NativeAllocator.setLimitBytes(options.memoryBytes());
     long logBudgetBytes = options.logBudgetBytes();
-    BufferPool bufferPool = new BufferPool(directory.resolve("spill"), logBudgetBytes);
+    BufferPool bufferPool = new BufferPool(workerDirectory.getSpillPath(), logBudgetBytes);
     resources.addResource(bufferPool::freeUnusedBuffers);
     Storage storage = resources.addResource(new RoutingStorage());
     ParallelExecutor computeThreads = resources.addResource(ParallelExecutor.create(threadCount));
@@ -131,6 +133,7 @@ public final class WorkerProcess implements AutoCloseable {
                 storage,
                 new FileLogDisk(workerDirectory.getLogDirectory()),
                 new ShuffleService(transport, info, workerDirectory.getShuffleDirectory(), storage),
+                new IoMonitor(BlockingCall::listPendingCalls, workerDirectory.listLocations()),
                 new GraphPreparation(),
                 bufferPool,
                 computeThreads,

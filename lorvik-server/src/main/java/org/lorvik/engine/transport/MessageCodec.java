@@ -10,11 +10,11 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.protocol.MessageLimit;
 
 /** Messages that are prefixed with their length as a big-endian int. */
 final class MessageCodec extends LengthFieldBasedFrameDecoder {
-  /** A 64 MiB message, plus the overhead of the Raft request that may contain it. */
-  static final int MAX_MESSAGE_BYTES = 72 << 20;
+  static final int MAX_MESSAGE_BYTES = MessageLimit.MAX_BYTES;
 
   /** Receives messages on an I/O thread. An exception closes the connection. */
   interface Receiver {

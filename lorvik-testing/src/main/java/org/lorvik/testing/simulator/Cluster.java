@@ -2,6 +2,7 @@ package org.lorvik.testing.simulator;
 
 import static org.lorvik.testing.simulator.Violation.checkThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
@@ -57,6 +59,16 @@ final class Cluster {
   long scriptDuration;
 
   int peakMemberCount;
+
+  /** A part of the cause of the evictions that a script's fault explains. */
+  @Nullable String expectedEvictionCause;
+
+  /** A part of the reason of a failure that a script's fault explains. */
+  @Nullable String expectedFailureReason;
+
+  /** Replaces the result of every task. */
+  @Nullable ByteString injectedTaskResult;
+
   long maxTaskMemoryBytes = Long.MAX_VALUE;
   private long connectionCount;
 
@@ -161,6 +173,9 @@ final class Cluster {
       // until storage returns, but simulated work cannot.
       explanations = List.of(Fault.STORAGE_OUTAGE, Fault.HOLD_STORAGE_OUTAGE);
       countEvent("eviction for storage");
+    } else if (expectedEvictionCause != null && cause.contains(expectedEvictionCause)) {
+      countEvent("expected eviction");
+      return;
     } else if (cause.contains("that the leader can read")
         && getEventCount("worker without mount") > 0) {
       return;

@@ -243,6 +243,8 @@ final class ObservedJob {
           case CANCELLED -> isCancellationRequested;
           case FAILED ->
               history.explainsFailure(reason)
+                  || (cluster.expectedFailureReason != null
+                      && reason.contains(cluster.expectedFailureReason))
                   || (reason.startsWith(MEMORY_REASON)
                       && !history.hasChangedPlacement()
                       && (cluster.getEventCount(Fault.FAIL_ALLOCATION.name()) > 0

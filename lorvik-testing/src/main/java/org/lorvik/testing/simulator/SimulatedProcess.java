@@ -2,15 +2,18 @@ package org.lorvik.testing.simulator;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.BlockingCall;
 
 /** The threads of one process. Background work and its callback are separate events. */
 final class SimulatedProcess implements Scheduler {
@@ -21,6 +24,9 @@ final class SimulatedProcess implements Scheduler {
   private final Map<Long, Runnable> pendingActions = new LinkedHashMap<>();
   private final long[] executorEndTimes = new long[ExecutorKind.values().length];
   private final long[] slowExecutorEndTimes = new long[ExecutorKind.values().length];
+  private final long[] blockEndTimes = new long[ExecutorKind.values().length];
+  private Supplier<List<BlockingCall>> blockingCalls = List::of;
+  private long blockedWorkStartTime;
   private long pendingActionId;
   private long actionCount;
   private boolean isWorking;
@@ -94,6 +100,16 @@ final class SimulatedProcess implements Scheduler {
     slowExecutorEndTimes[executorKind.ordinal()] = queue.getTime() + duration;
   }
 
+  /** For {@code duration}, new work on an executor waits in the I/O calls of {@code calls}. */
+  void blockExecutor(ExecutorKind executorKind, long duration, Supplier<List<BlockingCall>> calls) {
+    blockEndTimes[executorKind.ordinal()] = queue.getTime() + duration;
+    blockingCalls = calls;
+  }
+
+  List<BlockingCall> listPendingCalls() {
+    return queue.getTime() < blockedWorkStartTime ? blockingCalls.get() : List.of();
+  }
+
   /** Lets the next work on the compute executor allocate only {@code bytes} of native memory. */
   void limitNextComputation(long bytes) {
     allowedBytes = bytes;
@@ -158,6 +174,10 @@ final class SimulatedProcess implements Scheduler {
         (executorKind == ExecutorKind.CONCURRENT
             ? now
             : Math.max(now, executorEndTimes[executorKind.ordinal()]));
+    if (startTime < blockEndTimes[executorKind.ordinal()]) {
+      startTime = blockEndTimes[executorKind.ordinal()];
+      blockedWorkStartTime = startTime;
+    }
     long maxDuration =
         now < slowExecutorEndTimes[executorKind.ordinal()]
             ? 3 * EventQueue.SECOND

@@ -14,6 +14,9 @@ record SimulatedStageRunner(Cluster cluster) implements StageRunner {
   @Override
   public ByteString runTask(TaskContext context, Stage stage, int taskIndex) throws IOException {
     cluster.taskListener.accept(stage.getName());
+    if (cluster.injectedTaskResult != null) {
+      return cluster.injectedTaskResult;
+    }
     return new GraphPreparation()
         .runTask(context.limitMemory(cluster.maxTaskMemoryBytes), stage, taskIndex);
   }

@@ -4,6 +4,7 @@ import static org.lorvik.testing.simulator.Violation.checkThat;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.ParallelExecutor;
@@ -15,6 +16,7 @@ import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.WorkerNetwork;
 import org.lorvik.engine.worker.Worker;
 import org.lorvik.engine.worker.WorkerConfig;
@@ -22,6 +24,8 @@ import org.lorvik.engine.worker.WorkerResources;
 
 /** One worker process: the production state machine and its simulated connections and disk. */
 final class WorkerNode implements WorkerNetwork {
+  static final String DISK_LOCATION = "file:/disk";
+
   private static final long PEER_TIMEOUT = 3 * EventQueue.SECOND;
 
   final int host;
@@ -68,6 +72,7 @@ final class WorkerNode implements WorkerNetwork {
                 cluster.storage.createView(host),
                 disk,
                 shuffleDisk,
+                new IoMonitor(process::listPendingCalls, List.of(DISK_LOCATION)),
                 new SimulatedStageRunner(cluster),
                 pool,
                 ParallelExecutor.create(1),

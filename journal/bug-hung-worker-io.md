@@ -1,0 +1,28 @@
+# One worker's hung disk or mount stops its job without a reason
+
+Model testers found it three times: `workers/hung_log_disk_hangs_job`, `resources/hung_log_disk` and `recovery/known_38_blocked_import_task`. With one worker's log
+writes or input reads blocked, the job stayed `RUNNING` or `LOADING`, with no reason and no eviction.
+
+**Cause.** Heartbeats come from the event thread, and nothing observed the threads that do I/O.
+
+**Fix.** Every I/O call registers a `BlockingCall`. `IoWatchdog` reports one that exceeds its timeout in the heartbeat. `IoStalls` asks another worker to make the same kind of call,
+and evicts the blocked worker only if that succeeds. Otherwise the job is `PAUSED`. See [blocked I/O](../docs/recovery.md#blocked-io).
+
+Rejected without an attempt: a timeout per log batch or task, which cannot tell slow from hung; and counting workers without a stall as healthy, since an idle worker has none even if storage hangs for all.
+
+| A worker's wait | What ends it |
+|---|---|
+| Log, peer copies, standby copies (`FileLogDisk`, `OpenFile`) | `BlockingCall` |
+| Growth of the spill file | `BlockingCall`, or the heartbeat timeout once the event thread waits for the pool's monitor |
+| Shuffle files, and `file:` inputs, graphs, checkpoints and outputs (`FileStorage`, `AtomicOutput`, `LocatedInputStream`) | `BlockingCall` |
+| Status, open, read, create, write and commit on S3, HDFS and connectors | `BlockingCall`, or the client's timeout |
+| Listing, move, deletion and checksum on those | Only the client's timeout, since one call makes any number of requests |
+| A peer's shuffle file | Two handshake timeouts, then the stages restart |
+| A log backlog, a job's cleanup, a cancelled attempt | They wait for the calls above |
+| Retries while storage is unavailable | `PAUSED` with the error |
+| Retries of a damaged file | Three attempts |
+| A page fault in the spill file; copies of a jar or of BVGraph properties in `java.io.tmpdir` | Not observed, unless the heartbeats stop |
+
+**Tests.** `BlockedIoTest` (simulator), `BlockingCallTest`.
+
+**Cost.** One allocation and two operations on a concurrent set per I/O call; not measured. A single small call that takes over 45 s on one worker alone evicts it. New fields in the control protocol.

@@ -1,0 +1,131 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.IoStall;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
+
+/**
+ * Evicts a worker whose I/O call does not return, once a witness has made the same call. An idle
+ * worker reports no stall even if storage hangs for all, so only that probe shows it to be healthy.
+ */
+final class IoStalls {
+  /** Exceeds the eviction delay, so that a job does not pause before an eviction. */
+  static final long PAUSE_DELAY_MILLIS = 25_000;
+
+  // Machines resume at different times when a storage server returns.
+  private static final long EVICTION_DELAY_MILLIS = 15_000;
+  private static final long PROBE_INTERVAL_MILLIS = 2000;
+
+  /** Its times are values of {@code overdue_ms}, which a pause of the leader does not advance. */
+  private static final class Stall {
+    final WorkerInfo worker;
+    IoStall report;
+    long nextProbeMillis;
+    @Nullable WorkerInfo witness;
+    long evictionMillis;
+
+    Stall(WorkerInfo worker, IoStall report) {
+      this.worker = worker;
+      this.report = report;
+    }
+
+    String describeCall() {
+      return "is blocked in a call to %s %s".formatted(report.getOperation(), report.getLocation());
+    }
+  }
+
+  private final LeaderContext context;
+  private final ClusterState cluster;
+  private final Membership membership;
+  private final Map<Long, Stall> stallsByIncarnation = new LinkedHashMap<>();
+  private long probeCount;
+
+  IoStalls(LeaderContext context, ClusterState cluster, Membership membership) {
+    this.context = context;
+    this.cluster = cluster;
+    this.membership = membership;
+  }
+
+  /** Describes a stall that no eviction has ended, or returns "". */
+  String getPauseReason() {
+    return stallsByIncarnation.values().stream()
+        .filter(stall -> stall.report.getOverdueMs() >= PAUSE_DELAY_MILLIS)
+        .map(stall -> "worker " + stall.worker.getId() + " " + stall.describeCall())
+        .findFirst()
+        .orElse("");
+  }
+
+  void recordHeartbeat(WorkerInfo worker, WorkerMessage heartbeat) {
+    if (!heartbeat.hasIoStall()) {
+      removeWorker(worker.getIncarnation());
+      return;
+    }
+    IoStall report = heartbeat.getIoStall();
+    Stall stall = stallsByIncarnation.get(worker.getIncarnation());
+    if (stall == null || stall.report.getId() != report.getId()) {
+      stall = new Stall(worker, report);
+      stallsByIncarnation.put(worker.getIncarnation(), stall);
+    }
+    stall.report = report;
+    advanceStall(stall);
+  }
+
+  void recordProbe(WorkerInfo witness, long stallId) {
+    for (Stall stall : stallsByIncarnation.values()) {
+      if (stall.report.getId() == stallId && stall.witness == null) {
+        stall.witness = witness;
+        stall.evictionMillis = stall.report.getOverdueMs() + EVICTION_DELAY_MILLIS;
+      }
+    }
+  }
+
+  void removeWorker(long incarnation) {
+    stallsByIncarnation.remove(incarnation);
+  }
+
+  private void advanceStall(Stall stall) {
+    long nowMillis = stall.report.getOverdueMs();
+    if (stall.witness == null || !isHealthy(stall.witness)) {
+      stall.witness = null;
+      if (nowMillis >= stall.nextProbeMillis) {
+        stall.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        requestProbe(stall.report);
+      }
+    } else if (nowMillis >= stall.evictionMillis && hasEnoughHealthyWorkers()) {
+      membership.quarantineWorker(
+          stall.worker.getIncarnation(),
+          "it " + stall.describeCall(),
+          AccessFailures.QUARANTINE_MILLIS);
+    }
+  }
+
+  private void requestProbe(IoStall report) {
+    List<WorkerInfo> workers = listHealthyWorkers();
+    if (!workers.isEmpty()) {
+      membership.sendMessage(
+          workers.get(Math.floorMod(probeCount++, workers.size())).getIncarnation(),
+          CoordinatorMessage.newBuilder().setTerm(context.getTerm()).setProbeIo(report).build());
+    }
+  }
+
+  private boolean hasEnoughHealthyWorkers() {
+    ReplicatedJob job = cluster.getActiveJob();
+    return job == null || listHealthyWorkers().size() >= job.getMinWorkerCount();
+  }
+
+  private List<WorkerInfo> listHealthyWorkers() {
+    return membership.getLiveWorkers().stream().filter(this::isHealthy).toList();
+  }
+
+  private boolean isHealthy(WorkerInfo worker) {
+    long incarnation = worker.getIncarnation();
+    return membership.isConnected(incarnation)
+        && !cluster.isDraining(incarnation)
+        && !stallsByIncarnation.containsKey(incarnation);
+  }
+}

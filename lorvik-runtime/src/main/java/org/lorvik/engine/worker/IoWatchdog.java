@@ -1,0 +1,146 @@
+package org.lorvik.engine.worker;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.log.LogDisk;
+import org.lorvik.engine.proto.IoStall;
+import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.BlockingCall;
+import org.lorvik.storage.Storage;
+import org.lorvik.storage.TemporaryNames;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds this worker's I/O calls that do not return, and repeats those of other workers. */
+final class IoWatchdog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IoWatchdog.class);
+  private static final long TIMEOUT_MILLIS = 30_000;
+  // The timeout of a call grows by about 1 s per MB.
+  private static final long MIN_BYTES_PER_MILLI = 1000;
+
+  private final Scheduler scheduler;
+  private final WorkerResources resources;
+  private final Map<BlockingCall, Long> remainingMillisByCall = new LinkedHashMap<>();
+  private @Nullable BlockingCall stalledCall;
+  private long stallId;
+  private boolean isProbing;
+
+  IoWatchdog(Scheduler scheduler, WorkerResources resources) {
+    this.scheduler = scheduler;
+    this.resources = resources;
+  }
+
+  boolean hasStall() {
+    return stalledCall != null;
+  }
+
+  /**
+   * Returns a call that has exceeded its timeout, and the same one until it returns. Calls age by
+   * {@code intervalMillis} instead of by the clock, so a pause of the process does not count.
+   */
+  @Nullable IoStall checkCalls(long intervalMillis) {
+    Set<BlockingCall> calls = new LinkedHashSet<>(resources.ioMonitor().pendingCalls().get());
+    remainingMillisByCall.keySet().retainAll(calls);
+    remainingMillisByCall.replaceAll((_, millis) -> millis - intervalMillis);
+    if (!calls.contains(stalledCall)) {
+      stalledCall = null;
+    }
+    IoStall stall = null;
+    for (BlockingCall call : calls) {
+      long remainingMillis =
+          remainingMillisByCall.computeIfAbsent(
+              call, _ -> TIMEOUT_MILLIS + call.getByteCount() / MIN_BYTES_PER_MILLI);
+      if (stalledCall == null && remainingMillis <= 0) {
+        LOGGER.warn("a call to {} {} does not return", getVerb(call), call.getLocation());
+        stalledCall = call;
+        stallId = scheduler.nextRandomLong();
+      }
+      if (call.equals(stalledCall)) {
+        stall = describeStall(call, -remainingMillis);
+      }
+    }
+    return stall;
+  }
+
+  /** Runs {@code onSuccess} once this worker has done what another one is blocked in. */
+  void probeLocation(IoStall stall, Runnable onSuccess) {
+    if (isProbing) {
+      return;
+    }
+    isProbing = true;
+    scheduler.submitWork(
+        stall.getIsLocal() ? Scheduler.ExecutorKind.LOG : Scheduler.ExecutorKind.CONCURRENT,
+        () -> {
+          runProbe(stall);
+          return true;
+        },
+        _ -> {
+          isProbing = false;
+          onSuccess.run();
+        },
+        throwable -> {
+          isProbing = false;
+          LOGGER.warn("the probe for {} failed: {}", stall.getLocation(), throwable.toString());
+        });
+  }
+
+  private IoStall describeStall(BlockingCall call, long overdueMillis) {
+    return IoStall.newBuilder()
+        .setId(stallId)
+        .setOperation(getVerb(call))
+        .setLocation(call.getLocation())
+        .setIsRead(call.getOperation() == BlockingCall.Operation.READ)
+        .setIsLocal(resources.ioMonitor().isLocal(call.getLocation()))
+        .setOverdueMs(overdueMillis)
+        .build();
+  }
+
+  private static String getVerb(BlockingCall call) {
+    return call.getOperation().name().toLowerCase(Locale.ROOT);
+  }
+
+  private void runProbe(IoStall stall) throws IOException {
+    if (stall.getIsLocal()) {
+      probeLogDisk();
+    } else if (stall.getIsRead()) {
+      probeRead(resources.storage(), stall.getLocation());
+    } else {
+      probeWrite(resources.storage(), stall.getLocation());
+    }
+  }
+
+  private void probeLogDisk() throws IOException {
+    LogDisk.LogFile file = resources.logDisk().acquireFile();
+    try {
+      file.writeBytes(0, MemorySegment.ofArray(new byte[1]));
+    } finally {
+      file.releaseFile();
+      resources.logDisk().deleteUnusedFiles();
+    }
+  }
+
+  private static void probeRead(Storage storage, String location) throws IOException {
+    if (storage.getStatus(location).filter(status -> !status.isDirectory()).isPresent()) {
+      try (InputStream input = storage.openStream(location, 0)) {
+        input.readNBytes(1);
+      }
+    }
+  }
+
+  private static void probeWrite(Storage storage, String location) throws IOException {
+    String directory = location.substring(0, location.lastIndexOf('/'));
+    // The directory of a job that has ended must not be created again.
+    if (storage.getStatus(directory).isPresent()) {
+      String file = directory + "/" + TemporaryNames.createName();
+      storage.writeFile(file, new byte[1]);
+      storage.deleteRecursively(file);
+    }
+  }
+}

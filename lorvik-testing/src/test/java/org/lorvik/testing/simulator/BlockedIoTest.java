@@ -1,0 +1,291 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
+import org.lorvik.storage.BlockingCall;
+import org.lorvik.storage.BlockingCall.Operation;
+
+/** I/O hangs or is slow for 150 s. The invariants reject every eviction that is not expected. */
+class BlockedIoTest {
+  private static final long DURATION = 150 * SECOND;
+  private static final Scenario.JobPlan JOB =
+      Scenario.JobPlan.createDefault(
+          new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3);
+
+  /** The work that blocks. */
+  enum Work {
+    IMPORT(JobState.LOADING, ExecutorKind.CONCURRENT, Operation.READ, "mem:/input/0.txt"),
+    LOG(JobState.RUNNING, ExecutorKind.LOG, Operation.WRITE, WorkerNode.DISK_LOCATION + "/log"),
+    SUPERSTEP(JobState.RUNNING, ExecutorKind.COMPUTE, Operation.READ, "mem:/input/0.txt"),
+    CHECKPOINT(JobState.RUNNING, ExecutorKind.CONCURRENT, Operation.SYNC, "mem:/cluster/block");
+
+    final JobState state;
+    final ExecutorKind executorKind;
+    final Operation operation;
+    final String location;
+
+    Work(JobState state, ExecutorKind executorKind, Operation operation, String location) {
+      this.state = state;
+      this.executorKind = executorKind;
+      this.operation = operation;
+      this.location = location;
+    }
+
+    List<BlockingCall> createCalls(long byteCount) {
+      try (BlockingCall call = BlockingCall.startCall(operation, location, byteCount)) {
+        return List.of(call);
+      }
+    }
+
+    void blockWorker(WorkerNode worker, long duration, long byteCount) {
+      List<BlockingCall> calls = createCalls(byteCount);
+      worker.process.blockExecutor(executorKind, duration, () -> calls);
+    }
+  }
+
+  // One per second of the fault.
+  private final List<JobStatus> statuses = new ArrayList<>();
+  private int lastMemberCount;
+
+  @ParameterizedTest
+  @EnumSource
+  void jobCompletesWithoutBlockedWorkers(Work work) {
+    Cluster result =
+        runFault(
+            JOB,
+            work,
+            cluster -> {
+              cluster.expectedEvictionCause = work.location;
+              cluster
+                  .workers
+                  .subList(0, 2)
+                  .forEach(worker -> work.blockWorker(worker, DURATION, 0));
+            });
+
+    assertThat(statuses.getLast().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(lastMemberCount).isOne();
+    assertThat(result.getEventCount("expected eviction")).isEqualTo(2);
+    assertThat(result.members).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void jobPausesIfAllWorkersBlock(Work work) {
+    runFault(
+        JOB,
+        work,
+        cluster -> {
+          for (int index = 0; index < 3; index++) {
+            work.blockWorker(cluster.workers.get(index), DURATION + 5 * SECOND * index, 0);
+          }
+        });
+
+    assertPaused(work);
+  }
+
+  /** Calls return before, during and after the probes and evictions. */
+  @Property(tries = 20, seed = "1")
+  void allWorkersReturnAfterAnyStalls(
+      @ForAll Work work,
+      @ForAll @Size(2) List<@IntRange(min = 20, max = 100) Integer> durationSeconds) {
+    statuses.clear();
+    Cluster result =
+        runFault(
+            JOB,
+            work,
+            cluster -> {
+              cluster.expectedEvictionCause = work.location;
+              work.blockWorker(cluster.workers.get(0), DURATION, 0);
+              work.blockWorker(cluster.workers.get(1), durationSeconds.getFirst() * SECOND, 0);
+              work.blockWorker(cluster.workers.get(2), durationSeconds.getLast() * SECOND, 0);
+            });
+
+    assertThat(result.members).hasSize(3);
+  }
+
+  @Test
+  void jobPausesIfItNeedsBlockedWorker() {
+    runFault(
+        JOB.withMinWorkers(3),
+        Work.LOG,
+        cluster -> Work.LOG.blockWorker(cluster.workers.getFirst(), DURATION, 0));
+
+    assertPaused(Work.LOG);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void seriesOfSlowCallsIsNoStall(Work work) {
+    runFault(JOB, work, cluster -> slowWorkers(cluster, work));
+
+    assertWaitsWithoutPause();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void largeCallIsNoStall(Work work) {
+    runFault(
+        JOB,
+        work,
+        cluster ->
+            cluster
+                .workers
+                .subList(0, 2)
+                .forEach(worker -> work.blockWorker(worker, DURATION, 200 << 20)));
+
+    assertWaitsWithoutPause();
+  }
+
+  @Test
+  void longSuperstepIsNoStall() {
+    runFault(
+        JOB,
+        Work.SUPERSTEP,
+        cluster ->
+            cluster
+                .workers
+                .getFirst()
+                .process
+                .blockExecutor(ExecutorKind.COMPUTE, DURATION, List::of));
+
+    assertWaitsWithoutPause();
+  }
+
+  @Test
+  void callOfStarvedProcessIsNoStall() {
+    runFault(
+        JOB,
+        Work.LOG,
+        cluster -> {
+          WorkerNode worker = cluster.workers.getFirst();
+          Work.LOG.blockWorker(worker, DURATION, 0);
+          for (long delay = SECOND; delay < DURATION; delay += 3 * SECOND) {
+            cluster.queue.scheduleEvent(
+                delay, () -> worker.process.starveProcess(2900 * MILLISECOND));
+          }
+        });
+
+    assertWaitsWithoutPause();
+  }
+
+  @Test
+  void drainMovesAfterSlowCheckpoint() {
+    Cluster result =
+        runFault(
+            Scenario.JobPlan.createDefault(JOB.workload(), 100),
+            Work.CHECKPOINT,
+            cluster -> {
+              var _ = getLeader(cluster).coordinator.drainWorker(cluster.workers.getLast().getId());
+              cluster.storage.errorInjector =
+                  location -> {
+                    if (location.contains("/checkpoint-")
+                        && cluster.getEventCount("full checkpoint") == 0) {
+                      cluster.workers.stream()
+                          .filter(worker -> worker.process.isWorking())
+                          .forEach(worker -> worker.process.delayResult(DURATION));
+                    }
+                    return Optional.empty();
+                  };
+            });
+
+    assertWaitsWithoutPause();
+    assertThat(statuses.getLast().getSuperstep()).isEqualTo(statuses.get(5).getSuperstep());
+    assertThat(result.eventCounts).containsKey("move");
+  }
+
+  private static void slowWorkers(Cluster cluster, Work work) {
+    Map<Long, List<BlockingCall>> callsByPeriod = new HashMap<>();
+    Supplier<List<BlockingCall>> calls =
+        () ->
+            callsByPeriod.computeIfAbsent(
+                cluster.queue.getTime() / (40 * SECOND), _ -> work.createCalls(0));
+    cluster
+        .workers
+        .subList(0, 2)
+        .forEach(worker -> worker.process.blockExecutor(work.executorKind, DURATION, calls));
+  }
+
+  private void assertPaused(Work work) {
+    assertThat(statuses.subList(60, statuses.size()))
+        .allSatisfy(
+            status -> {
+              assertThat(status.getState()).isEqualTo(JobState.PAUSED);
+              assertThat(status.getReason())
+                  .matches("worker w. is blocked in a call to [a-z]+ " + work.location);
+            });
+  }
+
+  private void assertWaitsWithoutPause() {
+    assertThat(statuses)
+        .extracting(JobStatus::getState)
+        .isSubsetOf(JobState.LOADING, JobState.RUNNING, JobState.WRITING_OUTPUT);
+  }
+
+  private static CoordinatorNode getLeader(Cluster cluster) {
+    return Objects.requireNonNull(cluster.log.findLeader());
+  }
+
+  /** The second job needs all workers, so the simulation lasts until they have rejoined. */
+  private Cluster runFault(Scenario.JobPlan job, Work work, Consumer<Cluster> fault) {
+    Predicate<Cluster> isDue =
+        cluster ->
+            cluster.log.findLeader() != null
+                && getLeader(cluster).coordinator.listJobs().stream()
+                    .anyMatch(status -> status.getState() == work.state);
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(0, false),
+            Scenario.createWithoutFaults(
+                3, 10 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job, JOB.withMinWorkers(3)),
+            cluster -> {
+              cluster.submitsInOrder = true;
+              cluster.eventListener =
+                  () -> {
+                    if (isDue.test(cluster)) {
+                      cluster.eventListener = () -> {};
+                      fault.accept(cluster);
+                      scheduleSamples(cluster);
+                    }
+                  };
+            });
+    assertThat(result.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(statuses).hasSize((int) (DURATION / SECOND));
+    return result;
+  }
+
+  private void scheduleSamples(Cluster cluster) {
+    for (long delay = 0; delay < DURATION; delay += SECOND) {
+      cluster.queue.scheduleEvent(
+          delay,
+          () -> {
+            statuses.add(
+                getLeader(cluster).coordinator.listJobs().stream()
+                    .filter(status -> status.getId().startsWith("job-1-"))
+                    .findAny()
+                    .orElseThrow());
+            lastMemberCount = cluster.members.size();
+          });
+    }
+  }
+}

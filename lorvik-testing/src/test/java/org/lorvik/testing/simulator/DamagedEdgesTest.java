@@ -1,0 +1,81 @@
+package org.lorvik.testing.simulator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.storage.InMemoryStorage;
+
+/** Louvain reads its edges during a superstep. */
+class DamagedEdgesTest {
+  private static final String FILE_NAME = "graph-edges-";
+  private static final Scenario.JobPlan JOB =
+      Scenario.JobPlan.createDefault(
+          new Workload(Workload.Program.LOUVAIN, Workload.MEDIUM_GRAPH), 3);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void persistentDamageFailsJob(int workerCount) {
+    assertThat(runJob(workerCount, /* isPersistent= */ true))
+        .containsEntry("FAILED", 1)
+        .containsEntry("expected eviction", 1);
+  }
+
+  @Test
+  void transientDamageEvictsOneWorker() {
+    assertThat(runJob(1, /* isPersistent= */ false))
+        .containsEntry("COMPLETED", 1)
+        .containsEntry("expected eviction", 1);
+  }
+
+  private static Map<String, Integer> runJob(int workerCount, boolean isPersistent) {
+    return Simulation.runScenario(
+            new EventQueue(0, false),
+            Scenario.createWithoutFaults(workerCount, MILLISECOND, Scenario.AMPLE_LOG_BYTES, JOB),
+            cluster -> {
+              cluster.expectedEvictionCause = FILE_NAME;
+              cluster.expectedFailureReason = isPersistent ? FILE_NAME : null;
+              cluster.eventListener =
+                  () -> {
+                    if (cluster.workers.stream().anyMatch(worker -> worker.process.epoch > 0)) {
+                      cluster.eventListener = () -> {};
+                      flipBits(cluster.storage.files);
+                    }
+                  };
+              if (!isPersistent) {
+                FaultScripts.runAfterEvent(
+                    cluster, "expected eviction", () -> flipBits(cluster.storage.files));
+              }
+            })
+        .eventCounts;
+  }
+
+  /** Changes each file's largest section, which has targets. A load reads only the others. */
+  private static void flipBits(InMemoryStorage files) {
+    try {
+      for (String location : files.listAllFiles()) {
+        if (location.contains(FILE_NAME)) {
+          byte[] content = files.readFile(location);
+          String text = new String(content, ISO_8859_1);
+          String section =
+              Pattern.compile(text.substring(0, Long.BYTES), Pattern.LITERAL)
+                  .splitAsStream(text)
+                  .max(Comparator.comparingInt(String::length))
+                  .orElseThrow();
+          content[text.indexOf(section) + section.length() / 2] ^= 1;
+          files.replaceContent(location, content);
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
