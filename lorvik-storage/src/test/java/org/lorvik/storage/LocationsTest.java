@@ -56,13 +56,28 @@ class LocationsTest {
   }
 
   @Test
+  void globInFirstComponentStartsAtRootDirectory() throws IOException {
+    assertThat(new FileStorage().getStatus(InputNames.getFixedPrefix("file:/disk*/edges")))
+        .contains(new FileStatus("file:", 0, true));
+  }
+
+  @Test
   void relativePathStartsAtWorkingDirectory() {
     assertThat(normalizeLocation("run:1/out"))
         .isEqualTo("file:" + Path.of("").toAbsolutePath() + "/run:1/out");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "file://data/x", "file://", "s3:///k", "s3://b/../k"})
+  @ValueSource(
+      strings = {
+        "",
+        "file://data/x",
+        "file://",
+        "s3:///k",
+        "s3://b/../k",
+        "/dev/stdin",
+        "/dev/fd/63"
+      })
   void rejectsMalformedLocation(String userText) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> normalizeLocation(userText))
