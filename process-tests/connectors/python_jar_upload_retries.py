@@ -1,4 +1,4 @@
-"""The Python client must upload a jar to slow storage, and its retries must not crash the leader (CL-3, ST-2).
+"""The Python client must upload a jar to slow storage, and its retries must not crash the leader.
 
 The cluster's storage is S3 behind a proxy. Needs `weed`, and a Python with the client's dependencies: this one, the
 one in CLIENT_PYTHON, or the one that scripts/check-python installs in ~/.cache/lorvik.
@@ -76,7 +76,7 @@ def check(directory, stack):
     if errors:
         return [f"the leader (pid {leader_pid}) exited: {errors[0]}"]
     if not IS_OUTAGE and clients[0].returncode != 0 and cluster.get_leader_pid() == leader_pid:
-        return ["upload_jar failed although the leader and the storage work"]
+        return [f"upload_jar failed although the leader and the storage work: {last_line}"]
     return []
 
 
