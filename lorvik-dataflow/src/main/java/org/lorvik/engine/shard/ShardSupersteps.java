@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -13,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerSnapshot;
 import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.PartitionCodec;
+import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Failure;
@@ -134,17 +137,24 @@ public final class ShardSupersteps {
     return snapshots;
   }
 
-  /** Copies every partition's state for a peer checkpoint. The caller closes the result. */
-  public PeerSnapshot takePeerSnapshot(int superstep, int baseSuperstep, BufferPool pool) {
+  /**
+   * Copies every partition's state for a peer checkpoint, if that fits in the free memory. The
+   * caller closes the result.
+   */
+  public Optional<PeerSnapshot> takePeerSnapshot(
+      int superstep, int baseSuperstep, BufferPool pool) {
     prepareCheckpoint(superstep);
     PeerSnapshot snapshot = new PeerSnapshot(pool);
     try {
       shards.values().forEach(shard -> shard.addStates(snapshot, baseSuperstep));
     } catch (RuntimeException exception) {
       snapshot.close();
+      if (exception instanceof MemoryLimitException) {
+        return Optional.empty();
+      }
       throw exception;
     }
-    return snapshot;
+    return Optional.of(snapshot);
   }
 
   /** Throws the failure of an earlier delivery or superstep, if there was one. */
@@ -175,9 +185,13 @@ public final class ShardSupersteps {
       boolean keepsKind =
           failure.getKind() == Failure.Kind.JOB_FAILED
               || failure.getKind() == Failure.Kind.MEMORY_LIMIT;
+      Failure.Kind faultKind =
+          throwable instanceof PartitionTopology.EdgeLoadException
+                  && failure.getKind() == Failure.Kind.DAMAGED_FILE
+              ? Failure.Kind.DAMAGED_EDGES
+              : Failure.Kind.WORKER_FAULT;
       permanentFailure =
-          Failures.reclassifyFailure(
-              failure, keepsKind ? failure.getKind() : Failure.Kind.WORKER_FAULT);
+          Failures.reclassifyFailure(failure, keepsKind ? failure.getKind() : faultKind);
       throw permanentFailure;
     }
   }

@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.WorkerNetwork;
@@ -20,11 +21,18 @@ class WorkerTest {
   private final List<Runnable> timers = new ArrayList<>();
   private final Worker worker =
       new Worker(
-          new WorkerConfig(WorkerInfo.getDefaultInstance(), 1),
+          new WorkerConfig(WorkerInfo.newBuilder().setThreadCount(1).build(), 1),
           createRecorder(Scheduler.class),
           createRecorder(WorkerNetwork.class),
           new WorkerResources(
-              null, null, null, null, new BufferPool(), null, () -> calls.add("gc")));
+              null,
+              null,
+              null,
+              new IoMonitor(List::of, List.of()),
+              null,
+              new BufferPool(),
+              null,
+              () -> calls.add("gc")));
 
   @Test
   void collectsGarbageOnceAfterJob() {
@@ -56,6 +64,16 @@ class WorkerTest {
         createMessage(1).setJobNumber(1).setRunTask(RunTask.getDefaultInstance()).build());
 
     assertThat(calls).containsExactly("submitWork");
+  }
+
+  @Test
+  void startsNoTaskWhileThatOfEarlierConnectionHasItsThread() {
+    var message = createMessage(1).setJobNumber(1).setRunTask(RunTask.getDefaultInstance()).build();
+    worker.onCoordinatorMessage(message);
+    worker.onCoordinatorConnected();
+    worker.onCoordinatorMessage(message);
+
+    assertThat(calls).containsOnlyOnce("submitWork");
   }
 
   @Test
