@@ -1,9 +1,12 @@
 package org.lorvik.storage.s3;
 
 import java.net.HttpURLConnection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -14,6 +17,8 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** One multipart upload, whose parts are added in order. */
 final class MultipartUpload {
+  private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(5);
+
   private final S3Client client;
   private final ObjectName name;
   private final String uploadId;
@@ -76,7 +81,7 @@ final class MultipartUpload {
       action.run();
     } catch (RuntimeException exception) {
       try {
-        abortUpload();
+        discardUpload();
       } catch (RuntimeException abortFailure) {
         exception.addSuppressed(abortFailure);
       }
@@ -132,9 +137,28 @@ final class MultipartUpload {
                 .multipartUpload(upload -> upload.parts(parts)));
   }
 
+  /** Makes the next parts replace the existing ones, from the first. */
+  void resetParts() {
+    parts.clear();
+  }
+
+  /** Aborts after a failure, whose report a hung server must not delay by further timeouts. */
+  void discardUpload() {
+    sendAbort(configuration -> configuration.apiCallTimeout(DISCARD_TIMEOUT));
+  }
+
   void abortUpload() {
+    sendAbort(_ -> {});
+  }
+
+  private void sendAbort(Consumer<AwsRequestOverrideConfiguration.Builder> configuration) {
     try {
-      client.abortMultipartUpload(b -> b.bucket(name.bucket()).key(name.key()).uploadId(uploadId));
+      client.abortMultipartUpload(
+          b ->
+              b.bucket(name.bucket())
+                  .key(name.key())
+                  .uploadId(uploadId)
+                  .overrideConfiguration(configuration));
     } catch (NoSuchUploadException exception) {
       // The upload was already aborted or completed.
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.lorvik.storage.ConcurrentRequests;
+import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.PreparedMove;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -19,7 +20,20 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Copies objects into multipart uploads, each of which the server completes at most once. */
-record S3Moves(S3Client client, long copyPartSize) {
+final class S3Moves {
+  private static final Set<String> PART_ERROR_CODES =
+      Set.of("EntityTooLarge", "EntityTooSmall", "InvalidPart", "InvalidPartOrder");
+  private static final int MAX_COMPLETION_ATTEMPTS = 3;
+
+  private final S3Client client;
+  private final long copyPartSize;
+  private final ThrottlingRetrier retrier = new ThrottlingRetrier();
+
+  S3Moves(S3Client client, long copyPartSize) {
+    this.client = client;
+    this.copyPartSize = copyPartSize;
+  }
+
   static boolean hasMarker(S3Client client, String fence) {
     return S3Storage.fetchMetadata(
             client, ObjectName.parseLocation(FencedDirectories.getMarkerLocation(fence)))
@@ -39,13 +53,27 @@ record S3Moves(S3Client client, long copyPartSize) {
         });
   }
 
-  void completeMoves(String targetDirectory, List<PreparedMove> moves) throws IOException {
+  void completeMoves(String sourceDirectory, String targetDirectory, List<PreparedMove> moves)
+      throws IOException {
     ConcurrentRequests.sendRequests(
         targetDirectory,
         moves,
         move -> {
+          String source = sourceDirectory + "/" + move.name();
           String target = targetDirectory + "/" + move.name();
-          runBackend("commit", target, () -> completeMove(target, move.token()));
+          try {
+            runBackend("commit", target, () -> completeMove(source, target, move.token()));
+          } catch (IOException exception) {
+            if (exception.getCause() instanceof S3Exception cause && isPartError(cause)) {
+              throw new CorruptFileException(
+                  target,
+                  "the server refused "
+                      + MAX_COMPLETION_ATTEMPTS
+                      + " copies of its parts with "
+                      + cause.awsErrorDetails().errorCode());
+            }
+            throw exception;
+          }
           return true;
         });
   }
@@ -72,7 +100,7 @@ record S3Moves(S3Client client, long copyPartSize) {
         targetDirectory,
         uploads,
         upload -> {
-          upload.abortUpload();
+          retrier.runRequest(upload::abortUpload);
           return true;
         });
   }
@@ -80,7 +108,7 @@ record S3Moves(S3Client client, long copyPartSize) {
   /** Returns the token of an upload to {@code target}, or "" if only the target exists. */
   private String prepareMove(String source, String target) throws IOException {
     ObjectName sourceName = ObjectName.parseLocation(source);
-    Optional<HeadObjectResponse> metadata = S3Storage.fetchMetadata(client, sourceName);
+    Optional<HeadObjectResponse> metadata = fetchMetadata(source);
     if (metadata.isEmpty()) {
       checkMoved(source, target);
       return "";
@@ -88,12 +116,13 @@ record S3Moves(S3Client client, long copyPartSize) {
     return copyToUpload(sourceName, metadata.get(), ObjectName.parseLocation(target)).formatToken();
   }
 
-  private void completeMove(String target, String token) throws IOException {
+  private void completeMove(String source, String target, String token) throws IOException {
     if (token.isEmpty()) {
       return;
     }
     try {
-      MultipartUpload.parseToken(client, ObjectName.parseLocation(target), token).completeUpload();
+      completeUpload(
+          source, MultipartUpload.parseToken(client, ObjectName.parseLocation(target), token));
     } catch (S3Exception exception) {
       if (!"NoSuchUpload".equals(exception.awsErrorDetails().errorCode())) {
         throw exception;
@@ -102,30 +131,62 @@ record S3Moves(S3Client client, long copyPartSize) {
     }
   }
 
+  /**
+   * Copies the parts again if the server refuses them: a copy that it executes after the SDK's
+   * retry can change a part's ETag. The upload keeps its id, so it still completes at most once.
+   */
+  private void completeUpload(String source, MultipartUpload upload) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        retrier.runRequest(upload::completeUpload);
+        return;
+      } catch (S3Exception exception) {
+        if (!isPartError(exception) || attempt == MAX_COMPLETION_ATTEMPTS) {
+          throw exception;
+        }
+      }
+      HeadObjectResponse metadata =
+          fetchMetadata(source).orElseThrow(() -> createMissingFileException(source));
+      upload.resetParts();
+      copyParts(ObjectName.parseLocation(source), metadata, upload);
+    }
+  }
+
+  private static boolean isPartError(S3Exception exception) {
+    return PART_ERROR_CODES.contains(String.valueOf(exception.awsErrorDetails().errorCode()));
+  }
+
   MultipartUpload copyToUpload(ObjectName source, HeadObjectResponse metadata, ObjectName target) {
-    long size = metadata.contentLength();
-    MultipartUpload upload = MultipartUpload.startUpload(client, target);
-    upload.runOrAbort(
-        () -> {
-          // An upload needs a part, and a copied range cannot be empty.
-          if (size == 0) {
-            upload.uploadPart(RequestBody.empty());
-          } else if (size <= copyPartSize) {
-            // One request needs no condition, which SeaweedFS refuses for a source of one part.
-            upload.copyPart(source);
-          } else {
-            for (long offset = 0; offset < size; offset += copyPartSize) {
-              upload.copyPart(
-                  source, metadata.eTag(), offset, Math.min(size, offset + copyPartSize));
-            }
-          }
-        });
+    MultipartUpload upload = retrier.callRequest(() -> MultipartUpload.startUpload(client, target));
+    upload.runOrAbort(() -> copyParts(source, metadata, upload));
     return upload;
   }
 
+  private void copyParts(ObjectName source, HeadObjectResponse metadata, MultipartUpload upload) {
+    long size = metadata.contentLength();
+    // An upload needs a part, and a copied range cannot be empty.
+    if (size == 0) {
+      retrier.runRequest(() -> upload.uploadPart(RequestBody.empty()));
+    } else if (size <= copyPartSize) {
+      // One request needs no condition, which SeaweedFS refuses for a source of one part.
+      retrier.runRequest(() -> upload.copyPart(source));
+    } else {
+      for (long offset = 0; offset < size; offset += copyPartSize) {
+        long startOffset = offset;
+        long endOffset = Math.min(size, offset + copyPartSize);
+        retrier.runRequest(() -> upload.copyPart(source, metadata.eTag(), startOffset, endOffset));
+      }
+    }
+  }
+
   private void checkMoved(String reportedLocation, String target) throws IOException {
-    if (S3Storage.fetchMetadata(client, ObjectName.parseLocation(target)).isEmpty()) {
+    if (fetchMetadata(target).isEmpty()) {
       throw createMissingFileException(reportedLocation);
     }
+  }
+
+  private Optional<HeadObjectResponse> fetchMetadata(String location) {
+    return retrier.callRequest(
+        () -> S3Storage.fetchMetadata(client, ObjectName.parseLocation(location)));
   }
 }

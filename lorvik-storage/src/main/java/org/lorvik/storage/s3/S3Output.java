@@ -92,7 +92,7 @@ final class S3Output extends AtomicOutput {
   @Override
   protected void discardContent() {
     if (upload != null) {
-      upload.abortUpload();
+      upload.discardUpload();
     }
   }
 

@@ -45,6 +45,9 @@ public final class S3Storage extends RemoteStorage {
   /** A recovery waits for downloads. Other requests keep the SDK's 30 s, which a copy may need. */
   private static final Duration DOWNLOAD_SOCKET_TIMEOUT = Duration.ofSeconds(5);
 
+  /** With the 3 s that an upload waits for "100 Continue", an attempt stays within those 30 s. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(25);
+
   private final long copyPartSize;
   private final SdkHttpClient httpClient;
   private final S3Client client;
@@ -60,7 +63,7 @@ public final class S3Storage extends RemoteStorage {
 
   S3Storage(long copyPartSize) {
     this.copyPartSize = copyPartSize;
-    httpClient = configureHttpClient().build();
+    httpClient = new WriteTimeoutHttpClient(configureHttpClient().build(), WRITE_TIMEOUT);
     downloadHttpClient = configureHttpClient().socketTimeout(DOWNLOAD_SOCKET_TIMEOUT).build();
     try (S3Client defaultClient = S3Client.builder().httpClient(httpClient).build()) {
       boolean hasEndpoint =
@@ -202,7 +205,7 @@ public final class S3Storage extends RemoteStorage {
   @Override
   public void completeMoves(
       String sourceDirectory, String targetDirectory, List<PreparedMove> moves) throws IOException {
-    new S3Moves(client, copyPartSize).completeMoves(targetDirectory, moves);
+    new S3Moves(client, copyPartSize).completeMoves(sourceDirectory, targetDirectory, moves);
   }
 
   @Override

@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -18,8 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PermanentStorageException;
+import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RejectedRequestException;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.StorageExceptions;
@@ -28,6 +33,9 @@ import software.amazon.awssdk.utils.Md5Utils;
 /** Uses a mock server for the responses that SeaweedFS never sends. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class S3ResponsesTest {
+  private static final List<PreparedMove> STALE_MOVES =
+      List.of(new PreparedMove("file", "committed\nold-etag"));
+
   private final RoutingStorage storage = new RoutingStorage();
   private HttpServer server;
 
@@ -136,6 +144,79 @@ class S3ResponsesTest {
     storage.deleteRecursively("s3://legacy/a");
 
     assertThat(hasValidMd5).isTrue();
+  }
+
+  @Test
+  void moveOutlastsThrottlingOfEachRequest() throws IOException {
+    Set<String> invocationIds = ConcurrentHashMap.newKeySet();
+    List<String> acceptedMethods = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/throttled",
+        exchange -> {
+          // The SDK's attempts share an invocation id, so every other invocation fails entirely.
+          invocationIds.add(exchange.getRequestHeaders().getFirst("amz-sdk-invocation-id"));
+          if (invocationIds.size() % 2 == 1) {
+            sendResponse(exchange, 503, "");
+            return;
+          }
+          acceptedMethods.add(exchange.getRequestMethod());
+          sendMoveResponse(exchange);
+        });
+
+    List<PreparedMove> moves =
+        storage.prepareMoves("s3://throttled/a", "s3://throttled/b", List.of("file"));
+    storage.completeMoves("s3://throttled/a", "s3://throttled/b", moves);
+
+    assertThat(acceptedMethods).containsExactly("HEAD", "POST", "PUT", "POST");
+  }
+
+  @Test
+  void replacedPartIsCopiedAgainIntoSameUpload() throws IOException {
+    List<String> completions = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/replaced",
+        exchange -> {
+          if (new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("old-etag")) {
+            sendResponse(exchange, 400, "<Error><Code>InvalidPart</Code></Error>");
+            return;
+          }
+          if (exchange.getRequestMethod().equals("POST")) {
+            completions.add(exchange.getRequestURI().getQuery());
+          }
+          sendMoveResponse(exchange);
+        });
+
+    storage.completeMoves("s3://replaced/a", "s3://replaced/b", STALE_MOVES);
+
+    assertThat(completions).containsExactly("uploadId=committed");
+  }
+
+  @Test
+  void permanentlyRefusedPartIsNotOutage() {
+    server.createContext(
+        "/refused",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            sendResponse(exchange, 400, "<Error><Code>EntityTooSmall</Code></Error>");
+          } else {
+            sendMoveResponse(exchange);
+          }
+        });
+
+    assertThatThrownBy(() -> storage.completeMoves("s3://refused/a", "s3://refused/b", STALE_MOVES))
+        .isInstanceOf(CorruptFileException.class)
+        .hasMessageContainingAll("s3://refused/b/file", "EntityTooSmall");
+  }
+
+  /** Sends a successful response that suits every request of a move. */
+  private static void sendMoveResponse(HttpExchange exchange) throws IOException {
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.getResponseHeaders().add("Content-Length", "1");
+    }
+    sendResponse(
+        exchange,
+        200,
+        "<CopyPartResult><UploadId>new</UploadId><ETag>new-etag</ETag></CopyPartResult>");
   }
 
   private static void sendResponse(HttpExchange exchange, int status, String body)
