@@ -1,18 +1,16 @@
 package org.lorvik.engine.coordinator;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.lorvik.engine.coordinator.ResumableFileAction.DirectoryAction;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
-import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
@@ -31,16 +29,17 @@ import org.lorvik.storage.Storage;
 final class OutputPublisher {
   private static final String FAILURE_PREFIX = "cannot publish the output: ";
 
-  private interface DirectoryAction {
-    void processDirectory(String directory, List<String> names) throws IOException;
-  }
-
   private final ActiveJob job;
   private final LeaderContext context;
   private final Storage storage;
   private final String output;
   private final String stagingDirectory;
   private final OutputManifest manifest;
+
+  // The results of this leader's earlier attempts.
+  private final Map<String, String> tokens = new ConcurrentSkipListMap<>();
+  private final ResumableFileAction preparation = new ResumableFileAction();
+  private final ResumableFileAction completion = new ResumableFileAction();
 
   OutputPublisher(ActiveJob job, LeaderContext context) {
     this.job = job;
@@ -103,13 +102,13 @@ final class OutputPublisher {
   private PreparedPublication prepareMoves() throws IOException {
     checkClaim();
     storage.writeFile(stagingDirectory + "/" + JobLocations.SUCCESS_NAME, new byte[0]);
-    Map<String, String> tokens = new ConcurrentSkipListMap<>();
     DirectoryAction prepare =
         (directory, names) ->
             storage.prepareMoves(directory, output, names).stream()
                 .filter(move -> !move.token().isEmpty())
                 .forEach(move -> tokens.put(move.name(), move.token()));
-    forEachDirectory(manifest.getDirectoriesList(), prepare);
+    preparation.processFiles(
+        manifest.getDirectoriesList(), storage.getRequestConcurrency(output), prepare);
     prepare.processDirectory(stagingDirectory, List.of(JobLocations.SUCCESS_NAME));
     return PreparedPublication.newBuilder().putAllMoveTokens(tokens).build();
   }
@@ -125,8 +124,10 @@ final class OutputPublisher {
     checkClaim();
     // Once _SUCCESS is visible, a consumer may have moved the other files away.
     if (!hasMovedSuccessFile()) {
-      forEachDirectory(directories.subList(0, lastIndex), complete);
-      forEachDirectory(directories.subList(lastIndex, directories.size()), complete);
+      int threadCount = storage.getRequestConcurrency(output);
+      completion.processFiles(directories.subList(0, lastIndex), threadCount, complete);
+      completion.processFiles(
+          directories.subList(lastIndex, directories.size()), threadCount, complete);
     }
     // A move accepts an existing target, which is this job's file only while the claim exists.
     checkClaim();
@@ -141,24 +142,6 @@ final class OutputPublisher {
   private void checkClaim() throws IOException {
     if (!FencedDirectories.hasMarker(storage, stagingDirectory)) {
       throw new JobFailedException(OutputClaimer.describeDeletedClaim(stagingDirectory));
-    }
-  }
-
-  /** Makes one call per location, since each call may sync directories. */
-  private void forEachDirectory(List<StagedDirectory> directories, DirectoryAction action) {
-    Map<String, List<String>> namesByLocation = new LinkedHashMap<>();
-    for (StagedDirectory directory : directories) {
-      namesByLocation
-          .computeIfAbsent(directory.getLocation(), _ -> new ArrayList<>())
-          .addAll(directory.getFileNamesList());
-    }
-    var entries = List.copyOf(namesByLocation.entrySet());
-    try (ParallelExecutor executor =
-        ParallelExecutor.create(storage.getRequestConcurrency(output))) {
-      executor.runLoop(
-          entries.size(),
-          (_, index) ->
-              action.processDirectory(entries.get(index).getKey(), entries.get(index).getValue()));
     }
   }
 }
