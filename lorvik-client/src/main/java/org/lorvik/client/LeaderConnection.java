@@ -9,18 +9,24 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.ClusterFile.Coordinator;
@@ -31,8 +37,8 @@ final class LeaderConnection {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-  /** Applies while no coordinator has ever accepted a connection: the cluster is not running. */
-  private static final Duration REFUSED_TIMEOUT = Duration.ofSeconds(2);
+  /** A larger body may not fit the socket buffers, so that writing it blocks. */
+  private static final int MAX_BUFFERED_BODY_BYTES = 32 << 10;
 
   /** {@code serverWait} is how long the server may hold the request before it answers. */
   record Request(String method, String path, byte[] body, Duration serverWait) {
@@ -70,17 +76,17 @@ final class LeaderConnection {
   }
 
   private final ClusterFile cluster;
+  private final @Nullable SSLContext tlsContext;
   private final @Nullable SSLSocketFactory socketFactory;
   private final String authorization;
   private final Runnable outageCheck;
   private volatile @Nullable Coordinator leader;
-  private volatile boolean hasConnected;
 
   LeaderConnection(ClusterFile cluster, Runnable outageCheck) {
     this.outageCheck = outageCheck;
     this.cluster = cluster;
-    this.socketFactory =
-        cluster.tls() ? cluster.deriveHttpTls().context().getSocketFactory() : null;
+    this.tlsContext = cluster.tls() ? cluster.deriveHttpTls().context() : null;
+    this.socketFactory = tlsContext == null ? null : tlsContext.getSocketFactory();
     this.authorization = "Bearer " + ClusterFile.deriveToken(cluster.secret());
     this.leader = cluster.coordinators().size() == 1 ? cluster.coordinators().getFirst() : null;
   }
@@ -102,7 +108,11 @@ final class LeaderConnection {
         target = findLeader(PROBE_TIMEOUT.plus(extension), failures);
       }
       if (target != null) {
-        Response response = exchangeRequest(target, request, INITIAL_READ_TIMEOUT.plus(extension));
+        Duration readTimeout = INITIAL_READ_TIMEOUT.plus(extension);
+        Response response =
+            request.body().length > MAX_BUFFERED_BODY_BYTES
+                ? uploadBody(target, request, readTimeout)
+                : exchangeRequest(target, request, readTimeout);
         if (response.isFromLeader()) {
           leader = target;
           if (response.status() != HttpURLConnection.HTTP_OK) {
@@ -128,9 +138,7 @@ final class LeaderConnection {
     boolean isRejected =
         statuses.contains(HttpURLConnection.HTTP_UNAUTHORIZED)
             && !statuses.contains(HttpURLConnection.HTTP_UNAVAILABLE);
-    if (isRejected
-        || elapsed.compareTo(timeout) >= 0
-        || (!hasConnected && elapsed.compareTo(REFUSED_TIMEOUT) >= 0)) {
+    if (isRejected || elapsed.compareTo(timeout) >= 0) {
       String summary;
       if (isRejected) {
         summary = "authentication failed: the cluster file's secret is wrong";
@@ -174,7 +182,7 @@ final class LeaderConnection {
   // HttpURLConnection rather than HttpClient, which initializes TLS and so delays every command.
   private Response exchangeRequest(Coordinator coordinator, Request request, Duration timeout) {
     try {
-      URI uri = new URI(cluster.getUrl(coordinator) + "/api/v1/" + request.path());
+      URI uri = createUri(coordinator, request);
       var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
       if (socketFactory != null) {
         ((HttpsURLConnection) connection).setSSLSocketFactory(socketFactory);
@@ -186,7 +194,6 @@ final class LeaderConnection {
       connection.setReadTimeout((int) timeout.plus(request.serverWait()).toMillis());
       connection.setDoOutput(request.body().length > 0);
       connection.connect();
-      hasConnected = true;
       if (connection.getDoOutput()) {
         try (OutputStream output = connection.getOutputStream()) {
           output.write(request.body());
@@ -202,15 +209,56 @@ final class LeaderConnection {
         return new Response(coordinator, status, new String(body, UTF_8));
       }
     } catch (IOException | URISyntaxException exception) {
-      if (exception.getCause() instanceof CertificateException) {
-        return new Response(
-            coordinator,
-            HttpURLConnection.HTTP_UNAUTHORIZED,
-            "{\"error\": \"its certificate does not match the secret and hosts\"}");
-      }
-      String cause =
-          exception instanceof UnknownHostException ? "unknown host" : exception.getMessage();
-      return new Response(coordinator, Response.NO_RESPONSE, String.valueOf(cause));
+      return convertFailure(coordinator, exception);
     }
+  }
+
+  private Response uploadBody(Coordinator coordinator, Request request, Duration timeout)
+      throws InterruptedException {
+    HttpClient.Builder client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(timeout);
+    if (tlsContext != null) {
+      client.sslContext(tlsContext);
+    }
+    try {
+      URI uri = createUri(coordinator, request);
+      if (uri.getHost() == null) {
+        // HttpClient refuses a host name with an underscore.
+        String address = InetAddress.getByName(coordinator.host()).getHostAddress();
+        uri =
+            new URI(
+                uri.getScheme(), null, address, coordinator.httpPort(), uri.getPath(), null, null);
+      }
+      var response =
+          Uploads.sendBody(
+              client,
+              HttpRequest.newBuilder(uri).header("Authorization", authorization),
+              request.method(),
+              request.body(),
+              timeout.plus(request.serverWait()));
+      return new Response(coordinator, response.statusCode(), response.body());
+    } catch (IOException | URISyntaxException exception) {
+      return convertFailure(coordinator, exception);
+    }
+  }
+
+  private URI createUri(Coordinator coordinator, Request request) throws URISyntaxException {
+    return new URI(cluster.getUrl(coordinator) + "/api/v1/" + request.path());
+  }
+
+  private static Response convertFailure(Coordinator coordinator, Exception exception) {
+    if (Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
+        .anyMatch(CertificateException.class::isInstance)) {
+      return new Response(
+          coordinator,
+          HttpURLConnection.HTTP_UNAUTHORIZED,
+          "{\"error\": \"its certificate does not match the secret and hosts\"}");
+    }
+    String cause =
+        exception instanceof UnknownHostException ? "unknown host" : exception.getMessage();
+    return new Response(coordinator, Response.NO_RESPONSE, String.valueOf(cause));
   }
 }

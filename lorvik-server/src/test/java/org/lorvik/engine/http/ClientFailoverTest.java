@@ -5,17 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.client.ClusterFile;
+import org.lorvik.client.ClusterUnavailableException;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
@@ -101,6 +110,43 @@ final class ClientFailoverTest {
     assertThat(coordinators.storage.readFile(location)).asString(UTF_8).isEqualTo("abc");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadsLargeJar(boolean usesTls, @TempDir Path directory) throws Exception {
+    byte[] content = new byte[1 << 20];
+    new Random(1).nextBytes(content);
+    Path jar = Files.write(directory.resolve("a.jar"), content);
+    try (FakeCoordinators servers = new FakeCoordinators(usesTls)) {
+      String location =
+          servers.createClient(FakeCoordinators.SECRET, Duration.ofSeconds(60)).uploadJar(jar);
+      assertThat(servers.storage.readFile(location)).isEqualTo(content);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void uploadEndsIfServerDoesNotRead(@TempDir Path directory) throws Exception {
+    Path jar = Files.write(directory.resolve("a.jar"), new byte[32 << 20]);
+    try (var listener = new ServerSocket(0, 8, InetAddress.getByName("127.0.0.1"))) {
+      assertThatThrownBy(() -> createClient(listener.getLocalPort(), Duration.ZERO).uploadJar(jar))
+          .isInstanceOf(ClusterUnavailableException.class);
+    }
+  }
+
+  @Test
+  void retriesRefusedConnectionsUntilTimeout() throws IOException {
+    // A bound socket that does not listen reserves its port, and refuses connections.
+    try (Socket socket = new Socket()) {
+      socket.bind(new InetSocketAddress("127.0.0.1", 0));
+      Duration timeout = Duration.ofSeconds(3);
+      long startNanos = System.nanoTime();
+
+      assertThatThrownBy(createClient(socket.getLocalPort(), timeout)::listJobs)
+          .isInstanceOf(ClusterUnavailableException.class);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(timeout);
+    }
+  }
+
   @Test
   void namesCauseOfEachFailure() {
     assertThatThrownBy(() -> client.getJobStatus("a/b c?"))
@@ -114,6 +160,12 @@ final class ClientFailoverTest {
     coordinators.close();
     assertThatThrownBy(clientWithoutRetries::listJobs)
         .hasMessageContaining("no coordinator answers");
+  }
+
+  private static LorvikClient createClient(int httpPort, Duration timeout) {
+    var member = new ClusterFile.Coordinator("c0", "127.0.0.1", httpPort, httpPort, httpPort);
+    return new LorvikClient(
+        new ClusterFile(1, "secret", "file:/storage", List.of(member), false), timeout);
   }
 
   private void appendEvent(long timeMillis, String state) {
