@@ -48,6 +48,9 @@ final class HistoryArchive {
     SegmentFiles files = getEventFiles(job.getData());
     int archivedCount = job.getData().getArchivedEventCount();
     List<JobEvent> recentEvents = job.getHistory().getRecentEvents(firstIndex);
+    if (firstIndex >= archivedCount) {
+      return EventRange.fromList(recentEvents);
+    }
     return maxCount -> {
       List<JobEvent> events = new ArrayList<>();
       while (events.size() < Math.min(maxCount, archivedCount - firstIndex)) {

@@ -40,6 +40,7 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageExceptions.BackendCall;
 
 /** Maps each path of the API to a request to the leader. */
 final class ApiRoutes {
@@ -58,14 +59,19 @@ final class ApiRoutes {
   }
 
   private final CoordinatorService service;
-  private final Storage storage;
+  private final JobAdmission jobAdmission;
   private final JarStore jarStore;
   private final ClusterFile cluster;
   private final ProgramAdmission programAdmission;
+  private final StorageExecutor storageExecutor = new StorageExecutor("http-storage");
+
+  /** The parser reads the file system for a local path with a {@code ..} component. */
+  private final StorageExecutor parserExecutor = new StorageExecutor("spec-parser");
+
   private final Map<String, Handler> handlersByRoute = new HashMap<>();
 
   ApiRoutes(CoordinatorService service, Storage storage, ClusterFile cluster) {
-    this.storage = storage;
+    this.jobAdmission = new JobAdmission(storage);
     this.cluster = cluster;
     this.service = service;
     this.jarStore = new JarStore(storage, cluster);
@@ -131,7 +137,12 @@ final class ApiRoutes {
 
   void sweepJars() throws IOException, InterruptedException {
     try {
-      jarStore.deleteUnusedJars(listUsedJars());
+      List<String> usedJars = listUsedJars();
+      storageExecutor.callStorage(
+          () -> {
+            jarStore.deleteUnusedJars(usedJars);
+            return true;
+          });
     } catch (NotLeaderException exception) {
       jarStore.restartGracePeriods();
     }
@@ -172,7 +183,10 @@ final class ApiRoutes {
       throws IOException, InterruptedException {
     byte[] content = readBody(exchange, (int) LorvikClient.MAX_JAR_BYTES);
     long term = readLeader(ClientRequests::getTerm);
-    return Map.of("location", jarStore.storeJar(hash, content, term, listUsedJars()));
+    List<String> usedJars = listUsedJars();
+    return Map.of(
+        "location",
+        storageExecutor.callStorage(() -> jarStore.storeJar(hash, content, term, usedJars)));
   }
 
   private List<String> listUsedJars() throws InterruptedException {
@@ -186,8 +200,9 @@ final class ApiRoutes {
   }
 
   private Object submitJob(HttpExchange exchange) throws IOException, InterruptedException {
-    JobSpec spec = JobSpecParser.parseSpec(new String(readBody(exchange, MAX_SPEC_BYTES), UTF_8));
-    Optional<String> conflict = JobAdmission.findOutputConflict(storage, spec.getOutputLocation());
+    String body = new String(readBody(exchange, MAX_SPEC_BYTES), UTF_8);
+    JobSpec spec = parserExecutor.callStorage(() -> JobSpecParser.parseSpec(body));
+    Optional<String> conflict = jobAdmission.findOutputConflict(spec.getOutputLocation());
     // A repeated submission finds its own job's files, so the jobs are read after the output.
     if (readLeader(ClientRequests::listJobs).stream()
         .noneMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()))) {
@@ -271,9 +286,10 @@ final class ApiRoutes {
   }
 
   /** Returns one page, and the next event if there is one. */
-  private static List<JobEvent> readPage(EventRange events) {
+  private List<JobEvent> readPage(EventRange events) throws InterruptedException {
     try {
-      return events.readEvents(MAX_PAGE_EVENT_COUNT + 1);
+      BackendCall<List<JobEvent>> read = () -> events.readEvents(MAX_PAGE_EVENT_COUNT + 1);
+      return events.readsStorage() ? storageExecutor.callStorage(read) : read.call();
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot read the job's archived events: "

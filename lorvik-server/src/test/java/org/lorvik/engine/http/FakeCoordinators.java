@@ -3,6 +3,9 @@ package org.lorvik.engine.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +53,9 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
   /** The next submission is stored, but its leader steps down before it answers. */
   volatile boolean dropsNextResponse;
+
+  /** Runs before each of the servers' storage calls and event reads. */
+  volatile Runnable onStorageCall = () -> {};
 
   private final Map<String, JobStatus> jobs = new LinkedHashMap<>();
   volatile Optional<String> commitFailure = Optional.empty();
@@ -135,7 +141,22 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
   private HttpApiServer startServer(int index, ClusterFile file) throws IOException {
     var address = new InetSocketAddress("127.0.0.1", addresses.get(index).httpPort());
-    return HttpApiServer.startServer(address, file, new Member(index), storage);
+    return HttpApiServer.startServer(address, file, new Member(index), createObservedStorage());
+  }
+
+  private Storage createObservedStorage() {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          onStorageCall.run();
+          try {
+            return method.invoke(storage, arguments);
+          } catch (InvocationTargetException exception) {
+            throw exception.getTargetException();
+          }
+        };
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   LorvikClient createClient(String secret, Duration timeout) {
@@ -206,7 +227,10 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   @Override
   public EventRange getJobEvents(String jobId, int firstIndex) {
     List<JobEvent> range = events.stream().skip(firstIndex).toList();
-    return maxCount -> range.stream().limit(maxCount).toList();
+    return maxCount -> {
+      onStorageCall.run();
+      return range.stream().limit(maxCount).toList();
+    };
   }
 
   @Override
