@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -16,6 +18,9 @@ import picocli.CommandLine.Spec;
 
 /** Reads the defaults of a command's other options from a properties file. */
 final class ConfigOption {
+  /** A reference without a default value. picocli expands an unset variable to null. */
+  private static final Pattern VARIABLE = Pattern.compile("(?<!\\$)\\$\\{(env:|sys:|)([^:}]*)}");
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
 
@@ -46,6 +51,7 @@ final class ConfigOption {
         throw createError(
             file, key + " needs a value without quotes or a trailing comment, but is: " + value);
       }
+      checkExpansions(file, key, value);
       valuesByOption.put("--" + key, value);
     }
     command.defaultValueProvider(
@@ -53,6 +59,23 @@ final class ConfigOption {
             argument instanceof OptionSpec option
                 ? valuesByOption.get(option.longestName())
                 : null);
+  }
+
+  private void checkExpansions(Path file, String key, String value) {
+    if (value.equals("~") || value.startsWith("~/")) {
+      throw createError(file, key + " starts with ~, which is not expanded; use an absolute path");
+    }
+    Matcher matcher = VARIABLE.matcher(value);
+    while (matcher.find()) {
+      String prefix = matcher.group(1);
+      String name = matcher.group(2);
+      boolean isSet =
+          (!prefix.equals("sys:") && System.getenv(name) != null)
+              || (!prefix.equals("env:") && System.getProperties().containsKey(name));
+      if (!isSet) {
+        throw createError(file, key + " refers to the variable '" + name + "', which is not set");
+      }
+    }
   }
 
   private ParameterException createError(Path file, String message) {

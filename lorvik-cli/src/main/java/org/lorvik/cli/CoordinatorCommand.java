@@ -50,6 +50,7 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--bind-host",
       paramLabel = "HOST",
+      converter = Converters.Host.class,
       description = "The address to listen on. Default: its host in the cluster file.")
   private @Nullable String bindHost;
 
@@ -64,6 +65,8 @@ final class CoordinatorCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterFile file = ClusterFile.readFile(cluster.path);
     ClusterAddresses addresses = ClusterAddresses.fromFile(file);
+    UsageException.checkChoice(
+        "--id", id, file.coordinators().stream().map(ClusterFile.Coordinator::id).toList());
     ClusterFile.Coordinator address = addresses.getCoordinator(id);
     String host = Objects.requireNonNullElse(bindHost, address.host());
     String storage = Locations.normalizeWritableLocation(file.storage());

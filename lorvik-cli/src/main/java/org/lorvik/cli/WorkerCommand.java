@@ -46,6 +46,7 @@ final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--host",
       paramLabel = "HOST",
+      converter = Converters.Host.class,
       description =
           "The address at which other workers reach it. Default: the one that routes to the"
               + " coordinators.")
@@ -54,6 +55,7 @@ final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--bind-host",
       paramLabel = "HOST",
+      converter = Converters.Host.class,
       description = "The address to listen on. Default: --host.")
   private @Nullable String bindHost;
 

@@ -30,6 +30,37 @@ final class ConfigOptionTest {
     assertThat(command.findOption("--worker-memory").<Long>getValue()).isEqualTo(1024);
   }
 
+  @Test
+  void expandsVariableThatIsSetOrHasDefault() throws IOException {
+    CommandSpec command =
+        parseCommand(
+            "worker", "cluster = c\ndata-directory = ${user.dir}/d\nid = ${LORVIK_UNSET:-w}");
+    assertThat(command.findOption("--data-directory").<Path>getValue())
+        .isEqualTo(Path.of("d").toAbsolutePath());
+    assertThat(command.findOption("--id").<String>getValue()).isEqualTo("w");
+  }
+
+  @Test
+  void unknownCoordinatorIdIsUsageError() throws IOException {
+    String cluster = directory.resolve("cluster.json").toString();
+    Files.writeString(
+        Path.of(cluster),
+        """
+        {"format_version": 1, "secret": "s", "storage": "file:/storage", "coordinators": [
+          {"id": "c0", "host": "127.0.0.1", "worker_port": 1, "raft_port": 2, "http_port": 3}]}
+        """);
+    assertThat(
+            Main.executeCommand(
+                "coordinator",
+                "--cluster",
+                cluster,
+                "--id",
+                "c7",
+                "--data-directory",
+                directory.toString()))
+        .isEqualTo(2);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -41,6 +72,10 @@ final class ConfigOptionTest {
           data-directory =        | data-directory needs a value
           data-directory = /d # x | trailing comment
           data-directory = "/d"   | without quotes
+          id = ${LORVIK_UNSET}    | 'LORVIK_UNSET', which is not set
+          id = w-${env:user.dir}  | 'user.dir', which is not set
+          data-directory = ~/d    | starts with ~
+          host = 127.0.0.1:7410   | is not a host name
           threads = 2             | --data-directory
           """)
   void refusesBadFile(String line, String expectedMessage) {
