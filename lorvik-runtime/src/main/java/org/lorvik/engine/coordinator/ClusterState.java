@@ -2,6 +2,8 @@ package org.lorvik.engine.coordinator;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -241,7 +243,10 @@ final class ClusterState {
       List<ReplicatedJob> endedJobs =
           jobs.values().stream().filter(ReplicatedJob::hasEnded).toList();
       if (endedJobs.size() > MAX_RETAINED_JOB_COUNT) {
-        jobs.remove(endedJobs.get(endedJobs.getFirst().equals(job) ? 1 : 0).getData().getId());
+        ReplicatedJob expiredJob =
+            Collections.min(
+                endedJobs, Comparator.comparingLong(ended -> ended.getData().getEndNumber()));
+        jobs.remove(expiredJob.getData().getId());
       }
       selectActiveJob();
     }
