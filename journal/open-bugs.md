@@ -13,7 +13,6 @@ Most causes come from reading the code, and none of the fixes has been tried.
 | `workers/system_exit_loops_forever` | `System.exit` runs the shutdown hook, which requests a drain, so the exit does not count as a crash. | Drain only for a signal. |
 | `workers/failover_postpones_checkpoint` | `RedoPredictor` counts each of the earlier leader's supersteps as long as the latest one, and `CheckpointScheduler` compares that sum with the five minutes. | Replicate the superstep time since the last storage checkpoint. |
 | `connectors/long_glob_fails_job` | `JobPlanner` and `InputLister` first look the glob up as a literal path, and `FileStorage` reports `ENAMETOOLONG` as an error. | Treat an invalid literal name with a wildcard as missing. |
-| `connectors/client_ignores_leader_timeout` | `LeaderConnection.REFUSED_TIMEOUT` ends the retries if no connection has succeeded yet. | Do not apply it to `job wait` or to an explicit timeout. |
 | `operator/tls_host_name_unreachable` | `cluster init` accepts such names. Judging by the errors, the JDK rejects them in its host name check and as an SNI name. `LeaderConnection` reports any `CertificateException` as a wrong secret. | Compare the pinned certificate instead of the name, and send no SNI. |
 | `operator/drain_ignored_while_paused` | Below the minimum of workers, `JobDriver` plans no move, while `Membership.isNeeded` keeps the worker waiting. | Let a paused job take the drain's checkpoint and move. |
 | `operator/dashboard_ipv6_no_failover` | `HttpApiServer` lists the coordinators in `connect-src`, whose grammar has no IPv6 literals, so the browser ignores them. | Write `SCHEME://*:PORT` for such a host. |

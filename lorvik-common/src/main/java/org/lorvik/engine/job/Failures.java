@@ -3,11 +3,13 @@ package org.lorvik.engine.job;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.storage.AbsentStorageException;
@@ -46,7 +48,10 @@ public final class Failures {
       case CorruptFileException _, EOFException _ ->
           createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage());
       case StorageAccessException exception -> describeAccessError(exception);
-      case IOException _ -> createFailure(Failure.Kind.STORAGE_UNAVAILABLE, throwable.getMessage());
+      case IOException _ ->
+          createFailure(Failure.Kind.STORAGE_UNAVAILABLE, throwable.getMessage()).toBuilder()
+              .setIsTimeout(isTimeout(throwable))
+              .build();
       case CancellationException _ -> createFailure(Failure.Kind.JOB_FAILED, "the job has ended");
       default -> {
         LOGGER.error("unexpected failure", throwable);
@@ -116,6 +121,11 @@ public final class Failures {
               case PermanentStorageException _ -> Failure.AccessError.DENIED_ACCESS;
             })
         .build();
+  }
+
+  private static boolean isTimeout(Throwable throwable) {
+    return Stream.iterate(throwable, Objects::nonNull, Throwable::getCause)
+        .anyMatch(SocketTimeoutException.class::isInstance);
   }
 
   private static Failure createFailure(Failure.Kind kind, @Nullable String message) {

@@ -310,7 +310,9 @@ final class StageDriver {
                 && (taskIndex != PLANNING_TASK || planningNumber == failedPlanningNumber);
     Consumer<String> retry =
         reason -> {
-          if (failureCount >= Failures.DAMAGE_ATTEMPT_COUNT && pauseReason.isEmpty()) {
+          // Each further attempt on a hung server would delay the report by another timeout.
+          if ((failure.getIsTimeout() || failureCount >= Failures.DAMAGE_ATTEMPT_COUNT)
+              && pauseReason.isEmpty()) {
             pauseReason = reason;
           }
           context.scheduleCallback(

@@ -45,8 +45,8 @@ public final class S3Storage extends RemoteStorage {
   /** A recovery waits for downloads. Other requests keep the SDK's 30 s, which a copy may need. */
   private static final Duration DOWNLOAD_SOCKET_TIMEOUT = Duration.ofSeconds(5);
 
-  /** With the 3 s that an upload waits for "100 Continue", an attempt stays within those 30 s. */
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(25);
+  /** With the wait for "100 Continue" and for full buffers, an attempt stays within those 30 s. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
 
   private final long copyPartSize;
   private final SdkHttpClient httpClient;

@@ -5,11 +5,14 @@ import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,26 @@ class StorageAccessTest {
 
     assertPaused(jobs, "Read-only");
     assertThat(jobs.getLast().getState().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstFailureOfTaskPausesJobOnlyAfterTimeout(boolean isTimeout) {
+    var error = new IOException("injected", isTimeout ? new SocketTimeoutException() : null);
+    Queue<IOException> errors = new ArrayDeque<>(List.of(error));
+    List<JobState> states = new ArrayList<>();
+
+    runFault(
+        JobData::hasClaim,
+        cluster -> {
+          cluster.storage.errorInjector =
+              location -> Optional.ofNullable(location.contains("/input/") ? errors.poll() : null);
+          cluster.eventListener =
+              () -> states.add(listJobs(cluster).getFirst().getState().getState());
+        });
+
+    assertThat(errors).isEmpty();
+    assertThat(states.contains(JobState.PAUSED)).isEqualTo(isTimeout);
   }
 
   @Test
