@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.List;
 import java.util.Objects;
@@ -126,11 +127,23 @@ public final class ChildProcessMaster implements JobMaster {
 
   private MasterReply startProcess() throws IOException {
     hasSentGraph = false;
-    process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
+    try {
+      process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
+      sendRequest(/* request= */ null, /* limitSeconds= */ 0);
+    } catch (IOException exception) {
+      killProcess();
+      process = null;
+      // A fault of the leader's host, which the caller retries.
+      throw new UncheckedIOException(
+          new IOException(
+              "the leader cannot start the master process: " + exception.getMessage(), exception));
+    }
     return sendRequest(loadRequest, ProgramClass.MAX_CONSTRUCTOR_SECONDS);
   }
 
-  private MasterReply sendRequest(MessageLite request, int limitSeconds) throws IOException {
+  /** Without a request, this only waits for a reply. */
+  private MasterReply sendRequest(@Nullable MessageLite request, int limitSeconds)
+      throws IOException {
     if (isClosed) {
       throw new IOException("the master is closed");
     }
@@ -161,19 +174,22 @@ public final class ChildProcessMaster implements JobMaster {
         "it did not answer for " + (limitSeconds + TIMEOUT_MARGIN_SECONDS) + " s");
   }
 
-  private static MasterReply exchangeMessages(Process process, MessageLite request)
+  private static MasterReply exchangeMessages(Process process, @Nullable MessageLite request)
       throws IOException, InterruptedException {
     DataInputStream input = new DataInputStream(process.getInputStream());
     int length;
     try {
-      request.writeDelimitedTo(process.getOutputStream());
-      process.getOutputStream().flush();
+      if (request != null) {
+        request.writeDelimitedTo(process.getOutputStream());
+        process.getOutputStream().flush();
+      }
       length = input.readInt();
     } catch (IOException _) {
       throw createExitException(process.waitFor());
     }
     if (length <= 0 || length > MasterMain.MAX_REPLY_BYTES) {
-      throw new IOException("the program wrote to file descriptor 1, which carries the replies");
+      throw new IOException(
+          "the JVM or the program wrote to file descriptor 1, which carries the replies");
     }
     byte[] reply = new byte[length];
     input.readFully(reply);

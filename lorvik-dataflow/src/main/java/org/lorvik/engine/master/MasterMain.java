@@ -16,6 +16,7 @@ import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.program.JarClassLoader;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LoadRequest;
 import org.lorvik.engine.proto.MasterReply;
 import org.lorvik.engine.proto.PreparedGraph;
@@ -64,6 +65,8 @@ public final class MasterMain {
   }
 
   private void serveRequests(InputStream input) throws IOException {
+    // This reply tells the leader that the JVM has started, before any of the program's code runs.
+    finishCall(MasterReply.newBuilder().setRequirements(GraphRequirements.getDefaultInstance()));
     LoadRequest load = LoadRequest.parseDelimitedFrom(input);
     try {
       startCall(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.PreparedGraph;
@@ -93,6 +95,19 @@ final class ChildProcessMasterTest {
               })
           .isInstanceOf(JobFailedException.class)
           .hasMessageContaining(expectedReason);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/missing/java", "false"})
+  void reportsFailedJvmStartAsRetriableError(String executable) throws IOException {
+    Storage storage = new InMemoryStorage();
+    storage.writeFile("mem:/empty.jar", new byte[0]);
+    ProgramSpec spec = ProgramSpec.newBuilder().setJarLocation("mem:/empty.jar").build();
+    try (JobMaster master = new ChildProcessMaster(List.of(executable), spec, storage)) {
+      assertThatThrownBy(master::loadProgram)
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining("the leader cannot start the master process");
     }
   }
 

@@ -108,7 +108,7 @@ final class EpochBarrier {
     if (error == null || !needsStorage) {
       return isBlocked && checkpoints.isOverdue()
           ? "the log budget is spent, and the checkpoint is still being written"
-          : records.getReadError();
+          : records.getPauseReason();
     }
     return (isBlocked ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
   }

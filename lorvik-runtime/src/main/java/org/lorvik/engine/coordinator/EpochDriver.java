@@ -164,7 +164,7 @@ final class EpochDriver {
         job.getData().getNextShardId() == job.getData().getShardsCount()
             && !moves.hasPreloads()
             && !wasCapacityReduced
-            && memory.getOtherJobsBytes() == 0;
+            && !memory.isCapacityReduced();
     if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT

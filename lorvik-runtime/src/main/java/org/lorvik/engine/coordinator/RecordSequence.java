@@ -9,6 +9,7 @@ import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
@@ -20,6 +21,8 @@ import org.lorvik.engine.protocol.Scheduler;
  * a record is deterministic, and workers hand the uncommitted ones to a new leader.
  */
 final class RecordSequence {
+  private static final long MASTER_RETRY_DELAY_MILLIS = 2000;
+
   private final ActiveJob job;
   private final LeaderContext context;
   private final MoveCosts moveCosts;
@@ -30,6 +33,7 @@ final class RecordSequence {
   private long lastRecordNanos;
   // The master's call and result outlast an epoch, so that it runs once per superstep.
   private boolean isMasterCalled;
+  private String masterError = "";
   private @Nullable SuperstepRecord nextRecord;
 
   RecordSequence(ActiveJob job, LeaderContext context, MoveCosts moveCosts, JobMaster master) {
@@ -61,9 +65,9 @@ final class RecordSequence {
     return getRecentRecord(getCount() - 1);
   }
 
-  /** Returns why {@link #findRecord} keeps returning null, or "". */
-  String getReadError() {
-    return archivedRecords.getReadError();
+  /** Returns why {@link #findRecord} keeps returning null or the master cannot run, or "". */
+  String getPauseReason() {
+    return masterError.isEmpty() ? archivedRecords.getReadError() : masterError;
   }
 
   boolean hasHalted() {
@@ -139,6 +143,7 @@ final class RecordSequence {
 
   private void callMaster(List<ShardReport> reports) {
     isMasterCalled = true;
+    int superstep = getCount();
     PreparedGraph graph = job.getData().getGraph();
     SuperstepRecord previous = getCount() == 0 ? null : getLastRecord();
     long digest = reports.stream().mapToLong(ShardReport::getDigest).sum();
@@ -151,11 +156,22 @@ final class RecordSequence {
             nextRecord = record.toBuilder().setDigest(digest).build();
           }
         },
-        throwable -> job.failJob(Failures.classifyFailure(throwable).getMessage()));
+        throwable -> handleMasterFailure(superstep, Failures.classifyFailure(throwable)));
+  }
+
+  private void handleMasterFailure(int superstep, Failure failure) {
+    if (failure.getKind() != Failure.Kind.STORAGE_UNAVAILABLE) {
+      job.failJob(failure.getMessage());
+    } else if (superstep == getCount()) {
+      masterError = failure.getMessage();
+      context.scheduleCallback(
+          MASTER_RETRY_DELAY_MILLIS, () -> isMasterCalled &= superstep != getCount());
+    }
   }
 
   private void appendRecord(SuperstepRecord record) {
     isMasterCalled = false;
+    masterError = "";
     nextRecord = null;
     proposedRecords.put(record.getSuperstep(), record);
     job.proposeCommand(

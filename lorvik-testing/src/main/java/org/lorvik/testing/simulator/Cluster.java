@@ -20,6 +20,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 /** The processes, network, log and storage of one simulation, and its observed membership. */
 final class Cluster {
   private static final int FIRST_WORKER_HOST = 5;
+  private static final long SLOW_SUPERSTEP_DURATION = 144 * EventQueue.SECOND;
 
   final EventQueue queue;
   final Scenario scenario;
@@ -81,6 +82,14 @@ final class Cluster {
                 .mapToLong(job -> 2L * job.workload().createEdges().size())
                 .max()
                 .orElseThrow();
+  }
+
+  /** Makes each superstep take minutes, as in a job of six hours. */
+  void slowSupersteps() {
+    computeListener =
+        computeListener.andThen(
+            _ -> getComputingWorker().process.delayResult(SLOW_SUPERSTEP_DURATION));
+    scriptDuration = 100 * SLOW_SUPERSTEP_DURATION;
   }
 
   void addWorker() {

@@ -44,6 +44,9 @@ final class Simulation {
         scenario,
         cluster -> {
           cluster.peerCheckpointInterval = peerInterval;
+          if (seed % 97 == 96) {
+            cluster.slowSupersteps();
+          }
           if (seed % 11 == 10) {
             cluster.splitImportTasks();
           }

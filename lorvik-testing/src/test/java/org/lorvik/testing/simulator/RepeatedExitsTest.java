@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Worker exits fail a job only if it causes them, also with supersteps of minutes. */
 class RepeatedExitsTest {
-  private static final long SUPERSTEP_DURATION = 144 * SECOND;
   private static final int FAULT_COUNT = 10;
   private static final int FAULT_SUPERSTEP = 2;
   private static final String FAULT = "scripted fault";
@@ -99,7 +98,6 @@ class RepeatedExitsTest {
             cluster.computeListener =
                 call -> {
                   WorkerNode worker = cluster.getComputingWorker();
-                  worker.process.delayResult(SUPERSTEP_DURATION);
                   if (call.vertexId() == 0
                       && call.superstep() == FAULT_SUPERSTEP
                       && worker.process.isAlive()
@@ -116,6 +114,6 @@ class RepeatedExitsTest {
     return Simulation.runScenario(
         new EventQueue(0, false),
         Scenario.createWithoutFaults(4, 50 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
-        script.andThen(cluster -> cluster.scriptDuration = 100 * SUPERSTEP_DURATION));
+        script.andThen(Cluster::slowSupersteps));
   }
 }
