@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.WorkerStatus;
 import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
@@ -55,6 +56,21 @@ class ProcessTest {
     assertThat(Files.readAllLines(root.resolve("first.classes")))
         .anyMatch(line -> line.contains("org.lorvik.engine.worker.Worker "))
         .noneMatch(line -> line.matches(".*\\] \\S*(ratis|gson|httpserver|engine\\.http)\\S* .*"));
+  }
+
+  @Test
+  void workerDoesNotDrainWithoutSignal() throws Exception {
+    WorkerOptions options = createWorkerOptions(false);
+    try (CoordinatorProcess coordinator = startCoordinator(false);
+        WorkerProcess worker = WorkerProcess.startWorker(options)) {
+      waitUntil("the worker has joined", () -> !listLivePids(coordinator).isEmpty());
+
+      worker.drainWorker();
+
+      assertThat(listLivePids(coordinator)).hasSize(1);
+    } finally {
+      NativeAllocator.setLimitBytes(Long.MAX_VALUE);
+    }
   }
 
   @Test
