@@ -4,6 +4,7 @@ import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,10 +16,12 @@ final class ParquetVertexRows {
   private final ColumnValues ids;
   private final List<ColumnValues> values;
   private final long[] valueBits;
-  private long rowNumber = 1;
+  private long rowNumber;
 
   /** {@code columns} are the id column and then the value columns. */
-  private ParquetVertexRows(VertexTableInput table, List<ColumnValues> columns) {
+  private ParquetVertexRows(
+      VertexTableInput table, List<ColumnValues> columns, long firstRowNumber) {
+    rowNumber = firstRowNumber;
     this.table = table;
     ids = columns.getFirst();
     values = columns.subList(1, columns.size());
@@ -54,7 +57,7 @@ final class ParquetVertexRows {
       reader.readBatches(
           projection.isEmpty() ? stored.subList(0, 1) : projection,
           RowGroupPredicate.byteRange(startOffset, endOffset),
-          batches -> {
+          (batches, previousRowCount) -> {
             List<ColumnValues> columns = new ArrayList<>();
             for (int index : indexes) {
               // Values are signed, whatever the ids are.
@@ -69,11 +72,9 @@ final class ParquetVertexRows {
                           file.location,
                           file.options));
             }
-            ParquetVertexRows rows = new ParquetVertexRows(table, columns);
+            ParquetVertexRows rows = new ParquetVertexRows(table, columns, previousRowCount + 1);
             try {
-              while (reader.callLibrary(batches::nextBatch)) {
-                rows.readBatch(batches.getRecordCount(), sink);
-              }
+              rows.readBatch(batches.getRecordCount(), sink);
             } catch (InvalidValueException exception) {
               throw new InvalidInputException(
                   "%s, row %d%s: %s"
@@ -86,7 +87,7 @@ final class ParquetVertexRows {
                                   IntegerIds.STRING_ADVICE, ", but the graph's ids are integers")),
                   exception);
             }
-            return rows;
+            return true;
           });
     }
   }
@@ -101,6 +102,10 @@ final class ParquetVertexRows {
         continue;
       }
       ColumnSchema column = stored.get(columns.get(index));
+      if (Collections.frequency(names, column.fieldPath().toString()) > 1) {
+        throw file.createError(
+            "several columns are named '" + column.fieldPath() + "'; rename them");
+      }
       if (column.maxRepetitionLevel() > 0
           || !(index == 0 ? ParquetColumn.isId(column) : ParquetColumn.isNumber(column))) {
         throw file.createError(
