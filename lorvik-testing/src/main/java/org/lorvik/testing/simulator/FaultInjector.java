@@ -144,7 +144,7 @@ final class FaultInjector {
                 .orElseThrow();
         restartBlockEndTime = queue.getTime() + HOLD_DURATION;
         cluster.workers.stream().skip(minWorkers - 1L).forEach(each -> restartWorker(each, 0));
-        schedulePauseCheck("workers are alive");
+        schedulePauseCheck("workers are alive", HOLD_DURATION);
       }
       case FAIL_ALLOCATION -> {
         worker.process.limitNextComputation(queue.drawDuration(1, 20_000));
@@ -160,17 +160,19 @@ final class FaultInjector {
         scheduleStart(duration, cluster::addWorker);
       }
       case HOLD_STORAGE_OUTAGE -> {
-        cluster.storage.startOutage(HOLD_DURATION, 1);
-        schedulePauseCheck("");
+        // A job proceeds without storage for as long as its slow supersteps take.
+        long outageDuration = HOLD_DURATION + cluster.scriptDuration;
+        cluster.storage.startOutage(outageDuration, 1);
+        schedulePauseCheck("", outageDuration);
       }
     }
   }
 
-  private void schedulePauseCheck(String expectedReason) {
+  private void schedulePauseCheck(String expectedReason, long duration) {
     isHolding = true;
     stopFaults();
-    endTime = queue.getTime() + HOLD_DURATION;
-    queue.scheduleEvent(HOLD_DURATION - 1, () -> cluster.checkPause(expectedReason));
+    endTime = queue.getTime() + duration;
+    queue.scheduleEvent(duration - 1, () -> cluster.checkPause(expectedReason));
   }
 
   void restartWorker(WorkerNode worker, long delay) {
