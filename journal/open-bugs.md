@@ -7,7 +7,6 @@ Most causes come from reading the code, and none of the fixes has been tried.
 |---|---|---|
 | `workers/superstep_records_overflow_coordinator` | `HistoryArchive` keeps 2,048 records on the heap, and the Raft log 4,096 entries between snapshots, whatever their size. A snapshot copies the state twice more. | Archive and take snapshots by size too. |
 | `workers/constructor_ends_workers` | The master process checks one instance, but `JobContext` creates one per thread and one more. `-XX:+ExitOnOutOfMemoryError` precedes the catch in `ProgramClass.createInstance`. | Measure one instance, and compare the total with each worker's heap. |
-| `workers/system_exit_loops_forever` | `System.exit` runs the shutdown hook, which requests a drain, so the exit does not count as a crash. | Drain only for a signal. |
 | `workers/failover_postpones_checkpoint` | `RedoPredictor` counts each of the earlier leader's supersteps as long as the latest one, and `CheckpointScheduler` compares that sum with the five minutes. | Replicate the superstep time since the last storage checkpoint. |
 | `connectors/long_glob_fails_job` | `JobPlanner` and `InputLister` first look the glob up as a literal path, and `FileStorage` reports `ENAMETOOLONG` as an error. | Treat an invalid literal name with a wildcard as missing. |
 | `operator/tls_host_name_unreachable` | `cluster init` accepts such names. Judging by the errors, the JDK rejects them in its host name check and as an SNI name. `LeaderConnection` reports any `CertificateException` as a wrong secret. | Compare the pinned certificate instead of the name, and send no SNI. |
