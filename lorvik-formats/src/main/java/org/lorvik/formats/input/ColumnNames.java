@@ -26,6 +26,11 @@ final class ColumnNames {
       Pattern.compile(
           "\\b(time|timestamp|ts|at|date|year|port|lat|latitude|lon|lng|longitude|type|count"
               + "|degree|offset|pos|position|weight)\\b");
+  private static final Pattern IN_LINKS_WORDS =
+      Pattern.compile(
+          "\\b((in|incoming|inbound|back|reverse)"
+              + " ?(link|edge|neighbou?r)s?|incoming|inbound|predecessors?|followers|referr?ers?)\\b|(^(links"
+              + " |edges )?in|^sources| by)( ids?| urls?)?$");
   private static final Pattern ID_WORD = Pattern.compile("\\b(node|vertex|id)\\b| ");
   private static final Pattern ANNOTATION =
       Pattern.compile("(?i)(?<=id)\\(.*\\)$|:(int|long|float|double|string|boolean)$");
@@ -55,6 +60,11 @@ final class ColumnNames {
   /** Returns whether {@code field} can name a column, unlike a number, URL or email address. */
   static boolean isLabel(String field) {
     return LABEL.matcher(field).matches();
+  }
+
+  /** Returns whether {@code name}, such as cited_by, stands for the vertices that link to a row. */
+  static boolean isInLinkName(String name) {
+    return IN_LINKS_WORDS.matcher(separateWords(name)).find();
   }
 
   /** Returns {@code name} in lower case, without punctuation and type annotation. */

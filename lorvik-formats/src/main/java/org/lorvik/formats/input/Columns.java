@@ -144,6 +144,11 @@ record Columns(int source, int target, int weight, String weightProblem) {
         candidates.isEmpty()
             && !file.options.hasIdColumnOption()
             && findMatches(names, REFERRER_NAME).contains(target);
+    // The source's name settles "sender,received_by", but not "source,cited_by".
+    boolean takesInLinksAsTarget =
+        !file.options.hasIdColumnOption()
+            && (sources.isEmpty() || targets.contains(target))
+            && hasInLinkTarget(names, source, target);
     List<Integer> properties =
         findMatches(
             names,
@@ -156,6 +161,7 @@ record Columns(int source, int target, int weight, String weightProblem) {
         || source == target
         || contradictsOrder
         || takesReferrerAsTarget
+        || takesInLinksAsTarget
         || takesPropertyAsId) {
       throw file.createError(
           "cannot tell which columns %sare the source and the target%s; set the options source_column and target_column"
@@ -165,6 +171,15 @@ record Columns(int source, int target, int weight, String weightProblem) {
                       + describeConflict(names, targets, "target")));
     }
     return selectWeight(file, names, isNumeric, new Columns(source, target, weight, ""));
+  }
+
+  /** Excludes "created_by,approved_by", and Gremlin's "out,in", where "out" is the source. */
+  private static boolean hasInLinkTarget(List<String> names, int source, int target) {
+    return Math.min(source, target) != NONE
+        && Math.max(source, target) < names.size()
+        && ColumnNames.isInLinkName(names.get(target))
+        && !ColumnNames.isInLinkName(names.get(source))
+        && !ColumnNames.normalizeName(names.get(source)).matches("out(id|url)?");
   }
 
   private static String describeConflict(List<String> names, List<Integer> indexes, String role) {

@@ -15,6 +15,10 @@ final class FieldScanner {
   private static final Pattern SPREADSHEET_ERROR =
       Pattern.compile("#(N/A|(DIV/0|NULL|NUM|REF|SPILL|VALUE)!|NAME\\?)");
 
+  private static final String BACKSLASH_ADVICE =
+      "; if \\\" is an escaped quote, write the file with doubled quotes, in Spark with the option"
+          + " escape set to \"";
+
   /** The range of the current field in the buffer, without quotes and surrounding blanks. */
   int start;
 
@@ -26,6 +30,7 @@ final class FieldScanner {
   private final boolean hasStringIds;
 
   // Many writers of tab- or space-separated text never quote, so a quote may be ordinary text.
+  private final boolean mayBeUnquoted;
   private final boolean allowsLiteralQuotes;
   private final boolean allowsQuotedRows;
 
@@ -39,7 +44,7 @@ final class FieldScanner {
     this.delimiter = delimiter;
     this.allowsComments = options.allowsComments();
     this.hasStringIds = options.hasStringIds();
-    boolean mayBeUnquoted = delimiter == '\t' || delimiter == WHITESPACE;
+    this.mayBeUnquoted = delimiter == '\t' || delimiter == WHITESPACE;
     this.allowsLiteralQuotes = mayBeUnquoted && options.getValue("multiline").equals("false");
     this.allowsQuotedRows = !mayBeUnquoted || options.isTrue("multiline");
     this.quoteAdvice =
@@ -136,9 +141,11 @@ final class FieldScanner {
     int index = ByteWords.findCharacterOrControl(lines.bytes, ++start, '"');
     end = index;
     boolean hasLineBreak = false;
+    boolean hasBackslashQuote = false;
     while (lines.bytes[index] != '"' || lines.bytes[++index] == '"') {
+      hasBackslashQuote |= lines.bytes[index] == '"' && endsWithBackslash();
       if (LineBuffer.isTerminator(lines.bytes[index])) {
-        lines.continueQuotedField(index, quoteAdvice);
+        lines.continueQuotedField(index, getQuoteAdvice(hasBackslashQuote));
         hasLineBreak = true;
       }
       lines.bytes[end++] = lines.bytes[index++];
@@ -146,7 +153,11 @@ final class FieldScanner {
     index = delimiter == WHITESPACE ? index : skipBlanks(index);
     if (!isFieldEnd(lines.bytes[index])) {
       throw lines.createError(
-          "a closing quote is followed by text instead of a delimiter" + quoteAdvice);
+          "a closing quote is followed by text instead of a delimiter"
+              + getQuoteAdvice(hasBackslashQuote || endsWithBackslash()));
+    }
+    if (endsWithBackslash() && !mayBeUnquoted && isNextQuoteInsideField(index)) {
+      throw lines.createError("an unquoted field has a quote" + BACKSLASH_ADVICE);
     }
     if (hasLineBreak
         && !allowsQuotedRows
@@ -156,6 +167,28 @@ final class FieldScanner {
               + quoteAdvice);
     }
     return index;
+  }
+
+  private String getQuoteAdvice(boolean hasBackslashQuote) {
+    return hasBackslashQuote ? BACKSLASH_ADVICE + quoteAdvice : quoteAdvice;
+  }
+
+  /** Requires a quoted field, so that the opening quote precedes an empty one. */
+  private boolean endsWithBackslash() {
+    return lines.bytes[end - 1] == '\\';
+  }
+
+  /** Returns whether the line has a quote after {@code fieldEnd}, and the first opens no field. */
+  private boolean isNextQuoteInsideField(int fieldEnd) {
+    int fieldStart = fieldEnd;
+    for (int index = fieldEnd; !LineBuffer.isTerminator(lines.bytes[index]); index++) {
+      if (lines.bytes[index] == '"') {
+        return index != skipBlanks(fieldStart);
+      } else if (lines.bytes[index] == delimiter) {
+        fieldStart = index + 1;
+      }
+    }
+    return false;
   }
 
   private int skipBlanks(int from) {

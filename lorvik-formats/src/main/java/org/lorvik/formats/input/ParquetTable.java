@@ -14,11 +14,6 @@ import java.util.stream.Stream;
 final class ParquetTable {
   private static final Pattern LIST_LEVELS =
       Pattern.compile("\\.(list\\.(element|item)|bag\\.array(_element)?|array)(?=\\.|$)");
-  private static final Pattern IN_LINKS_WORDS =
-      Pattern.compile(
-          "\\b((in|incoming|inbound|back|reverse)"
-              + " ?(link|edge|neighbou?r)s?|incoming|inbound|predecessors?|followers|referr?ers?)\\b|(^(links"
-              + " |edges )?in|^sources| by)( ids?| urls?)?$");
   private static final Pattern LINKS_NAME =
       Pattern.compile("(?i).*(links|edges|neighbou?rs)|successors|predecessors|targets|sources");
   private static final Pattern PAGE_NAME = Pattern.compile("(?i)(page|node|vertex)?_?(id|url)?");
@@ -132,8 +127,7 @@ final class ParquetTable {
   }
 
   private boolean isInLinkList(int index) {
-    return isList(index)
-        && IN_LINKS_WORDS.matcher(ColumnNames.separateWords(names.get(index))).find();
+    return isList(index) && ColumnNames.isInLinkName(names.get(index));
   }
 
   private boolean isStored(int index) {

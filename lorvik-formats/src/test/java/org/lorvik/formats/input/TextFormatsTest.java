@@ -126,9 +126,17 @@ class TextFormatsTest {
           1;2;1.000 ! decimal_separator=, ! a weight contains '.'
           1,2,3/4,,6 ! '' ! line 2: an id is empty
           1~2~3/4~~6 ! '' ! line 2: the tabs may enclose an empty id
+          page,linked_by/2,1 ! header=true ! set the options source_column and target_column
+          page_id,inlink_id/2,1 ! header=true ! set the options source_column and target_column
+          id,cited_by/2,1 ! header=true ! set the options source_column and target_column
+          source,cited_by/2,1 ! header=true ! set the options source_column and target_column
           src,dst/1,2,3 ! '' ! line 2: expected at most 2 fields
           src,dst/a,b/src,dst ! '' ! line 3: the line repeats the header
           src,dst/a,"b"c ! '' ! line 2: a closing quote is followed by text
+          src,dst/a,"b\\"c" ! '' ! doubled quotes
+          src,dst/a,"b\\""/c,d ! '' ! doubled quotes
+          src,dst/a,b/a,"b\\",c" ! max_bad_rows=5 ! doubled quotes
+          a,b/a,"b\\",c" ! weight_column=none ! doubled quotes
           src,dst/a,"b/c,d ! '' ! line 2: a quoted field has no closing quote
           src,dst/a,b/#c,d ! '' ! line 3: text that starts with '#'
           alice bob/1 2/3 4 ! '' ! set the option header
