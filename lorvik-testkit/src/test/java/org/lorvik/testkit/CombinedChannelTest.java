@@ -11,6 +11,7 @@ import java.util.function.DoubleBinaryOperator;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
@@ -31,6 +32,31 @@ class CombinedChannelTest {
   };
 
   private record Edge(long source, long target, double weight) {}
+
+  @Property(tries = 100, seed = "1")
+  void continuesOnlyIfSenderHasEdge(
+      @ForAll Direction direction,
+      @ForAll @IntRange(min = 1, max = 3) int senderId,
+      @ForAll boolean isDense) {
+    LocalJob job = ScriptedProgram.createJob().addEdge(1, 2).addVertex(3);
+    LocalResult result =
+        runWith(
+            job::runJob,
+            schema -> {
+              schema.addLongProperty("output");
+              LongChannel channel =
+                  schema.addLongChannel(
+                      "values", new ChannelOptions(direction, Combiner.MIN, null, isDense, false));
+              return vertex -> {
+                if (vertex.getId() == senderId) {
+                  vertex.sendToNeighbors(channel, 1);
+                }
+                vertex.voteToHalt();
+              };
+            });
+    boolean hasEdge = senderId != 3 && direction != (senderId == 1 ? Direction.IN : Direction.OUT);
+    assertThat(result.getSuperstepCount()).isEqualTo(hasEdge ? 2 : 1);
+  }
 
   @Property(tries = 100, seed = "1")
   void combinesEveryMessage(

@@ -24,6 +24,8 @@ final class ChannelWriter {
   private final long values;
   private final long absentBits;
   private final boolean usesOnlyOutEdges;
+  private final boolean usesOutEdges;
+  private final boolean checksInEdges;
   private final boolean needsPositiveValues;
   private long frontierSize;
   private long digest;
@@ -40,6 +42,11 @@ final class ChannelWriter {
     this.values = outbox.getWritableColumn();
     this.absentBits = channel.getSpec().getAbsentBits();
     this.usesOnlyOutEdges = channel.getEdgeDirections().equals(List.of(EdgeDirection.OUT));
+    this.usesOutEdges = channel.getEdgeDirections().contains(EdgeDirection.OUT);
+    // A channel that sends a property may have no stored in-edges.
+    this.checksInEdges =
+        channel.getEdgeDirections().contains(EdgeDirection.IN)
+            && (eagerQueue != null || !channel.getSpec().hasProperty());
     this.needsPositiveValues = channel.getSpec().reducer() == Reducer.LONG_SUM;
   }
 
@@ -57,6 +64,13 @@ final class ChannelWriter {
     }
     digest = Digests.addToHash(digest, bits + vertex);
 
+    // Only a sender with an edge may be the first, since a non-empty outbox continues the job.
+    if (checksInEdges
+        && frontierSize == 0
+        && (outDegree == 0 || !usesOutEdges)
+        && !outbox.topology.hasInEdges(vertex)) {
+      return;
+    }
     if (senders != null) {
       senders.addSender(vertex, bits);
       frontierSize += outDegree + 1L;

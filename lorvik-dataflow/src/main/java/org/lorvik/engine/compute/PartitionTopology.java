@@ -3,6 +3,7 @@ package org.lorvik.engine.compute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class PartitionTopology implements AutoCloseable {
   // Indexed by direction and by whether the weights are loaded.
   private final @Nullable Adjacency[] edgeLists = new Adjacency[4];
   private @Nullable VertexTable vertices;
+  private @Nullable BitSet verticesWithInEdges;
   // The caller of loadSections retries its reads.
   private ReadRetryPolicy retryPolicy = ReadRetryPolicy.NONE;
 
@@ -144,16 +146,32 @@ public final class PartitionTopology implements AutoCloseable {
     int index = withWeights || edgeLists[weightedIndex] != null ? weightedIndex : weightedIndex - 1;
     if (edgeLists[index] == null) {
       // Inlined, the storage code would delay the compilation of every kernel that reads edges.
-      CompilationBarrier.runSeparately(() -> edgeLists[index] = readEdges(direction, withWeights));
+      CompilationBarrier.runSeparately(
+          () ->
+              edgeLists[index] =
+                  readEdges(() -> graph.loadAdjacency(partition, direction, withWeights)));
     }
     return Objects.requireNonNull(edgeLists[index]);
   }
 
-  private Adjacency readEdges(EdgeDirection direction, boolean withWeights) {
+  /** Reads only the in-degrees if the in-edges are not loaded, as for an always dense channel. */
+  boolean hasInEdges(int vertex) {
+    if (edgeLists[2] != null || edgeLists[3] != null) {
+      Adjacency edges = getEdges(EdgeDirection.IN, false);
+      return edges.getFirstEdge(vertex + 1) > edges.getFirstEdge(vertex);
+    }
+    if (verticesWithInEdges == null) {
+      CompilationBarrier.runSeparately(
+          () -> verticesWithInEdges = readEdges(() -> graph.loadVerticesWithInEdges(partition)));
+    }
+    return Objects.requireNonNull(verticesWithInEdges).get(vertex);
+  }
+
+  private <T> T readEdges(EdgeLoader<T> loader) {
     for (int attemptCount = 1; ; attemptCount++) {
       // The caller may be the program, whose context class loader lacks the storage libraries.
       try (var _ = new ContextLoaderScope(PartitionTopology.class)) {
-        return graph.loadAdjacency(partition, direction, withWeights);
+        return loader.loadEdges();
       } catch (IOException exception) {
         if (!retryPolicy.awaitRetry(exception, attemptCount)) {
           // A program that catches the exception must not wait for the retries in every call.
@@ -176,6 +194,10 @@ public final class PartitionTopology implements AutoCloseable {
         edges.close();
       }
     }
+  }
+
+  private interface EdgeLoader<T> {
+    T loadEdges() throws IOException;
   }
 
   /** A storage error that passes through the vertex program, which did not cause it. */

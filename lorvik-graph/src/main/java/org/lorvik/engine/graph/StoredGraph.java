@@ -3,6 +3,7 @@ package org.lorvik.engine.graph;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -239,6 +240,20 @@ public final class StoredGraph {
         buffers ->
             new Adjacency(
                 buffers, table, partition, getVertexCount(), withWeights && isWeighted()));
+  }
+
+  /** Returns the local vertices that have an in-edge, without loading the edges. */
+  public BitSet loadVerticesWithInEdges(int partition) throws IOException {
+    SectionTable table = getAdjacencyTable(EdgeDirection.IN);
+    int count = table.getElementCount(SectionKind.DEGREES, partition);
+    BitSet vertices = new BitSet(count);
+    try (var section = table.loadSection(SectionKind.DEGREES, partition)) {
+      long degrees = Sections.getPayloadAddress(section.getAddress());
+      for (int vertex = 0; vertex < count; vertex++) {
+        vertices.set(vertex, NativeMemory.getInt(degrees, vertex) > 0);
+      }
+    }
+    return vertices;
   }
 
   /** Decodes a partition's columns of the joined table {@code name}, one to each address. */
