@@ -1,13 +1,16 @@
 package org.lorvik.engine.coordinator;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import org.lorvik.engine.coordinator.ResumableFileAction.DirectoryAction;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
@@ -76,10 +79,16 @@ final class OutputPublisher {
       return;
     }
     PreparedPublication publication = job.getData().getPublication();
+    if (publication.getMovedFilesDigest().isEmpty()) {
+      runStep(
+          () -> Command.newBuilder().setConfirmMoves(confirmMoves(publication)),
+          this::publishOutput);
+      return;
+    }
     StateChanged finalState = job.getData().getOutcome().getFinalState();
     runStep(
         () -> {
-          completeMoves(publication);
+          moveSuccessFile(publication);
           return Command.newBuilder().setEndPublication(finalState);
         },
         () -> {});
@@ -113,6 +122,14 @@ final class OutputPublisher {
     return PreparedPublication.newBuilder().putAllMoveTokens(tokens).build();
   }
 
+  /** Moves all files but {@code _SUCCESS}, and returns their digest. */
+  private String confirmMoves(PreparedPublication publication) throws IOException {
+    completeMoves(publication);
+    String digest = digestMovedFiles();
+    checkClaim();
+    return digest;
+  }
+
   private void completeMoves(PreparedPublication publication) throws IOException {
     DirectoryAction complete =
         (directory, names) ->
@@ -131,7 +148,29 @@ final class OutputPublisher {
     }
     // A move accepts an existing target, which is this job's file only while the claim exists.
     checkClaim();
-    complete.processDirectory(stagingDirectory, List.of(JobLocations.SUCCESS_NAME));
+  }
+
+  private void moveSuccessFile(PreparedPublication publication) throws IOException {
+    // No other job can claim an output that has this job's files, so its _SUCCESS is this job's.
+    if (!hasMovedSuccessFile() || !digestMovedFiles().equals(publication.getMovedFilesDigest())) {
+      // A new leader thereby checks that the files still exist.
+      completeMoves(publication);
+    }
+    storage.completeMoves(
+        stagingDirectory,
+        output,
+        listMoves(List.of(JobLocations.SUCCESS_NAME), publication.getMoveTokensMap()));
+  }
+
+  private String digestMovedFiles() throws IOException {
+    Set<String> names = listFileNames(manifest);
+    names.remove(JobLocations.SUCCESS_NAME);
+    String versions =
+        storage.listDirectory(output).stream()
+            .filter(file -> names.contains(file.getName()))
+            .map(file -> file.getName() + " " + file.size() + " " + file.version())
+            .collect(Collectors.joining("\n"));
+    return UUID.nameUUIDFromBytes(versions.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   private boolean hasMovedSuccessFile() throws IOException {

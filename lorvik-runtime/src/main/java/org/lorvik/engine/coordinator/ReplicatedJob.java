@@ -153,6 +153,8 @@ final class ReplicatedJob {
       case PREPARE_PUBLICATION ->
           data.setPublication(
               data.hasPublication() ? data.getPublication() : command.getPreparePublication());
+      case CONFIRM_MOVES ->
+          data.getPublicationBuilder().setMovedFilesDigest(command.getConfirmMoves());
       case END_PUBLICATION ->
           data.setPublicationResult(
               data.hasPublicationResult()

@@ -78,6 +78,22 @@ class OutputOwnershipTest {
     assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, COMPLETED", "true, FAILED"})
+  void recognizesOwnSuccessFileWithoutClaim(boolean isReplaced, JobState expectedState)
+      throws IOException {
+    submitJob();
+    runEventsUntil(() -> files.getStatus(OUTPUT + "/_SUCCESS").isPresent());
+    files.deleteRecursively(OUTPUT + "/" + getJob().getClaim().getDirectoryName());
+    if (isReplaced) {
+      String location = files.listDirectory(OUTPUT).getLast().location();
+      files.deleteRecursively(location);
+      files.writeFile(location, new byte[1]);
+    }
+    getLeader().coordinator.onLeadershipAcquired(getLeader().term);
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+  }
+
   @Test
   void failsIfClaimIsDeletedBeforeWorkersWrite() {
     submitJob();
