@@ -102,21 +102,24 @@ final class MountGuard implements StorageGuard {
 
   private Set<String> readMounts() throws IOException {
     lastReadNanos = System.nanoTime();
+    Set<String> mounts =
+        readTable(mountTable).stream()
+            .flatMap(line -> Stream.of(line.split(" ", 3)).skip(1).limit(1))
+            .map(directory -> PREFIX + directory.translateEscapes())
+            .collect(Collectors.toSet());
+    observedMountPoints.addAll(mounts);
+    return mounts;
+  }
+
+  static List<String> readTable(Path mountTable) throws IOException {
     try (InputStream input = new FileInputStream(mountTable.toFile())) {
-      Set<String> mounts =
-          new String(input.readAllBytes(), UTF_8)
-              .lines()
-              .flatMap(line -> Stream.of(line.split(" ", 3)).skip(1).limit(1))
-              .map(directory -> PREFIX + directory.translateEscapes())
-              .collect(Collectors.toSet());
-      observedMountPoints.addAll(mounts);
-      return mounts;
+      return new String(input.readAllBytes(), UTF_8).lines().toList();
     } catch (FileNotFoundException exception) {
       if (Files.exists(mountTable)) {
         throw exception;
       }
       // Only Linux has the table.
-      return Set.of();
+      return List.of();
     }
   }
 }

@@ -41,7 +41,7 @@ public final class ResolvedInput {
                 InputNames.listGlobComponents(location).stream()
                     .map(ResolvedInput::parseName)
                     .toList()));
-    input.addPattern(storage, input.root);
+    input.addPattern(storage, input.root, prefix);
     if (Locations.getScheme(location).equals("viewfs")) {
       // The target of a directory lacks the mount points below it.
       input.addLinks(storage, prefix, input.root.names);
@@ -71,9 +71,13 @@ public final class ResolvedInput {
             || (patternDepth == depth + 1 && pattern.names.getLast().matchesOutputFile));
   }
 
-  private void addPattern(Storage storage, TreePattern pattern) throws IOException {
+  private void addPattern(Storage storage, TreePattern pattern, String location)
+      throws IOException {
     if (patterns.add(pattern) && Locations.canHaveLinks(pattern.base)) {
-      addLinks(storage, pattern.base, pattern.names);
+      // The source of a bind mount lacks the mount points below location.
+      String directory =
+          location.startsWith("file:") ? storage.followLinks(location) : pattern.base;
+      addLinks(storage, directory, pattern.names);
     }
   }
 
@@ -86,7 +90,7 @@ public final class ResolvedInput {
           && (names.isEmpty() || names.getFirst().matcher.test(child.getName()))) {
         String target = storage.resolveLocation(child.location());
         if (!target.equals(resolvedDirectory + "/" + child.getName())) {
-          addPattern(storage, new TreePattern(target, remainingNames));
+          addPattern(storage, new TreePattern(target, remainingNames), child.location());
         } else if (child.isDirectory()) {
           addLinks(storage, child.location(), remainingNames);
         }

@@ -41,13 +41,25 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
   @Override
   public String resolveLocation(String location) throws IOException {
+    String target = resolveInBackend(location);
+    return target.startsWith("file:")
+        ? BindMounts.resolveLocation(Path.of("/proc/self/mountinfo"), target)
+        : target;
+  }
+
+  @Override
+  public String followLinks(String location) throws IOException {
+    return Locations.canHaveLinks(location) ? resolveInBackend(location) : location;
+  }
+
+  private String resolveInBackend(String location) throws IOException {
     String scheme = Locations.getScheme(location);
     if (!Locations.canHaveLinks(location) && !scheme.equals("hdfs")) {
       // An object has no aliases, so this process needs no configuration for its store.
       return location;
     }
     String target = getBackend(location).resolveLocation(location);
-    return Locations.getScheme(target).equals(scheme) ? target : resolveLocation(target);
+    return Locations.getScheme(target).equals(scheme) ? target : resolveInBackend(target);
   }
 
   @Override

@@ -29,7 +29,10 @@ public interface Storage {
     return location;
   }
 
-  /** Like {@link #resolveLocation}, but keeps the authority through which the files are reached. */
+  /**
+   * Like {@link #resolveLocation}, but keeps the authority and the mount through which the files
+   * are reached.
+   */
   default String followLinks(String location) throws IOException {
     return Locations.canHaveLinks(location) ? resolveLocation(location) : location;
   }

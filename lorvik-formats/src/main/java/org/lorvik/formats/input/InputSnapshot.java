@@ -160,6 +160,11 @@ public final class InputSnapshot {
     }
 
     @Override
+    public String followLinks(String location) throws IOException {
+      return storage.followLinks(location);
+    }
+
+    @Override
     public String resolveLocation(String location) throws IOException {
       return storage.resolveLocation(location);
     }

@@ -83,7 +83,7 @@ final class MountRecorder {
     List<String> targets = new ArrayList<>();
     for (String location : listFileLocations(spec)) {
       try {
-        targets.add(storage.resolveLocation(location));
+        targets.add(storage.followLinks(location));
       } catch (AbsentStorageException exception) {
         targets.add(exception.getLocation());
       }

@@ -144,6 +144,11 @@ final class TaskStorage implements Storage, RunDirectories {
   }
 
   @Override
+  public String followLinks(String location) throws IOException {
+    return storage.followLinks(location);
+  }
+
+  @Override
   public String resolveLocation(String location) throws IOException {
     return storage.resolveLocation(location);
   }
