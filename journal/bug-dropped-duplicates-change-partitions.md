@@ -10,4 +10,4 @@ Found by a model tester, with the script `dropped_duplicates_change_partitions.p
 
 ## Not fixed
 
-Clustering, and the choice of `auto`, still see the dropped edges, which are removed only when the adjacency is written. Removing them first needs another shuffle of all edges, which was not attempted. `drop_self_loops` alone also leaves the sample unchanged.
+Clustering, and the choice of `auto`, still see the dropped edges, which are removed only when the adjacency is written. Removing them first needs another shuffle of all edges, which was not attempted. `drop_self_loops` alone also leaves the sample unchanged. The script shows the first case with `--clustered`.

@@ -2,9 +2,11 @@
 
 Hadoop's own shell, from Lorvik's plugin jars, first reads the same location. With --control the job reads the
 archive's data file directly. Needs no HDFS server.
+With --require-read, a failure is a violation too.
 """
 
 import subprocess
+import sys
 
 from harness import (
     IS_CONTROL,
@@ -52,6 +54,8 @@ def check(directory, stack):
     )
     next_job_id = cluster.submit_job(create_run_spec(archive / "part-0", directory / "next-output", WCC))
     status = cluster.wait_for_job(job_id, TIMEOUT_SECONDS)
+    if status["state"] == "FAILED" and "--require-read" in sys.argv:
+        return [f"the input cannot be read: {status['reason'].splitlines()[0]}"]
     if status["state"] in TERMINAL_STATES:
         return []
     return [

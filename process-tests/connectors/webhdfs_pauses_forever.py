@@ -2,9 +2,11 @@
 
 The input is on a healthy loopback HDFS. With --control the same file is read through hdfs:.
 Needs `ss` to find the NameNode's HTTP port.
+With --require-read, a failure is a violation too.
 """
 
 import subprocess
+import sys
 import urllib.request
 
 from harness import (
@@ -42,6 +44,8 @@ def check(directory, stack):
     next_job_id = cluster.submit_job(create_run_spec(directory / "edges", directory / "next-output", WCC))
     status = cluster.wait_for_job(job_id, TIMEOUT_SECONDS)
     print(status["state"], status["reason"])
+    if status["state"] == "FAILED" and "--require-read" in sys.argv:
+        return [f"the input cannot be read: {status['reason'].splitlines()[0]}"]
     if status["state"] in TERMINAL_STATES:
         return []
     return [

@@ -1,11 +1,15 @@
 """Checks that equal graphs with equal partition counts and vertex orders give equal outputs.
 
 Both inputs are read with drop_duplicate_edges. The second repeats some lines; with --control, it only reorders them.
+--clustered selects that vertex order.
 """
 
 import random
+import sys
 
 from fault_cluster import Cluster, SetupError, run_script
+
+VERTEX_ORDER = "VERTEX_ORDER_CLUSTERED" if "--clustered" in sys.argv else "VERTEX_ORDER_ID"
 
 
 def check_promise(is_control):
@@ -29,7 +33,7 @@ def check_promise(is_control):
                             "input": {
                                 "location": f"file:{cluster.directory}/{name}.txt",
                                 "partition_count": 8,
-                                "vertex_order": "VERTEX_ORDER_ID",
+                                "vertex_order": VERTEX_ORDER,
                                 "options": {"drop_duplicate_edges": "true"},
                             },
                             "program": {"class_name": "org.lorvik.algorithms.louvain.Louvain"},
