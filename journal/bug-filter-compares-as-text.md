@@ -6,4 +6,4 @@ Found by a model tester, with `process-tests/inputs/filter_compares_as_text.py`.
 - **Cause.** `RowCondition` knew only plain decimals, `true` and `false`. Any other literal was text.
 - **Fix.** Every spelling of a number or boolean is compared as one, and a null satisfies no order. `lang=no` still matches text. `>0,5`, `>1_000` against numbers, and `=F` against `N` are errors. A malformed filter or option is refused at submission.
 - **Test.** `DroppedRowsTest.evaluatesConditions`, `HttpApiTest.refusesInvalidJob`.
-- **Cost.** `zip=01234` needs single quotes to stay text.
+- **Cost.** It misread codes, which [a second fix](bug-filter-text-matches-other-values.md) corrects.

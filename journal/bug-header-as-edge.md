@@ -4,13 +4,13 @@ Found by a model tester, with `process-tests/inputs/known_05_header_as_edge.py`.
 
 - **Symptom.** Eight kinds of file gave another graph than their writer meant.
 - **Cause.** Each has two readings.
-- **Fix.** Three are errors now, since their other reading is unusual: a last `Total` below only host names, a third field of only Unix times (for algorithms that use weights), and a referrer or a pandas index as the second of two columns.
+- **Fix.** Four are errors now, since their other reading is unusual: a last `Total` below only host names, an unquoted `NULL` among only host names or URLs, a third field of only Unix times (for algorithms that use weights), and a referrer or a pandas index as the second of two columns.
 - **Test.** `TextEvidenceTest.reportsTimestampsAsWeightProblem`, and its tables.
-- **Cost.** Weights that all resemble Unix times need `weight_column=3`.
+- **Cost.** Weights that all resemble Unix times need `weight_column=3`. A link to `NULL` or `None` among URLs needs quotes. `null` stays an id, since scripts put it into crawls.
 
 ## Undecidable cases
 
-In the other five, the same bytes are an ordinary file with the documented meaning, so a refusal would break inputs that are read correctly.
+In the other four, the same bytes are an ordinary file with the documented meaning, so a refusal would break inputs that are read correctly.
 They keep that meaning, and `process-tests/inputs/undecidable_text.py` is expected to fail. ` / ` separates lines.
 
 | Bytes | Meant as | The same bytes, as documented | Option |
@@ -18,5 +18,4 @@ They keep that meaning, and `process-tests/inputs/undecidable_text.py` is expect
 | `gene.a,gene.b / a.example,b.example / b.example,c.example` | A header | A host graph without a header, whose first two hosts do not recur | `header=true` |
 | `0,1 / 5,6 / 6,7` | The default header of pandas | An edge list that starts with 0→1, as most sorted ones do | `header=true` |
 | `source,target / ann,bob / bob,cy` | Three edges | A header and two edges | `header=false` |
-| `source,target / a.example,b.example / b.example,NULL` | A database's null | The id `NULL`, as Python's `csv` module writes it. Crawls have links to `NULL`, `null` and `None`. | `filter=target!=null` |
 | The source file `0 / 4` | The header of a pandas series | The sources 0 and 4 | `header=true` |

@@ -28,4 +28,11 @@ def check_unknown_names_by_position(cluster, has_trigger):
     return None if has_trigger and result.is_refused("source_column") else result.compare_values({"3": "2"})
 
 
-run_cases([check_bare_total, check_timestamp_as_weight, check_unknown_names_by_position])
+def check_unquoted_null(cluster, has_trigger):
+    options = [] if has_trigger else ["--input-option", "filter=target!=null"]
+    edges = cluster.write_text("edges.csv", "source,target\na.example,b.example\nb.example,NULL\n")
+    result = cluster.run_job("wcc", edges, *options)
+    return None if has_trigger and result.is_refused("filter|NULL") else result.compare_summary(edge_count=1)
+
+
+run_cases([check_bare_total, check_unquoted_null, check_timestamp_as_weight, check_unknown_names_by_position])

@@ -28,11 +28,6 @@ def check_first_edge_with_header_names(cluster, has_trigger):
     return compare_edge_count(cluster, has_trigger, "source,target\nann,bob\nbob,cy\n", "header=false", 3)
 
 
-def check_unquoted_null(cluster, has_trigger):
-    text = "source,target\na.example,b.example\nb.example,NULL\n"
-    return compare_edge_count(cluster, has_trigger, text, "filter=target!=null", 1)
-
-
 def check_numeric_header_in_source_file(cluster, has_trigger):
     """The file is the output of pandas.Series([4]).to_csv(index=False)."""
     options = [] if has_trigger else ["--source-file-option", "header=true"]
@@ -46,7 +41,6 @@ run_cases(
         check_host_like_header,
         check_numeric_header,
         check_first_edge_with_header_names,
-        check_unquoted_null,
         check_numeric_header_in_source_file,
     ]
 )

@@ -98,9 +98,7 @@ final class GraphCommands {
     try (RoutingStorage storage = new RoutingStorage()) {
       String resolvedLocation = storage.resolveLocation(location);
       for (JobStatus job : listJobs(cluster)) {
-        if (!job.state().isTerminal()
-            && ResolvedLocations.resolveLocations(storage, job.output(), listInputs(job))
-                .overlapsDirectory(resolvedLocation)) {
+        if (!job.state().isTerminal() && usesDirectory(storage, job, resolvedLocation)) {
           throw new LorvikException(
               "%s is in use by job %s, which is %s".formatted(location, job.id(), job.state()));
         }
@@ -108,6 +106,19 @@ final class GraphCommands {
       new GraphDirectory(storage, storage.followLinks(location)).deleteGraph();
     }
     System.err.println("Deleted " + location);
+  }
+
+  private static boolean usesDirectory(RoutingStorage storage, JobStatus job, String directory)
+      throws IOException {
+    try {
+      return ResolvedLocations.resolveLocations(storage, job.output(), listInputs(job))
+          .overlapsDirectory(directory);
+    } catch (IOException exception) {
+      throw new IOException(
+          "cannot check whether job %s uses the graph: %s; wait for that job, or pass --no-cluster to skip the check"
+              .formatted(job.id(), exception.getMessage()),
+          exception);
+    }
   }
 
   private static List<JobStatus> listJobs(@Nullable Path cluster) throws InterruptedException {

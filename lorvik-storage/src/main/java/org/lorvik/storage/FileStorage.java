@@ -85,8 +85,10 @@ public final class FileStorage implements Storage {
     for (String name : names) {
       if (name.startsWith(namePrefix) && !TemporaryNames.isTemporary(name)) {
         Optional<FileStatus> child = getStatus(location + "/" + name);
-        // Omitting a dangling link would silently drop part of an input.
-        if (child.isEmpty() && Files.isSymbolicLink(toPath(location).resolve(name))) {
+        // Omitting a dangling link would silently drop part of an input, unless it is hidden.
+        if (child.isEmpty()
+            && !name.startsWith(".")
+            && Files.isSymbolicLink(toPath(location).resolve(name))) {
           throw createMissingFileException(location + "/" + name);
         }
         if (child.isEmpty() && name.indexOf(REPLACEMENT_CHARACTER) >= 0) {

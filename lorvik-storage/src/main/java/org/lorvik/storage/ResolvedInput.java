@@ -15,11 +15,12 @@ import java.util.stream.IntStream;
  * the links below it and the files that do not exist yet.
  */
 public final class ResolvedInput {
-  private static final List<String> OUTPUT_FILE_NAMES =
+  /** The name of an output's first file in each format. */
+  public static final List<String> OUTPUT_FILE_NAMES =
       List.of("part-00000", "part-00000.csv", "part-00000.parquet", "part-00000.zst");
 
   /** One component of a glob, which is also a valid literal name. */
-  private record NamePattern(Predicate<String> matcher, boolean matchesOutputFile) {}
+  private record NamePattern(Predicate<String> matcher, Predicate<String> firstFileMatcher) {}
 
   /** The trees below the resolved location {@code base} whose paths match {@code names}. */
   private record TreePattern(String base, List<NamePattern> names) {}
@@ -51,13 +52,16 @@ public final class ResolvedInput {
 
   /**
    * Returns whether writing or deleting the resolved output {@code directory} changes the input.
+   *
+   * @param fileNames the possible names of the output's first file
    */
-  public boolean overlapsDirectory(String directory) {
+  public boolean overlapsDirectory(String directory, List<String> fileNames) {
     return Locations.isWithin(root.base, directory)
-        || patterns.stream().anyMatch(pattern -> matchesDirectory(pattern, directory));
+        || patterns.stream().anyMatch(pattern -> matchesDirectory(pattern, directory, fileNames));
   }
 
-  private static boolean matchesDirectory(TreePattern pattern, String directory) {
+  private static boolean matchesDirectory(
+      TreePattern pattern, String directory, List<String> fileNames) {
     if (!Locations.isWithin(directory, pattern.base)) {
       return Locations.isWithin(pattern.base, directory);
     }
@@ -68,7 +72,8 @@ public final class ResolvedInput {
     return IntStream.range(0, Math.min(depth, patternDepth))
             .allMatch(index -> pattern.names.get(index).matcher.test(names[index + 1]))
         && (patternDepth <= depth
-            || (patternDepth == depth + 1 && pattern.names.getLast().matchesOutputFile));
+            || (patternDepth == depth + 1
+                && fileNames.stream().anyMatch(pattern.names.getLast().firstFileMatcher)));
   }
 
   private void addPattern(Storage storage, TreePattern pattern, String location)
@@ -112,6 +117,10 @@ public final class ResolvedInput {
         // Only the workers need the permission to read an input.
         return List.of();
       }
+      if (exception instanceof RejectedRequestException && location.startsWith("file:")) {
+        // The input's reader reports a cycle of links, which must not block other jobs.
+        return List.of();
+      }
       throw exception;
     }
   }
@@ -121,12 +130,10 @@ public final class ResolvedInput {
       // With all digits replaced by 0, a glob for any output file matches the first one.
       Predicate<String> firstFileMatcher =
           InputNames.compileGlob(glob.replaceAll("\\[[^]]*]", "?").replaceAll("\\d", "0"));
-      return new NamePattern(
-          InputNames.compileGlob(glob).or(glob::equals),
-          OUTPUT_FILE_NAMES.stream().anyMatch(firstFileMatcher));
+      return new NamePattern(InputNames.compileGlob(glob).or(glob::equals), firstFileMatcher);
     } catch (PatternSyntaxException _) {
       // The name is literal, or the input's reader reports the malformed glob.
-      return new NamePattern(glob::equals, false);
+      return new NamePattern(glob::equals, _ -> false);
     }
   }
 }

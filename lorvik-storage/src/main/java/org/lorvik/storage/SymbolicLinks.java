@@ -7,11 +7,31 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Resolves local paths as the operating system does, also if they do not exist yet. */
-final class SymbolicLinks {
+public final class SymbolicLinks {
   /** The limit of Linux. */
   private static final int MAX_LINK_COUNT = 40;
 
   private SymbolicLinks() {}
+
+  /**
+   * Returns the last link on the way from {@code location} to a local file, or else {@code
+   * location}.
+   */
+  public static String findLastLink(String location) throws IOException {
+    if (!location.startsWith("file:/")) {
+      return location;
+    }
+    try (var _ = BlockingCall.startCall(BlockingCall.Operation.READ, location, 0)) {
+      String lastLink = location;
+      Path path = Path.of(location.substring("file:".length()));
+      for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(path); count++) {
+        Path directory = resolvePath(path.resolveSibling("."));
+        lastLink = "file:" + directory.resolve(path.getFileName());
+        path = directory.resolve(Files.readSymbolicLink(path));
+      }
+      return lastLink;
+    }
+  }
 
   /** Returns {@code absolutePath} without symbolic links, {@code .} and {@code ..}. */
   static Path resolvePath(Path absolutePath) throws IOException {

@@ -21,7 +21,7 @@ public final class NestedLocations {
       throws IOException {
     ResolvedLocations locations = ResolvedLocations.resolveJob(storage, spec);
     String output = locations.output();
-    Optional<String> input = locations.findOverlappingInput(output);
+    Optional<String> input = locations.findOverlappingInput(output, locations.outputFileNames());
     if (input.isPresent()) {
       throw createException(spec, "overlaps the input " + input.get());
     }

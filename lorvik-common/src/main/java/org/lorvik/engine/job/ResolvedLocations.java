@@ -14,12 +14,18 @@ import org.lorvik.storage.Storage;
 /**
  * Everything that a job reads and writes, with its aliases resolved.
  *
+ * @param outputFileNames the possible names of the output's first file
  * @param inputs by their locations in the job's specification
  */
-public record ResolvedLocations(String output, Map<String, ResolvedInput> inputs) {
+public record ResolvedLocations(
+    String output, List<String> outputFileNames, Map<String, ResolvedInput> inputs) {
   /** Accesses the storage, so this may block. */
   public static ResolvedLocations resolveJob(Storage storage, JobSpec spec) throws IOException {
-    return resolveLocations(storage, spec.getOutputLocation(), listInputs(spec));
+    ResolvedLocations job = resolveLocations(storage, spec.getOutputLocation(), listInputs(spec));
+    String format = spec.getRun().getOutputFormat();
+    String fileName =
+        format.isEmpty() || format.equals("tsv") ? "part-00000" : "part-00000." + format;
+    return spec.hasRun() ? new ResolvedLocations(job.output, List.of(fileName), job.inputs) : job;
   }
 
   /** Returns the locations of the graph and the tables, with "" for each that is not set. */
@@ -41,24 +47,30 @@ public record ResolvedLocations(String output, Map<String, ResolvedInput> inputs
         inputs.put(location, ResolvedInput.resolveInput(storage, location));
       }
     }
-    return new ResolvedLocations(storage.resolveLocation(output), inputs);
+    return new ResolvedLocations(
+        storage.resolveLocation(output), ResolvedInput.OUTPUT_FILE_NAMES, inputs);
   }
 
   /** Returns whether either job reads or writes the other's output. */
   public boolean conflictsWithJob(ResolvedLocations other) {
-    return overlapsDirectory(other.output) || other.overlapsDirectory(output);
+    return overlapsDirectory(other.output, other.outputFileNames)
+        || other.overlapsDirectory(output, outputFileNames);
   }
 
   /** Returns whether the output or an input overlaps the resolved {@code directory}. */
   public boolean overlapsDirectory(String directory) {
-    return Locations.isWithin(output, directory)
-        || Locations.isWithin(directory, output)
-        || findOverlappingInput(directory).isPresent();
+    return overlapsDirectory(directory, ResolvedInput.OUTPUT_FILE_NAMES);
   }
 
-  Optional<String> findOverlappingInput(String directory) {
+  private boolean overlapsDirectory(String directory, List<String> fileNames) {
+    return Locations.isWithin(output, directory)
+        || Locations.isWithin(directory, output)
+        || findOverlappingInput(directory, fileNames).isPresent();
+  }
+
+  Optional<String> findOverlappingInput(String directory, List<String> fileNames) {
     return inputs.entrySet().stream()
-        .filter(input -> input.getValue().overlapsDirectory(directory))
+        .filter(input -> input.getValue().overlapsDirectory(directory, fileNames))
         .map(Map.Entry::getKey)
         .findFirst();
   }

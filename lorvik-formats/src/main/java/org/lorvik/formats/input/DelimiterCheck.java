@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * other delimiters that read every line too. In most files, the first line leaves none.
  */
 final class DelimiterCheck {
-  private static final int MAX_LINE_COUNT = 1 << 14;
+  static final int MAX_LINE_COUNT = 1 << 14;
 
   /** Numbers, URLs, and host names or email addresses. */
   private static final List<Pattern> ID_FORMS =

@@ -28,6 +28,7 @@ final class FieldScanner {
   private final char delimiter;
   private final boolean allowsComments;
   private final boolean hasStringIds;
+  private final boolean mayBeJobOutput;
 
   // Many writers of tab- or space-separated text never quote, so a quote may be ordinary text.
   private final boolean mayBeUnquoted;
@@ -44,6 +45,7 @@ final class FieldScanner {
     this.delimiter = delimiter;
     this.allowsComments = options.allowsComments();
     this.hasStringIds = options.hasStringIds();
+    this.mayBeJobOutput = options.isTrue(JobOutputFiles.OPTION);
     this.mayBeUnquoted = delimiter == '\t' || delimiter == WHITESPACE;
     this.allowsLiteralQuotes = mayBeUnquoted && options.getValue("multiline").equals("false");
     this.allowsQuotedRows = !mayBeUnquoted || options.isTrue("multiline");
@@ -98,6 +100,9 @@ final class FieldScanner {
     byte next = lines.bytes[index + 1];
     if (checkedLayout != null
         && ((hasStringIds && next != ' ' && next != marker && !LineBuffer.isTerminator(next))
+            || (hasStringIds
+                && mayBeJobOutput
+                && JobOutputFiles.mayBeRow(lines.getLineText(), delimiter))
             || (isFirst && hasIdsAfterMarker(checkedLayout)))) {
       throw lines.createError(
           "text that starts with '%c' may be data or a comment; set the option comments to true or false"

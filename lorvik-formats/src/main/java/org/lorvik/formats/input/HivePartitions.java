@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the columns that a partitioned table stores in directory names, as {@code key=value}. */
@@ -20,6 +21,9 @@ final class HivePartitions {
 
   /** An internal option: the directory to which links lead, if that has partition keys. */
   private static final String TARGET_OPTION = "link_target";
+
+  /** An internal option: the keys of {@link #isAmbiguousKey}. */
+  private static final String AMBIGUOUS_KEYS_OPTION = "ambiguous_keys";
 
   /** An internal option: the filter's columns that the file's table has. */
   private static final String TABLE_COLUMNS_OPTION = "table_columns";
@@ -39,7 +43,9 @@ final class HivePartitions {
     Map<String, String> firstValues = new HashMap<>();
     Set<String> varyingKeys = new TreeSet<>();
     Set<String> keys = new TreeSet<>();
+    Set<String> ownKeys = new TreeSet<>();
     for (ListedFile file : files) {
+      ownKeys.addAll(parseLocation(file.location(), true).keySet());
       keys.addAll(parseLink(file.location(), file.target(), true).keySet());
       parseLink(file.location(), file.target(), false)
           .forEach(
@@ -56,7 +62,30 @@ final class HivePartitions {
                 && (!varyingKeys.contains(key)
                     || BATCH_KEY.matcher(key).matches()
                     || RowCondition.isFilterColumn(key, options)));
-    return keys.isEmpty() ? options : options.withValue(KEYS_OPTION, String.join("/", keys));
+    List<String> namedKeys =
+        Stream.of("source_column", "target_column", "weight_column")
+            .map(options::getValue)
+            .toList();
+    String ambiguousKeys =
+        keys.stream()
+            .filter(
+                key ->
+                    !ownKeys.contains(key)
+                        && !varyingKeys.contains(key)
+                        && !namedKeys.contains(key))
+            .collect(Collectors.joining("/"));
+    InputOptions result =
+        keys.isEmpty() ? options : options.withValue(KEYS_OPTION, String.join("/", keys));
+    return ambiguousKeys.isEmpty()
+        ? result
+        : result.withValue(AMBIGUOUS_KEYS_OPTION, ambiguousKeys);
+  }
+
+  /**
+   * Returns whether only links' targets have {@code key}, with one value, and no option names it.
+   */
+  static boolean isAmbiguousKey(InputFile file, String key) {
+    return List.of(file.options.getValue(AMBIGUOUS_KEYS_OPTION).split("/", -1)).contains(key);
   }
 
   /**
@@ -80,9 +109,9 @@ final class HivePartitions {
     return values;
   }
 
-  /** Adds what only the listing knows about the columns that {@code file} does not store. */
+  /** Adds what only the listing knows about the link target and the table of {@code file}. */
   static InputOptions addFileOptions(ListedFile file, InputOptions inputOptions) {
-    InputOptions options = inputOptions;
+    InputOptions options = JobOutputFiles.addTargetName(file, inputOptions);
     String directory = file.target().substring(0, file.target().lastIndexOf('/') + 1);
     if (!List.copyOf(parseLocation(directory, false).entrySet())
         .equals(List.copyOf(parseLocation(file.location(), false).entrySet()))) {
@@ -141,8 +170,12 @@ final class HivePartitions {
   static void checkTextFile(InputFile file, List<String> header) {
     checkDirectionKey(file, header);
     boolean mayLackIds = !header.isEmpty() && !file.options.hasIdColumnOption();
+    InputOptions weightOptions =
+        file.options.withValue("source_column", "1").withValue("target_column", "2");
     for (String key : getValues(file, header).keySet()) {
-      if (mayLackIds || Columns.isSelectedName(key, file.options)) {
+      if (isAmbiguousKey(file, key)
+          ? Columns.isSelectedName(key, weightOptions)
+          : mayLackIds || Columns.isSelectedName(key, file.options)) {
         throw file.createError(
             "column '%s' is the key of a partition directory, which is supported only for Parquet; if it holds ids or weights, write the table as Parquet or without that partitioning, and otherwise set the options source_column, target_column and weight_column"
                 .formatted(key));

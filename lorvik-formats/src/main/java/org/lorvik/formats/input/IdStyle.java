@@ -11,9 +11,10 @@ import java.util.stream.IntStream;
  * How all sampled rows write one column's string ids.
  *
  * @param spaces the bits of {@link TextIds#getStyle} for the spaces that surround every id
+ * @param idForm the file's value of {@link ReadingEvidence#ID_FORM}
  */
-record IdStyle(int spaces, Quoting quoting) {
-  static final IdStyle PLAIN = new IdStyle(0, Quoting.MINIMAL);
+record IdStyle(int spaces, Quoting quoting, String idForm) {
+  static final IdStyle PLAIN = new IdStyle(0, Quoting.NO_STRINGS, "");
   static final String TRIM_ADVICE =
       ", so spaces may be part of the ids; set the option trim=false to keep them, or trim=true to"
           + " remove them";
@@ -24,9 +25,11 @@ record IdStyle(int spaces, Quoting quoting) {
   enum Quoting {
     /** Other strings are unquoted too, so the word is an id. */
     MINIMAL,
+    /** The sample has no other string, so the word is an id unless another file refutes that. */
+    NO_STRINGS,
     /** Strings have quotes that they do not need, so the word is a null. */
     ALL_STRINGS,
-    /** Every sampled string needs its quotes, so the word is ambiguous. */
+    /** Every sampled string needs its quotes, so other rows must show that the word is an id. */
     UNKNOWN
   }
 
@@ -64,12 +67,24 @@ record IdStyle(int spaces, Quoting quoting) {
         }
       }
     }
-    Quoting fileQuoting =
-        ids.stream().anyMatch(Field::isUnquotedString)
-                || (!hasNeedlessQuotes
-                    && (!layout.header.isEmpty() || options.isTrue(JobOutputFiles.OPTION)))
-            ? Quoting.MINIMAL
-            : hasNeedlessQuotes ? Quoting.ALL_STRINGS : Quoting.UNKNOWN;
+    List<Field> nonNullIds = ids.stream().filter(id -> !TextIds.isNullMarker(id.text)).toList();
+    boolean isJobOutput = options.isTrue(JobOutputFiles.OPTION);
+    Quoting fileQuoting;
+    if (ids.stream().anyMatch(Field::isUnquotedString)) {
+      fileQuoting = Quoting.MINIMAL;
+    } else if (hasNeedlessQuotes) {
+      fileQuoting = Quoting.ALL_STRINGS;
+    } else {
+      fileQuoting =
+          !isJobOutput && nonNullIds.stream().anyMatch(Field::isQuoted)
+              ? Quoting.UNKNOWN
+              : Quoting.NO_STRINGS;
+    }
+    String idForm =
+        isJobOutput
+                || !nonNullIds.stream().allMatch(id -> TotalRow.ADDRESS.matcher(id.text).matches())
+            ? "text"
+            : nonNullIds.isEmpty() ? "" : "address";
     Map<Integer, IdStyle> styles = new HashMap<>();
     for (int column : idColumns) {
       List<Field> fields = ids.stream().filter(field -> field.column == column).toList();
@@ -88,7 +103,9 @@ record IdStyle(int spaces, Quoting quoting) {
       styles.put(
           column,
           new IdStyle(
-              commonBits & ~TextIds.QUOTED, quotesColumn ? Quoting.ALL_STRINGS : fileQuoting));
+              commonBits & ~TextIds.QUOTED,
+              quotesColumn ? Quoting.ALL_STRINGS : fileQuoting,
+              idForm));
     }
     return styles;
   }

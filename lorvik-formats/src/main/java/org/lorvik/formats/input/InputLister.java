@@ -16,6 +16,7 @@ import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.InputNames;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.SymbolicLinks;
 
 /** Expands a file, directory, glob or BVGraph base name into the files to read. */
 final class InputLister {
@@ -165,7 +166,8 @@ final class InputLister {
     }
   }
 
-  private void checkFiles(List<ListedFile> selectedFiles) {
+  private void checkFiles(List<ListedFile> selectedFiles) throws IOException {
+    Map<String, String> locationsByLastLink = new HashMap<>();
     Map<String, String> locationsByTarget = new HashMap<>();
     for (ListedFile file : selectedFiles) {
       if (file.location().endsWith(COPYING_SUFFIX)) {
@@ -173,9 +175,11 @@ final class InputLister {
       }
       String other = locationsByTarget.put(file.target(), file.location());
       // A content-addressed store, such as git-annex, links distinct equal files to one target.
-      if (other != null
-          && file.size() > 0
-          && !fileLinks.containsAll(List.of(other, file.location()))) {
+      if (other != null && fileLinks.containsAll(List.of(other, file.location()))) {
+        locationsByLastLink.put(SymbolicLinks.findLastLink(other), other);
+        other = locationsByLastLink.get(SymbolicLinks.findLastLink(file.location()));
+      }
+      if (other != null && file.size() > 0) {
         throw new InvalidInputException(
             "%s: a symbolic link makes this the same file as %s, so it would be read twice; remove the link, or give a glob that matches only one"
                 .formatted(file.location(), other));

@@ -11,7 +11,9 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,6 +50,8 @@ final class ParquetMemory {
       this.workingSetBytes = workingSetBytes;
     }
   }
+
+  private record PageSize(long valueCount, long bytes) {}
 
   private ParquetMemory() {}
 
@@ -135,11 +139,10 @@ final class ParquetMemory {
     long bytes = 0;
     long offset = chunkOffset;
     while (true) {
-      int length = (int) Math.min(MAX_HEADER_BYTES, source.length() - offset);
-      ThriftCompactReader reader = new ThriftCompactReader(source.readRange(offset, length));
+      ThriftCompactReader reader = openHeader(source, offset);
       PageHeader header = PageHeaderReader.read(reader);
       if (offset == chunkOffset && chunk.type() == PhysicalType.BYTE_ARRAY) {
-        bytes += estimateLongValueBytes(chunk, header);
+        bytes += estimateLongValueBytes(source, chunkOffset, chunk, header);
       }
       // The requests of a page are copied into one array, which is then decompressed.
       bytes += 2L * header.compressedPageSize();
@@ -161,12 +164,54 @@ final class ParquetMemory {
    * Returns the heap bytes for values that are much longer than those of the first page. The
    * library counts its lookahead in rows of the average length, so it may hold all of them at once.
    */
-  private static long estimateLongValueBytes(ColumnMetaData chunk, PageHeader firstPage) {
+  private static long estimateLongValueBytes(
+      ParquetSource source, long chunkOffset, ColumnMetaData chunk, PageHeader firstPage)
+      throws IOException {
     long valueBytes =
         VALUE_BYTES + firstPage.uncompressedPageSize() / Math.max(1, countValues(firstPage));
     long excessBytes =
         Math.max(0, chunk.totalUncompressedSize() - 4 * valueBytes * chunk.numValues());
+    // A request per page is justified only if the estimate could refuse the file.
+    if (excessBytes > HeapBudget.PROCESS.getMaxReaderBytes() / 8) {
+      excessBytes = Math.min(excessBytes, measureLargestLookahead(source, chunkOffset, chunk));
+    }
     return excessBytes + 2 * Math.min(excessBytes, chunk.totalCompressedSize());
+  }
+
+  /** Returns the most bytes in consecutive pages that the rows of one lookahead can overlap. */
+  private static long measureLargestLookahead(
+      ParquetSource source, long chunkOffset, ColumnMetaData chunk) throws IOException {
+    long lookaheadValueCount =
+        LOOKAHEAD_BYTES / (getDecodedBytes(chunk) / Math.max(1, chunk.numValues()));
+    Deque<PageSize> window = new ArrayDeque<>();
+    long valueCount = 0;
+    long bytes = 0;
+    long maxBytes = 0;
+    for (long offset = chunkOffset; offset < chunkOffset + chunk.totalCompressedSize(); ) {
+      ThriftCompactReader reader = openHeader(source, offset);
+      PageHeader header = PageHeaderReader.read(reader);
+      offset += reader.getBytesRead() + Integer.toUnsignedLong(header.compressedPageSize());
+      PageSize page =
+          new PageSize(
+              header.dictionaryPageHeader() == null ? countValues(header) : 0,
+              header.uncompressedPageSize());
+      window.addLast(page);
+      valueCount += page.valueCount;
+      bytes += page.bytes;
+      maxBytes = Math.max(maxBytes, bytes);
+      while (valueCount - window.getFirst().valueCount > lookaheadValueCount) {
+        PageSize first = window.removeFirst();
+        valueCount -= first.valueCount;
+        bytes -= first.bytes;
+      }
+    }
+    return maxBytes;
+  }
+
+  private static ThriftCompactReader openHeader(ParquetSource source, long offset)
+      throws IOException {
+    int length = (int) Math.min(MAX_HEADER_BYTES, source.length() - offset);
+    return new ThriftCompactReader(source.readRange(offset, length));
   }
 
   private static long countValues(PageHeader page) {

@@ -118,7 +118,9 @@ final class ParquetReader implements Closeable {
               ? "the option vertex_column"
               : "the options source_column and target_column");
     }
+    // A directory name has no type: source=1984 is a valid string id.
     return file.options.isTrue(InputOptions.ID_TYPE_DETECTED)
+            && !(file.options.hasStringIds() && table.hasPartitionIdColumn())
             && !file.options.isVertexFile()
             && !table.filter.rejectsFile()
         ? reading.addEvidence(

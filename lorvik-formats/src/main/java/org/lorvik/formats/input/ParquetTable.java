@@ -51,7 +51,8 @@ final class ParquetTable {
     if (names.size() < 2 && !file.options.isVertexFile()) {
       throw file.createError("expected at least 2 columns, but found " + names.size());
     }
-    columns = Columns.resolve(file, nameAdjacencyColumns(), this::isNumber);
+    columns = checkLinkKeys(Columns.resolve(file, nameAdjacencyColumns(), this::isNumber));
+    filter.markStringIds(columns, file.options);
     if (!file.options.hasIdColumnOption() && isInLinkList(columns.target())) {
       throw file.createError(
           "the list '%s' would hold the targets, but has a name for sources; set the options source_column and target_column"
@@ -69,6 +70,39 @@ final class ParquetTable {
       }
     }
     filter.terms().forEach(term -> checkFilterType(term.index()));
+  }
+
+  /** Refuses an ambiguous key of a link's target as an id, and makes it a problem as a weight. */
+  private Columns checkLinkKeys(Columns selected) {
+    String cause = "the directory key '%s' of a symbolic link's target may not be a column; set %s";
+    for (int index : selected.listIdColumns()) {
+      if (isAmbiguousKey(index)) {
+        throw file.createError(
+            cause.formatted(
+                names.get(index),
+                file.options.isVertexFile()
+                    ? "the option vertex_column"
+                    : "the options source_column and target_column"));
+      }
+    }
+    return isAmbiguousKey(selected.weight())
+        ? new Columns(
+            selected.source(),
+            selected.target(),
+            selected.weight(),
+            file.location
+                + ": "
+                + cause.formatted(
+                    names.get(selected.weight()), "the option weight_column to it or to none"))
+        : selected;
+  }
+
+  private boolean isAmbiguousKey(int index) {
+    return index >= storedColumns.size() && HivePartitions.isAmbiguousKey(file, names.get(index));
+  }
+
+  boolean hasPartitionIdColumn() {
+    return !columns.listIdColumns().stream().allMatch(this::isStored);
   }
 
   private void checkFilterType(int index) {
@@ -95,11 +129,6 @@ final class ParquetTable {
   private List<String> nameAdjacencyColumns() {
     boolean isPair = names.size() == 2;
     int links = findOnlyColumn(index -> isList(index) && (isPair || hasName(index, LINKS_NAME)));
-    if (links == Columns.NONE
-        && IntStream.range(0, names.size())
-            .noneMatch(index -> isList(index) && hasName(index, LINKS_NAME))) {
-      links = findOnlyColumn(this::isInLinkList);
-    }
     int page = findOnlyColumn(index -> !isList(index) && (isPair || hasName(index, PAGE_NAME)));
     if (links == Columns.NONE
         || page == Columns.NONE

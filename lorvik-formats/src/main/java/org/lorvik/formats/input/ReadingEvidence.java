@@ -2,6 +2,7 @@ package org.lorvik.formats.input;
 
 import java.util.List;
 import java.util.Map;
+import org.lorvik.formats.input.IdStyle.Quoting;
 
 /**
  * What a reader guessed about a file, which the other files of its input confirm or refute.
@@ -20,6 +21,17 @@ public record ReadingEvidence(Map<String, String> values, long integerRowCount, 
   static final String MAX_BAD_ROWS = "max_bad_rows";
   static final String WEIGHT_NAME = "weight_name";
   static final String IGNORED_WEIGHT_NAMES = "ignored_weight_names";
+
+  /** "address" if the sampled ids are all host names or URLs, and otherwise "text". */
+  static final String ID_FORM = "id_form";
+
+  static final String HAS_NULL_WORD_ID = "has_null_word_id";
+
+  // These keys end with one of ID_ROLES.
+  static final String QUOTING = "quoting_";
+  static final String HAS_NULL_WORD = "has_null_word_";
+
+  private static final List<String> ID_ROLES = List.of("source", "target");
 
   /** Refuses a guess about {@code part} that the file {@code reference} refutes. */
   static void checkAgreement(InputReading part, InputReading reference) {
@@ -60,6 +72,7 @@ public record ReadingEvidence(Map<String, String> values, long integerRowCount, 
       throw new InvalidInputException(
           part.location() + ": " + describeDelimiters(part, getValue(part, OTHER_DELIMITERS), ""));
     }
+    checkNullWords(part, readings);
     String maxBadRows = getValue(part, MAX_BAD_ROWS);
     long integerCount =
         readings.stream().mapToLong(other -> other.evidence().integerRowCount).sum();
@@ -73,6 +86,36 @@ public record ReadingEvidence(Map<String, String> values, long integerRowCount, 
           "%s: the first rows have %s ids, but the input has %d rows with integer ids and %d with other ids; set the option id_type=string to read all of them, or id_type=integer if the latter are malformed"
               .formatted(part.location(), getValue(part, ID_TYPE), integerCount, textCount));
     }
+  }
+
+  private static void checkNullWords(InputReading part, List<InputReading> readings) {
+    boolean isAmbiguous =
+        getValue(part, HAS_NULL_WORD_ID).equals("true")
+            && containsValue(readings, ID_FORM, "address")
+            && !containsValue(readings, ID_FORM, "text");
+    for (String role : ID_ROLES) {
+      if (getValue(part, HAS_NULL_WORD + role).equals("true")) {
+        String key = QUOTING + role;
+        boolean hasUnquotedStrings = containsValue(readings, key, Quoting.MINIMAL.name());
+        isAmbiguous |=
+            getValue(part, key).equals(Quoting.ALL_STRINGS.name())
+                ? hasUnquotedStrings
+                : containsValue(readings, key, Quoting.ALL_STRINGS.name())
+                    || (!hasUnquotedStrings
+                        && containsValue(readings, key, Quoting.UNKNOWN.name()));
+      }
+    }
+    if (isAmbiguous) {
+      throw new InvalidInputException(
+          part.location()
+              + ": the file has unquoted words such as NULL, NA or None, which may be ids or"
+              + " missing values"
+              + TextIds.NULL_ADVICE);
+    }
+  }
+
+  private static boolean containsValue(List<InputReading> readings, String key, String value) {
+    return readings.stream().anyMatch(reading -> getValue(reading, key).equals(value));
   }
 
   private static String describeDelimiters(InputReading part, String others, String origin) {

@@ -3,10 +3,12 @@ package org.lorvik.formats.input;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -26,7 +28,7 @@ final class RowCondition {
               .formatted(LITERAL));
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d{1,8})?");
-
+  private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
@@ -35,13 +37,18 @@ final class RowCondition {
   private final boolean isNegated;
   private final String decimalSeparator;
   private final List<Predicate<String>> alternatives = new ArrayList<>();
+  private final Set<String> listedTexts = new HashSet<>();
   private final Map<String, Boolean> resultsByValue = new HashMap<>();
+
+  /** Whether the column holds string ids, which equal only their own spelling. */
+  boolean hasStringIds;
 
   private RowCondition(String columnName, String operator, String literals, InputOptions options) {
     decimalSeparator = options.getValue("decimal_separator");
     this.columnName = columnName;
     isNegated = operator.startsWith("!");
     for (Matcher literal = LITERAL.matcher(literals); literal.find(); ) {
+      listedTexts.add(removeQuotes(literal.group()));
       alternatives.add(createPredicate(operator.substring(isNegated ? 1 : 0), literal.group()));
     }
     if (alternatives.size() > 1 && operator.matches("[<>]=?")) {
@@ -94,53 +101,88 @@ final class RowCondition {
     if (operator.equals("~")) {
       return value -> value.contains(text);
     }
-    boolean isEquality = operator.equals("=");
-    if (isEquality && literal.matches("(?i)yes|no|[tfyn]")) {
-      return value -> matchesBooleanWord(value, literal);
+    if (!operator.equals("=")) {
+      return createOrderPredicate(operator, literal);
     }
-    if (literal.matches("(?i)null|true|false")) {
-      if (!isEquality) {
-        throw new InvalidInputException(
-            "the filter compares column '%s' with %s, which requires = or !="
-                .formatted(columnName, literal));
+    if (literal.equalsIgnoreCase("null")) {
+      return RowCondition::isNull;
+    }
+    Predicate<String> isEqual = createEqualityPredicate(literal);
+    return value -> hasStringIds ? value.equals(text) : isEqual.test(value);
+  }
+
+  private Predicate<String> createEqualityPredicate(String literal) {
+    if (literal.matches("(?i)true|false")) {
+      return value -> !isNull(value) && requireBoolean(value) == Boolean.parseBoolean(literal);
+    }
+    if (NUMBER.matcher(literal).matches()) {
+      BigDecimal number = new BigDecimal(literal);
+      return PLAIN_NUMBER.matcher(literal).matches()
+          ? value -> !isNull(value) && compareNumber(value, number) == 0
+          : createCodePredicate(
+              literal,
+              "a plain number",
+              value -> isNumber(value) && compareNumber(value, number) == 0);
+    }
+    if (parseBoolean(literal) != null) {
+      return createCodePredicate(
+          literal,
+          "true or false",
+          value -> Objects.equals(parseBoolean(value), parseBoolean(literal)));
+    }
+    return getInfinitySign(literal) != 0
+        ? value -> getInfinitySign(value) == getInfinitySign(literal)
+        : removeQuotes(literal)::equals;
+  }
+
+  /** A {@code literal} such as NO or 007 may be a code, so another spelling is ambiguous. */
+  private Predicate<String> createCodePredicate(
+      String literal, String spelling, Predicate<String> hasSameValue) {
+    return value -> {
+      if (!listedTexts.contains(value) && hasSameValue.test(value)) {
+        throw createQuotingError(value, literal, spelling);
       }
-      return literal.equalsIgnoreCase("null")
-          ? RowCondition::isNull
-          : value -> !isNull(value) && requireBoolean(value) == Boolean.parseBoolean(literal);
+      return value.equals(literal);
+    };
+  }
+
+  private Predicate<String> createOrderPredicate(String operator, String literal) {
+    if (literal.matches("(?i)null|true|false")) {
+      throw new InvalidInputException(
+          "the filter compares column '%s' with %s, which requires = or !="
+              .formatted(columnName, literal));
     }
     IntPredicate acceptsOrder =
         order -> operator.contains(order == 0 ? "=" : order < 0 ? "<" : ">");
     if (NUMBER.matcher(literal).matches()) {
       BigDecimal number = new BigDecimal(literal);
-      return value -> !isNull(value) && acceptsOrder.test(compareNumber(value, number));
+      boolean mayBeCode = !PLAIN_NUMBER.matcher(literal).matches();
+      return value -> {
+        if (mayBeCode && !isNull(value) && !isNumber(value)) {
+          throw createQuotingError(value, literal, "a plain number");
+        }
+        return !isNull(value) && acceptsOrder.test(compareNumber(value, number));
+      };
     }
-    if (!isEquality && TextSample.INFINITY.matcher(literal).matches()) {
+    if (getInfinitySign(literal) != 0) {
       return value -> !isNull(value) && acceptsOrder.test(compareInfinity(value, literal));
     }
-    if (isEquality) {
-      return TextSample.INFINITY.matcher(literal).matches()
-          ? value -> getInfinitySign(value) == getInfinitySign(literal)
-          : text::equals;
-    }
+    String text = removeQuotes(literal);
     boolean resemblesNumber = NUMERIC_PREFIX.matcher(literal).lookingAt();
+    // Among words, NA is one too.
+    boolean isWord = !text.isEmpty() && Character.isLetter(text.codePointAt(0));
     return value -> {
       if (resemblesNumber && NUMBER.matcher(value).matches()) {
         throw createQuotingError(value, literal, "a plain number");
       }
-      return !isNull(value) && acceptsOrder.test(value.compareTo(text));
+      boolean isMissing =
+          isWord ? value.isEmpty() || value.equals(TextIds.DATABASE_NULL) : isNull(value);
+      return !isMissing && acceptsOrder.test(value.compareTo(text));
     };
   }
 
-  /** A {@code literal} such as no or f is also a code, so the column may hold any text. */
-  private boolean matchesBooleanWord(String value, String literal) {
-    boolean isEqual = Objects.equals(parseBoolean(value), parseBoolean(literal));
-    if (isEqual
-        && !value.equalsIgnoreCase(literal)
-        && literal.length() == 1
-        && value.matches("\\p{L}")) {
-      throw createQuotingError(value, literal, "true or false");
-    }
-    return isEqual;
+  private static boolean isNumber(String value) {
+    return NUMBER.matcher(value.replace(',', '.')).matches() || getInfinitySign(value) != 0;
   }
 
   private InvalidValueException createQuotingError(String value, String literal, String spelling) {
@@ -198,7 +240,7 @@ final class RowCondition {
 
   private InvalidValueException createError(String value, String expectedType) {
     return new InvalidValueException(
-        "the filter requires %s in column '%s', but the value is '%s'"
+        "the filter requires %s in column '%s', but the value is '%s'; to compare text, put the filter's value in single quotes"
             .formatted(expectedType, columnName, InputReading.truncateValue(value)));
   }
 

@@ -44,6 +44,14 @@ record RowFilter(List<Term> terms, boolean rejectsFile) {
     return matches.size() == 1 ? matches.getFirst() : name;
   }
 
+  /** Must precede the first row. */
+  void markStringIds(Columns columns, InputOptions options) {
+    for (Term term : terms) {
+      term.condition.hasStringIds =
+          options.hasStringIds() && columns.listIdColumns().contains(term.index);
+    }
+  }
+
   boolean isEnabled() {
     return rejectsFile || !terms.isEmpty();
   }

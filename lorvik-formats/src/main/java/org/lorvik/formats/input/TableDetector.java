@@ -293,7 +293,14 @@ final class TableDetector {
 
   private boolean isListColumn(int index) {
     List<String> values = getNonNullValues(index);
-    return !values.isEmpty() && values.stream().allMatch(LIST.asMatchPredicate());
+    return values.stream().allMatch(LIST.asMatchPredicate())
+        && !values.stream().allMatch(this::isPlaceholder);
+  }
+
+  /** Returns whether the brackets enclose one word that is no id, as in {@code [deleted]}. */
+  private boolean isPlaceholder(String value) {
+    String word = value.substring(1, value.length() - 1);
+    return word.matches("\\p{L}++") && !getSampledIds().contains(word);
   }
 
   private boolean isNumericColumn(int index) {

@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Map;
 import org.lorvik.formats.input.IdStyle.Quoting;
 
 /** Converts one column's fields to ids, and refuses nulls and spellings that may merge two ids. */
@@ -11,9 +12,13 @@ final class TextIds {
   static final int TRAILING_SPACE = 2;
   static final int QUOTED = 4;
 
+  static final String NULL_ADVICE =
+      "; quote those that are ids, and remove the other rows or drop them with a filter such as"
+          + " COLUMN!=null";
+
   private static final int MAX_NULL_MARKER_LENGTH = 4;
 
-  private static final String DATABASE_NULL = "\\N";
+  static final String DATABASE_NULL = "\\N";
   private static final List<String> NULL_MARKERS =
       List.of(DATABASE_NULL, "NULL", "null", "NA", "<NA>", "N/A", "NaN", "nan", "None");
 
@@ -23,6 +28,7 @@ final class TextIds {
   private final boolean hasEncoding;
   private final boolean checksSpaces;
   private final boolean keepsSpaces;
+  private final boolean expectsQuotes;
   private final boolean checksLeadingZeros;
   private final int paddedIdLength;
 
@@ -32,6 +38,9 @@ final class TextIds {
   // In a column of quoted strings, these two together refute that only nulls are unquoted.
   private boolean hasUnquotedNull;
   private boolean hasUnquotedString;
+
+  /** Excludes "null", which crawls have as the target of a script's link. */
+  private boolean hasNonAddressNull;
 
   TextIds(
       InputOptions options, TextLayout layout, LineBuffer lines, NumberParser numbers, int column) {
@@ -43,8 +52,10 @@ final class TextIds {
     checksSpaces = layout.idStyles.containsKey(column) && layout.checksSpaces(options);
     hasEncoding = options.hasValue("encoding");
     keepsSpaces = isDelimited && options.getValue("trim").equals("false");
-    plainStyle =
-        keepsSpaces || expectedStyle.quoting() != Quoting.MINIMAL ? QUOTED : expectedStyle.spaces();
+    expectsQuotes =
+        expectedStyle.quoting() == Quoting.ALL_STRINGS
+            || expectedStyle.quoting() == Quoting.UNKNOWN;
+    plainStyle = keepsSpaces || expectsQuotes ? QUOTED : expectedStyle.spaces();
     checksLeadingZeros = options.isTrue(InputOptions.ID_TYPE_DETECTED);
     paddedIdLength = layout.paddedIdLength;
   }
@@ -63,7 +74,7 @@ final class TextIds {
 
   static boolean isNullMarker(byte[] bytes, int start, int end) {
     return end - start <= MAX_NULL_MARKER_LENGTH
-        && bytes[start] > '9'
+        && ((bytes[start] | 0x20) == 'n' || bytes[start] == '\\' || bytes[start] == '<')
         && isNullMarker(new String(bytes, start, end - start, UTF_8));
   }
 
@@ -111,7 +122,7 @@ final class TextIds {
   }
 
   private void checkStyle(StringId id, int start, int end) {
-    if (getStyle(lines.bytes, start, end) != plainStyle || lines.bytes[start] == '\\') {
+    if (getStyle(lines.bytes, start, end) != plainStyle || isNullMarker(lines.bytes, start, end)) {
       applyStyle(id, start, end);
     }
   }
@@ -151,18 +162,30 @@ final class TextIds {
     }
   }
 
+  /** Adds the values of a {@link ReadingEvidence} for the ids that were read in {@code role}. */
+  void addEvidence(Map<String, String> evidence, String role) {
+    Quoting quoting = hasUnquotedString ? Quoting.MINIMAL : expectedStyle.quoting();
+    evidence.put(ReadingEvidence.QUOTING + role, quoting.name());
+    evidence.put(ReadingEvidence.HAS_NULL_WORD + role, Boolean.toString(hasUnquotedNull));
+    evidence.putIfAbsent(ReadingEvidence.ID_FORM, expectedStyle.idForm());
+    if (hasNonAddressNull && quoting != Quoting.ALL_STRINGS) {
+      evidence.put(ReadingEvidence.HAS_NULL_WORD_ID, "true");
+    }
+  }
+
   private void checkNull(StringId id, boolean isNullMarker) {
     boolean isNull = id.hasText(DATABASE_NULL);
-    if (!isNull && expectedStyle.quoting() == Quoting.ALL_STRINGS) {
-      isNull = isNullMarker;
-      hasUnquotedNull |= isNull;
-      hasUnquotedString = hasUnquotedString || (!isNull && !TextSample.isNumber(id.toString()));
+    if (!isNull && isNullMarker) {
+      hasUnquotedNull = true;
+      hasNonAddressNull |= !id.hasText("null");
+      isNull = expectedStyle.quoting() == Quoting.ALL_STRINGS;
+    } else if (!isNull && expectsQuotes && !hasUnquotedString) {
+      hasUnquotedString = !TextSample.isNumber(id.toString());
     }
-    if ((hasUnquotedNull && hasUnquotedString)
-        || (!isNull && isNullMarker && expectedStyle.quoting() == Quoting.UNKNOWN)) {
+    if (hasUnquotedNull && hasUnquotedString && expectedStyle.quoting() == Quoting.ALL_STRINGS) {
       throw InvalidValueException.createAmbiguityError(
-          "id '%s' is unquoted, and the other rows do not show whether words such as NA are ids or missing values; quote those that are ids, and drop the other rows with a filter such as COLUMN!=null"
-              .formatted(id));
+          "id '%s' is unquoted, and the other rows do not show whether words such as NA are ids or missing values%s"
+              .formatted(id, NULL_ADVICE));
     }
     if (isNull) {
       throw new InvalidValueException(describeNull(id.toString()) + ", or quote it if it is an id");

@@ -54,6 +54,7 @@ final class TextReader {
         layout.sampledIdType.isPresent()
             ? RowFilter.resolveColumns(file, layout.header)
             : RowFilter.NONE;
+    rowFilter.markStringIds(layout.columns, options);
     this.filter = rowFilter.isEnabled() ? new TextRowFilter(rowFilter) : null;
     this.rejectsFile = rowFilter.rejectsFile();
   }
@@ -62,7 +63,7 @@ final class TextReader {
   static void readRange(InputFile file, long startOffset, long endOffset, SplitOutput output)
       throws IOException {
     if (file.options.isVertexFile()) {
-      JobOutputFiles.presetOptions(file);
+      JobOutputFiles.presetOptions(file, false);
     }
     TextLayout layout = Preamble.detectLayout(file);
     HivePartitions.checkTextFile(file, layout.header);
@@ -87,6 +88,10 @@ final class TextReader {
   private ReadingEvidence collectEvidence() {
     Map<String, String> values =
         rejectsFile ? new HashMap<>() : layout.collectEvidence(file.options, delimiterCheck);
+    if (hasStringIds && !rejectsFile) {
+      sourceIds.addEvidence(values, "source");
+      targetIds.addEvidence(values, "target");
+    }
     if (file.options.isTrue(InputOptions.ID_TYPE_DETECTED) && !file.options.isVertexFile()) {
       values.put(ReadingEvidence.ID_TYPE, file.options.getValue("id_type"));
       if (output.droppedRows.skipsBadRows()) {
@@ -152,6 +157,7 @@ final class TextReader {
             && layout.minFieldCount <= 2
             && layout.tabSeparatedFieldCount <= 2;
     boolean checksDelimiter = !rejectsFile && delimiterCheck.needsLines();
+    AdjacencyDelimiterCheck adjacencyCheck = new AdjacencyDelimiterCheck(file, layout);
     while (lines.startLine()) {
       try {
         if (checksDelimiter) {
@@ -159,6 +165,7 @@ final class TextReader {
           checksDelimiter = delimiterCheck.needsLines();
         }
         if (isAdjacency) {
+          adjacencyCheck.addLine(lines);
           readAdjacencyList();
         } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
           continue;
@@ -174,6 +181,7 @@ final class TextReader {
       }
       lines.skipLine();
     }
+    adjacencyCheck.checkCounts();
   }
 
   private void addBadRow(InvalidValueException cause) throws IOException {

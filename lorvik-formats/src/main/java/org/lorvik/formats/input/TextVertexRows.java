@@ -52,7 +52,7 @@ final class TextVertexRows {
       long endOffset,
       VertexTableInput.RowSink sink)
       throws IOException {
-    JobOutputFiles.presetOptions(file);
+    JobOutputFiles.presetOptions(file, !table.valueColumns().isEmpty());
     TextLayout layout = detectLayout(table, file);
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextVertexRows rows = new TextVertexRows(table, file, layout, lines);
@@ -62,10 +62,11 @@ final class TextVertexRows {
       if (table.idType() == IdType.STRING && TotalRow.isLabel(rows.stringId)) {
         TotalRow.checkLastRow(file, layout);
       }
+      Map<String, String> evidence = layout.collectEvidence(file.options, rows.delimiterCheck);
+      rows.ids.addEvidence(evidence, "source");
       return rows.columns
           .describeReading(table, file, layout.header)
-          .addEvidence(
-              new ReadingEvidence(layout.collectEvidence(file.options, rows.delimiterCheck), 0, 0));
+          .addEvidence(new ReadingEvidence(evidence, 0, 0));
     }
   }
 

@@ -16,7 +16,7 @@ final class TotalRow {
   private static final Pattern NUMBER = Pattern.compile("-?\\d++(\\.\\d++)?([eE][-+]?\\d++)?");
 
   /** Matches a host name, URL or email address. */
-  private static final Pattern ADDRESS = Pattern.compile("[^\\s.]++\\.\\S++");
+  static final Pattern ADDRESS = Pattern.compile("\\w++://.*|[^\\s.]++\\.\\S++");
 
   private static final double RELATIVE_TOLERANCE = 1e-9;
 

@@ -49,17 +49,18 @@ class DroppedRowsTest {
           c=NA             | NA                | true
           c=200, 301       | 301.0             | true
           c!=200,301       | 301               | false
-          c=007            | 7                 | true
+          c=007            | 007               | true
+          c=01             | 2A                | false
           c='007'          | 7                 | false
           c>=1e-3          | 0.2               | true
           c>.5             | 0.0001            | false
           c>=08            | 7                 | false
           c<+1             | 0.5               | true
-          c=1.             | 1                 | true
+          c>=1.            | 1                 | true
           c<inf            | Infinity          | false
           c!=inf           | Infinity          | false
-          c!=yes           | true              | false
-          c=n              | 0                 | true
+          c!=yes,Yes       | Yes               | false
+          c>='M'           | NA                | true
           c=no             | de                | false
           c>=2026-01-15    | \\N               | false
           c=9007199254740993 | 9007199254740992 | false
@@ -76,6 +77,22 @@ class DroppedRowsTest {
   void evaluatesConditions(String filter, String value, boolean expected) {
     assertThat(parseFilter(filter).stream().allMatch(condition -> condition.acceptsValue(value)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c!=Y, 1", "c=NO, F", "c!=yes, true", "c=n, 0", "c=007, 7", "c=1., 1", "c>01, 2A"})
+  void refusesAmbiguousLiteral(String filter, String value) {
+    assertThatThrownBy(
+            () -> readText("src,dst,c\n1,2," + value, "max_bad_rows=9 filter=" + filter, 99))
+        .hasMessageContaining("single quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"007", "7", "no", "false"})
+  void comparesStringIdsAsText(String id) throws IOException {
+    RecordedGraph graph =
+        readText("src,dst\n007,a\n7,a\nno,a\nfalse,a", "id_type=string filter=src=" + id, 99);
+    assertThat(graph.edges).containsExactly(id + ">a");
   }
 
   @Property(tries = 200, seed = "1")

@@ -84,6 +84,51 @@ class InputListerTest {
   }
 
   @Test
+  void requiresOptionForConstantKeyOfLinkTarget() throws IOException {
+    storage.writeFile(getLocation("source=9/a"), ParquetFiles.writeRow("user,target", 1, 2));
+    storage.writeFile(getLocation("count=9/a"), ParquetFiles.writeRow("src,dst", 1, 2));
+    writeText("source=9/b", "1,2\n");
+    createLink("ids", "source=9/a");
+    createLink("weights", "count=9/a");
+    createLink("text", "source=9/b");
+
+    assertThatThrownBy(() -> readEdges("ids", "")).hasMessageContaining("source_column");
+    assertThat(readEdges("ids", "source_column=user")).containsExactly("1>2");
+    assertThat(readEdges("ids", "source_column=source")).containsExactly("9>2");
+    assertThat(readEdges("text", "")).containsExactly("1>2");
+    assertThat(
+            RecordedGraph.readInput(storage, getLocation("weights"), "", 1 << 20)
+                .invalidWeightMessage)
+        .contains("weight_column");
+  }
+
+  @Test
+  void recognizesLinkToOutputFile() throws IOException {
+    writeText("out/part-00000", "# of pages\t0.5\na\t0.5\n");
+    createLink("in", "out/part-00000");
+
+    assertThatThrownBy(() -> readEdges("in", "vertices vertex_column=1"))
+        .hasMessageContaining("option comments");
+  }
+
+  @Test
+  void refusesLinkToLinkOfTheSameInput() throws IOException {
+    writeText("blob", "1 2\n");
+    createLink("in/day", "blob");
+    createLink("in/latest", "in/day");
+
+    assertThatThrownBy(() -> readEdges("in", "")).hasMessageContaining("read twice");
+  }
+
+  @Test
+  void skipsHiddenDanglingLink() throws IOException {
+    writeText("in/a", "1 2\n");
+    createLink("in/.#a", "missing");
+
+    assertThat(readEdges("in", "")).containsExactly("1>2");
+  }
+
+  @Test
   void readsEachLinkToOneExternalFile() throws IOException {
     writeText("blob", "1 2\n");
     createLink("in/a", "blob");

@@ -62,6 +62,20 @@ class ParquetMemoryTest {
   }
 
   @Test
+  void readsSmallPagesWhoseFirstIdsAreShort(@TempDir Path directory) throws Exception {
+    WriterConfig.Builder config =
+        WriterConfig.builder()
+            .pageTargetRows(3000)
+            .rowGroupBufferTargetBytes(1 << 30)
+            .defaultEncoding(ColumnEncoding.PLAIN);
+    Path path = directory.resolve("edges.parquet");
+    long expectedSum = writeStrings(path, config, 800_000, row -> row < 9000 ? 1 : 300);
+
+    assertThat(runInHeap(200, IdSum.class, path))
+        .endsWith((expectedSum + "\n").repeat(READER_COUNT));
+  }
+
+  @Test
   void refusesPrefixEncodedPageThatExceedsTheHeap(@TempDir Path directory) throws Exception {
     Path path = directory.resolve("edges.parquet");
     writeStrings(

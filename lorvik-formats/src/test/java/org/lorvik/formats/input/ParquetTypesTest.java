@@ -198,6 +198,28 @@ class ParquetTypesTest {
   }
 
   @Test
+  void refusesSeveralListsOfUnknownNames() throws IOException {
+    FileSchema.Builder schema = createSchema("id");
+    List.of("references", "cited_by")
+        .forEach(
+            name -> schema.list(name, OPTIONAL, element -> element.primitive(INT64, REQUIRED)));
+    int[] offsets = {0, 1};
+    long[] ids = {1};
+    byte[] content =
+        ParquetFiles.writeBatch(
+            schema,
+            batch ->
+                batch
+                    .longs(0, ids)
+                    .list("references", offsets)
+                    .longs(1, ids)
+                    .list("cited_by", offsets)
+                    .longs(2, ids));
+
+    assertThatThrownBy(() -> readEdges(content, "")).hasMessageContaining("target_column");
+  }
+
+  @Test
   void rejectsInLinksOfSource() throws IOException {
     byte[] content = writeList("source", "inlinks");
 

@@ -61,6 +61,13 @@ class TableDirectoriesTest {
   }
 
   @Test
+  void readsNumericPartitionAsStringId() throws IOException {
+    writeRow("source=(a)/a.parquet", "target", 2);
+    writeRow("source=1984/a.parquet", "target", 3);
+    assertThat(readEdges("", "")).containsExactly("(a)>2", "1984>3");
+  }
+
+  @Test
   void readsPartitionWeights() throws IOException {
     writeRow("weight=0.5/a.parquet", "source,target", 1, 2);
     writeRow("weight=__HIVE_DEFAULT_PARTITION__/a.parquet", "source,target", 2, 3);

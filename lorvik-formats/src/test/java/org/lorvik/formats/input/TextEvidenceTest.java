@@ -108,6 +108,11 @@ class TextEvidenceTest {
           a,b,NA / c,d,2 ! a>b c>d:2.0
           anchor,source,target / # a, b, c / x,1,2 ! 1>2
           source,target / 1,2 ++ target,source / 4,3 ! 1>2 3>4
+          source,target / [deleted],ann / [deleted],bob ! [deleted]>ann [deleted]>bob
+          src,dst / a.org,NULL ++ src,dst / ann,bob ! a.org>NULL ann>bob
+          src,dst / a.org,null ! a.org>null
+          a.adj=>a b / b c,d / c,d / e a ! a>b b>c,d e>a
+          a.adj=>a,b / b,c d / c d / e,a ! a>b b>c d e>a
           """)
   void usesEvidenceForOneReading(String text, String expected) throws IOException {
     assertEdges(text, "", expected);
@@ -159,6 +164,12 @@ class TextEvidenceTest {
           anchor,source,target / x,a,b / # 1,b,c ! option comments ! comments=false ! a>b b>c
           src\tdst\tanchor / 1\t2\t"Best / 2\t3\t27" ! multiline=false ! multiline=false ! 1>2 2>3
           source,targets / a.org,"[b.org, c.org]" ! id_type=string ! id_type=string ! a.org>[b.org, c.org]
+          source,targets / ann,[bob] / bob,[cy] ! id_type=string ! id_type=string ! ann>[bob] bob>[cy]
+          a.adj=>a b,c / d a ! option delimiter ! delimiter=whitespace ! a>b,c d>a
+          a.adj=>a\tb c ++ b.adj=>b c\t / d e\t / f g\t ! option delimiter ! delimiter=tab ! a>b c
+          src,dst / a.org,b.org / b.org,NULL ! with a filter ! `filter=dst!=null` ! a.org>b.org
+          src,dst / a.org,b.org ++ src,dst / NULL,NULL ! with a filter ! `filter=dst!=null` ! a.org>b.org
+          src,dst / "a,b","c,d" / "a,b",NULL ! with a filter ! `filter=dst!=null` ! a,b>c,d
           """)
   void refusesConflictWithAdviceThatGivesTheGraph(
       String text, String advice, String options, String expected) throws IOException {
@@ -208,6 +219,8 @@ class TextEvidenceTest {
           src;dst;c / 1;2;0,7 ! max_bad_rows=9 filter=c>0.5 ! decimal_separator
           src,dst,c / 1,2,7 ! max_bad_rows=9 filter=c>1_000 ! a plain number
           src,dst,c / 1,2,N ! max_bad_rows=9 filter=c=F ! single quotes
+          src,dst,c / NA,US,"x" ++ src,dst,c / NA,NA,"z" ! max_bad_rows=9 ! quote those
+          src,dst / "a","b" ++ src,dst / "c,d",NULL ! max_bad_rows=9 ! quote those
           7 / 1,2 / 2,3 ! max_bad_rows=9 header=false id_type=integer ! option delimiter
           1,2 ++ a.org,b.org / b.org,c.org ! max_bad_rows=9 ! id_type=string
           a.org,b.org ++ 1,2 / 2,3 ! max_bad_rows=9 ! id_type=integer
@@ -280,6 +293,19 @@ class TextEvidenceTest {
             "id,wells / BP,3 / Total,7 / Eni,4")) {
       assertThat(readFiles(text, "vertices", 7).ids).containsOnly("BP", "Eni", "Total");
     }
+  }
+
+  @Test
+  void readsCommentsAndPaddingInForeignPartFile() throws IOException {
+    assertThat(readFiles("part-00000.csv=>id,note / a ,x / # b ,y", "vertices", 99).ids)
+        .containsOnly("a");
+    assertError("part-00000.csv=>id,value / % of b,1 / a,2", "vertices", "option comments");
+    assertError("part-00000=># of b\t1 / a\t2", "vertices vertex_column=1", "option comments");
+  }
+
+  @Test
+  void readsFileWithOnlyNullWords() throws IOException {
+    assertEdges("US,DE ++ NA,NA", "header=false", "US>DE NA>NA");
   }
 
   @Test

@@ -96,6 +96,13 @@ class VertexTableInputTest {
   }
 
   @Test
+  void readsOutputWithVertexIdColumn() throws IOException {
+    byte[] content = "# of pages\t0.5\t1\tb\n".getBytes(UTF_8);
+    assertThat(readRows(PAIRS, "part-00000", content, Map.of("value_columns", "2,3"), 99))
+        .containsExactly("# of pages=0.5=1");
+  }
+
+  @Test
   void selectsColumns() throws IOException {
     assertThat(readText(RANKS, "rank,day,node_id\n0.5,3,7\n")).containsExactly("7=0.5");
     assertThat(readText(RANKS, "user,pagerank\r\n7,0.5\r\n")).containsExactly("7=0.5");

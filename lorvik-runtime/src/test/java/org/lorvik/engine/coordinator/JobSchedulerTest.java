@@ -70,6 +70,30 @@ class JobSchedulerTest {
     assertConflict(new FileStorage(), writer, reader.build(), expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"out, false", "in/out, true"})
+  void linkCycleBlocksOnlyOverlappingJob(String output, boolean expected, @TempDir Path root)
+      throws Exception {
+    Path input = Files.createDirectory(root.resolve("in"));
+    Files.createSymbolicLink(input.resolve("link"), Path.of("link"));
+    JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("file:" + root + "/other");
+    reader.getImportGraphBuilder().setLocation("file:" + input);
+    JobSpec writer = JobSpec.newBuilder().setOutputLocation("file:" + root.resolve(output)).build();
+
+    assertConflict(new FileStorage(), writer, reader.build(), expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "tsv, false", "parquet, false", "csv, true"})
+  void globMatchesOnlyOutputOfItsFormat(String format, boolean expected) {
+    JobSpec.Builder writer = JobSpec.newBuilder().setOutputLocation("file:/data/ranks");
+    writer.getRunBuilder().setOutputFormat(format);
+    JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("file:/other");
+    reader.getImportGraphBuilder().setLocation("file:/data/*/*.csv");
+
+    assertConflict(new InMemoryStorage(), writer.build(), reader.build(), expected);
+  }
+
   private static void assertConflict(
       Storage storage, JobSpec first, JobSpec second, boolean expected) {
     for (List<JobSpec> queue : List.of(List.of(first, second), List.of(second, first))) {
