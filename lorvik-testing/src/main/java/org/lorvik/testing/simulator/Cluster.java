@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
@@ -19,6 +20,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 /** The processes, network, log and storage of one simulation, and its observed membership. */
 final class Cluster {
   private static final int FIRST_WORKER_HOST = 5;
+  private static final long SLOW_SUPERSTEP_DURATION = 144 * EventQueue.SECOND;
 
   final EventQueue queue;
   final Scenario scenario;
@@ -43,12 +45,26 @@ final class Cluster {
   /** Runs after each event, so that a script can start a fault in a state that lasts no time. */
   Runnable eventListener = () -> {};
 
+  /** Runs at the start of each task of a stage, with the stage's name. It may throw. */
+  Consumer<String> taskListener = _ -> {};
+
+  /** Runs after each call of {@code computeVertex}. */
+  Consumer<JobResult.Call> computeListener = _ -> {};
+
+  /** The memory for partitions of the workers that start from now on. */
+  long workerMemoryBytes;
+
+  /** The time that a script's slow work and faults add to the simulation's timeouts. */
+  long scriptDuration;
+
+  int peakMemberCount;
   long maxTaskMemoryBytes = Long.MAX_VALUE;
   private long connectionCount;
 
   Cluster(EventQueue queue, Scenario scenario) {
     this.queue = queue;
     this.scenario = scenario;
+    this.workerMemoryBytes = scenario.workerMemoryBytes();
     this.links = new Links(queue, scenario.maxLatency());
     this.storage = new FaultyStorage(queue);
     this.log = new SimulatedLog(this);
@@ -66,6 +82,14 @@ final class Cluster {
                 .mapToLong(job -> 2L * job.workload().createEdges().size())
                 .max()
                 .orElseThrow();
+  }
+
+  /** Makes each superstep take minutes, as in a job of six hours. */
+  void slowSupersteps() {
+    computeListener =
+        computeListener.andThen(
+            _ -> getComputingWorker().process.delayResult(SLOW_SUPERSTEP_DURATION));
+    scriptDuration = 100 * SLOW_SUPERSTEP_DURATION;
   }
 
   void addWorker() {
@@ -99,6 +123,7 @@ final class Cluster {
   void observeCommand(Command command) {
     if (command.hasAddWorker()) {
       members.add(command.getAddWorker().getIncarnation());
+      peakMemberCount = Math.max(peakMemberCount, members.size());
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
       checkEviction(command.getRemoveWorker());
@@ -147,6 +172,8 @@ final class Cluster {
       countEvent("eviction for storage");
     } else if (cause.contains("that the leader can read")
         && getEventCount("worker without mount") > 0) {
+      return;
+    } else if (cause.startsWith("not enough memory") && getEventCount("exhausted overdraft") > 0) {
       return;
     } else {
       explanations = cause.contains("segment-") ? List.of(Fault.DAMAGE_LOG) : List.of();

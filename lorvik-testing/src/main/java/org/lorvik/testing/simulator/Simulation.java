@@ -44,6 +44,9 @@ final class Simulation {
         scenario,
         cluster -> {
           cluster.peerCheckpointInterval = peerInterval;
+          if (seed % 97 == 96) {
+            cluster.slowSupersteps();
+          }
           if (seed % 11 == 10) {
             cluster.splitImportTasks();
           }
@@ -90,7 +93,8 @@ final class Simulation {
     while (!cluster.jobs.stream().allMatch(ObservedJob::hasEnded)) {
       runEvent();
       checkThat(
-          queue.getTime() < cluster.faults.getEndTime() + TERMINATION_TIMEOUT,
+          queue.getTime()
+              < cluster.faults.getEndTime() + cluster.scriptDuration + TERMINATION_TIMEOUT,
           Invariant.TERMINATION,
           () -> "the jobs are " + cluster.jobs.stream().map(ObservedJob::describeStatus).toList());
     }
@@ -106,7 +110,10 @@ final class Simulation {
       }
       leak = findLeak(initialBytes);
     } while (!leak.isEmpty()
-        && queue.getTime() < Math.max(endTime, cluster.faults.getEndTime()) + CLEANUP_TIMEOUT);
+        && queue.getTime()
+            < Math.max(endTime, cluster.faults.getEndTime())
+                + cluster.scriptDuration
+                + CLEANUP_TIMEOUT);
     if (!leak.isEmpty()) {
       throw new Violation(Invariant.NO_LEAK, leak);
     }
