@@ -30,6 +30,7 @@ final class ClusterState {
   private @Nullable ReplicatedJob activeJob;
   private long lastJobNumber;
   private long lastEpoch;
+  private boolean hasLeaderYielded;
   private long peakPartitionBytes;
 
   ClusterState(ClusterSnapshot snapshot) {
@@ -41,6 +42,7 @@ final class ClusterState {
     jobs.values().stream().filter(job -> !job.hasEnded()).forEach(unfinishedJobs::add);
     lastJobNumber = snapshot.getLastJobNumber();
     lastEpoch = snapshot.getLastEpoch();
+    hasLeaderYielded = snapshot.getHasLeaderYielded();
     peakPartitionBytes = snapshot.getPeakPartitionBytes();
     if (peakPartitionBytes == 0) {
       // The jobs of an earlier release's snapshot may be waiting for the lost workers.
@@ -61,6 +63,7 @@ final class ClusterState {
         .addAllJobs(jobs.values().stream().map(ReplicatedJob::takeSnapshot).toList())
         .setLastJobNumber(lastJobNumber)
         .setLastEpoch(lastEpoch)
+        .setHasLeaderYielded(hasLeaderYielded)
         .setPeakPartitionBytes(peakPartitionBytes)
         .setActiveJobId(activeJob == null ? "" : activeJob.getData().getId())
         .build();
@@ -127,6 +130,10 @@ final class ClusterState {
     return lastJobNumber;
   }
 
+  boolean hasLeaderYielded() {
+    return hasLeaderYielded;
+  }
+
   long getLastEpoch() {
     return lastEpoch;
   }
@@ -182,6 +189,7 @@ final class ClusterState {
           drainingIncarnations.add(command.getDrainWorker());
         }
       }
+      case SET_LEADER_YIELDED -> hasLeaderYielded = command.getSetLeaderYielded();
       case SUBMIT_JOB -> submitJob(command);
       default -> changeJob(command);
     }

@@ -117,7 +117,7 @@ final class EpochDriver {
     if (message.hasMovePrepared()) {
       moves.confirmAdvanceRound(worker.getIncarnation(), message.getMovePrepared());
     } else if (message.hasPeerUnreachable()) {
-      handleUnreachablePeer(current, worker, message.getPeerUnreachable());
+      handleUnreachablePeer(current, worker, message);
     } else if (!message.hasFailure() || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       accessFailures.observeRetry(worker, failure);
       current.handleMessage(worker, message);
@@ -356,10 +356,16 @@ final class EpochDriver {
   }
 
   /** Delivers the lost frames again in a new epoch, or evicts one of a pair that keeps failing. */
-  private void handleUnreachablePeer(EpochBarrier current, WorkerInfo reporter, long peer) {
+  private void handleUnreachablePeer(
+      EpochBarrier current, WorkerInfo reporter, WorkerMessage report) {
+    long peer = report.getPeerUnreachable();
     boolean isFirstReport =
         peerFaults.addReport(
-            reporter.getIncarnation(), peer, job.getData().getEpoch(), records.getCount());
+            reporter.getIncarnation(),
+            peer,
+            job.getData().getEpoch(),
+            records.getCount(),
+            report.getIsLinkTimeout());
     if (isFirstReport) {
       context.scheduleCallback(
           peerFaults.getRedeliveryDelayMillis(),

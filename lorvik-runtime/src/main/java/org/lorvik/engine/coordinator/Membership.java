@@ -29,8 +29,6 @@ final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
   private static final long QUARANTINE_MILLIS = 30_000;
-  // When every worker is silent, the coordinator's own network is the likelier cause.
-  private static final int TOTAL_SILENCE_FACTOR = 3;
   private static final int LONG_PAUSE_DIVISOR = 8;
 
   private static final class Member {
@@ -39,6 +37,7 @@ final class Membership {
     long connectionId = NO_CONNECTION;
     long lastMessageMillis;
     boolean isLeaving;
+    @Nullable LinkRecoveryDetector linkDetector;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
     Member(
@@ -53,6 +52,7 @@ final class Membership {
   }
 
   private final HostFailureDetector hostDetector;
+  private final LeaderIsolationDetector isolationDetector;
   private final LeaderContext context;
   private final ClusterState cluster;
   private final CoordinatorNetwork network;
@@ -75,6 +75,7 @@ final class Membership {
     this.network = network;
     this.hostDetector =
         new HostFailureDetector(context, cluster, network, this, this::evictUnreachableWorker);
+    this.isolationDetector = new LeaderIsolationDetector(context, cluster, network);
     this.unreachableHosts = new UnreachableHosts(context);
     this.ioStalls = new IoStalls(context, cluster, this);
     this.lastTickMillis = context.getNowMillis();
@@ -191,6 +192,7 @@ final class Membership {
     Member member = membersByConnection.get(connectionId);
     if (member != null) {
       member.lastMessageMillis = context.getNowMillis();
+      member.linkDetector = null;
       member.metrics = message.getHeartbeat();
       hostDetector.recordMessage(member.info.getIncarnation(), message.getSendsKeepalives());
       context.sendToWorker(connectionId, unreachableHosts.createHeartbeat());
@@ -357,13 +359,23 @@ final class Membership {
             }));
   }
 
+  /** Gives a silent member a whole timeout to reconnect once its link works again. */
+  private void probeLink(Member member) {
+    if (member.linkDetector == null) {
+      member.linkDetector =
+          new LinkRecoveryDetector(
+              network, member.info, () -> member.lastMessageMillis = context.getNowMillis());
+    }
+    member.linkDetector.probeIfDue(context.getNowMillis());
+  }
+
   private void checkHeartbeats() {
     long now = context.getNowMillis();
     // While this process did not run, it could not have heard anything.
     long pausedMillis = Math.max(0, now - lastTickMillis - 2 * TICK_MILLIS);
     lastTickMillis = now;
     long timeout = context.getConfig().heartbeatTimeoutMillis();
-    long shortestSilence = Long.MAX_VALUE;
+    int respondingCount = 0;
     for (Member member : members.values()) {
       if (member.lastMessageMillis < now) {
         // After a long pause, a worker may be trying the other members, which takes a new timeout.
@@ -372,10 +384,16 @@ final class Membership {
                 ? now
                 : Math.min(now, member.lastMessageMillis + pausedMillis);
       }
-      shortestSilence = Math.min(shortestSilence, now - member.lastMessageMillis);
+      if (now - member.lastMessageMillis > timeout / 2) {
+        probeLink(member);
+      } else if (member.connectionId != NO_CONNECTION) {
+        respondingCount++;
+      }
     }
-    boolean areAllSilent = members.size() > 1 && shortestSilence > timeout / 2;
-    long limit = areAllSilent ? TOTAL_SILENCE_FACTOR * timeout : timeout;
+    isolationDetector.checkSilences(
+        members.values().stream().mapToLong(member -> now - member.lastMessageMillis).toArray(),
+        respondingCount);
+    long limit = isolationDetector.getSilenceLimitMillis();
     for (Member member : List.copyOf(members.values())) {
       long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
       long silenceMillis = now - member.lastMessageMillis;

@@ -9,35 +9,55 @@ import java.util.function.LongPredicate;
 
 /** The pairs of workers that could not reach each other since the job last made progress. */
 final class PeerFaults {
-  private static final int MAX_FAILED_EPOCH_COUNT = 2;
+  private static final int MAX_TIMEOUT_COUNT = 2;
+  // A refused connection fails at once. The delays between this many attempts add up to 34 s.
+  private static final int MAX_FAILED_EPOCH_COUNT = 7;
   // Long enough for the probe of a dead peer to end the epoch first.
   private static final long MIN_DELAY_MILLIS = 200;
   // A redelivery adds to the congestion that may have caused it, so repeated ones back off.
   private static final int DELAY_FACTOR = 4;
   private static final long MAX_DELAY_MILLIS = 10_000;
 
+  // Collects the other reports of an epoch. During a longer delay, the fault might end.
+  private static final long EVICTION_DELAY_MILLIS = 800;
+
   private record Link(long reporter, long peer) {}
 
-  private final Map<Link, Set<Long>> failedEpochs = new LinkedHashMap<>();
+  private record FailedEpochs(Set<Long> all, Set<Long> timedOut) {
+    boolean isPersistent(long currentEpoch) {
+      return all.contains(currentEpoch)
+          && (timedOut.size() >= MAX_TIMEOUT_COUNT || all.size() >= MAX_FAILED_EPOCH_COUNT);
+    }
+  }
+
+  private final Map<Link, FailedEpochs> failedEpochs = new LinkedHashMap<>();
   private int recordCount;
   private long lastEpoch;
   private long delayMillis = MIN_DELAY_MILLIS;
 
   /** Records a failed link, and returns whether it is the first in {@code epoch}. */
-  boolean addReport(long reporter, long peer, long epoch, int newRecordCount) {
+  boolean addReport(long reporter, long peer, long epoch, int newRecordCount, boolean isTimeout) {
     if (newRecordCount != recordCount) {
       recordCount = newRecordCount;
       failedEpochs.clear();
       delayMillis = MIN_DELAY_MILLIS;
     }
-    failedEpochs.computeIfAbsent(new Link(reporter, peer), _ -> new HashSet<>()).add(epoch);
+    FailedEpochs epochs =
+        failedEpochs.computeIfAbsent(
+            new Link(reporter, peer), _ -> new FailedEpochs(new HashSet<>(), new HashSet<>()));
+    epochs.all().add(epoch);
+    if (isTimeout) {
+      epochs.timedOut().add(epoch);
+    }
     boolean isFirstReport = epoch != lastEpoch;
     lastEpoch = epoch;
     return isFirstReport;
   }
 
   long getRedeliveryDelayMillis() {
-    return delayMillis;
+    return failedEpochs.values().stream().anyMatch(epochs -> epochs.isPersistent(lastEpoch))
+        ? Math.min(delayMillis, EVICTION_DELAY_MILLIS)
+        : delayMillis;
   }
 
   /** Returns the worker to evict, if any. Without one, the next redelivery waits longer. */
@@ -50,12 +70,12 @@ final class PeerFaults {
     return faultyWorker;
   }
 
-  /** Returns the live worker that is on the most links that have failed repeatedly. */
+  /** Returns the live worker that is on the most links that keep failing. */
   private Optional<Long> findFaultyWorker(LongPredicate isLive) {
     Map<Long, Integer> linkCounts = new LinkedHashMap<>();
     failedEpochs.forEach(
         (link, epochs) -> {
-          if (epochs.size() >= MAX_FAILED_EPOCH_COUNT
+          if (epochs.isPersistent(lastEpoch)
               && isLive.test(link.reporter())
               && isLive.test(link.peer())) {
             linkCounts.merge(link.peer(), 1, Integer::sum);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.NonceGuard;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -28,11 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Registrar {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
+  private static final long RETRY_DELAY_MILLIS = 100;
 
   private final LeaderContext context;
   private final ClusterState cluster;
   private final Membership membership;
-  // Registrations that wait for the cluster's name, or for the commit of a worker with their id.
+  // Registrations that wait for the cluster's name, or for a worker with their id or address.
   private final Map<Long, Register> pendingByConnection = new LinkedHashMap<>();
   // The connections that wait for the commit of each proposed worker id.
   private final Map<String, Set<Long>> connectionsByProposedId = new HashMap<>();
@@ -85,11 +87,25 @@ final class Registrar {
       reply.setFenced(true);
     } else if (!register.getNonce().toStringUtf8().equals(clusterName)) {
       reply.setNonceLocation(NonceGuard.getNonceLocation(context.getClusterDirectory()));
-    } else if (!evictPredecessor(worker)) {
-      reply.setRefusal("another live worker has the id " + worker.getId());
     } else {
-      addWorker(connectionId, register);
-      return;
+      WorkerInfo other = findConflictingMember(worker);
+      if (other == null) {
+        evictPredecessor(worker);
+        addWorker(connectionId, register);
+        return;
+      }
+      if (!membership.isConnected(other.getIncarnation())) {
+        // That member reconnects, or its probe or the heartbeat timeout evicts it.
+        pendingByConnection.put(connectionId, register);
+        context.scheduleCallback(
+            RETRY_DELAY_MILLIS, () -> retryRegistrations(List.of(connectionId)));
+        return;
+      }
+      reply.setRefusal(
+          other.getId().equals(worker.getId())
+              ? "another live worker has the id " + worker.getId()
+              : "the live worker %s has the same --host %s and --port %d"
+                  .formatted(other.getId(), worker.getHost(), worker.getPort()));
     }
     context.sendToWorker(connectionId, reply.build());
   }
@@ -140,20 +156,25 @@ final class Registrar {
     return cause;
   }
 
-  /** Evicts an earlier incarnation with the same id. Returns false if that one is still running. */
-  private boolean evictPredecessor(WorkerInfo worker) {
+  /** Returns a member with either the id or the address of {@code worker}, but not both. */
+  private @Nullable WorkerInfo findConflictingMember(WorkerInfo worker) {
+    for (WorkerInfo other : membership.getLiveWorkers()) {
+      boolean hasSameAddress =
+          other.getHost().equals(worker.getHost()) && other.getPort() == worker.getPort();
+      if (other.getId().equals(worker.getId()) != hasSameAddress) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  private void evictPredecessor(WorkerInfo worker) {
     for (WorkerInfo other : membership.getLiveWorkers()) {
       if (other.getId().equals(worker.getId())) {
-        boolean hasSameAddress =
-            other.getHost().equals(worker.getHost()) && other.getPort() == worker.getPort();
-        if (!hasSameAddress && membership.isConnected(other.getIncarnation())) {
-          return false;
-        }
         membership.evictWorker(
             other.getIncarnation(), "the worker has restarted", /* hasExited= */ true);
       }
     }
-    return true;
   }
 
   private void addWorker(long connectionId, Register register) {

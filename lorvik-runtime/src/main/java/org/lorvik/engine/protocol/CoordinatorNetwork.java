@@ -14,6 +14,9 @@ public interface CoordinatorNetwork extends HostProber {
    */
   void proposeCommand(Command command, Runnable onApplied);
 
+  /** Lets another coordinator win an election. The only coordinator keeps its leadership. */
+  void yieldLeadership();
+
   /** Sends in order, or drops the message if the connection is closed. */
   void sendToWorker(long connectionId, CoordinatorMessage message);
 

@@ -19,5 +19,5 @@ public interface WorkerEvents {
   void onMemoryExhausted(String message);
 
   /** A connection to the peer failed, closed or timed out, so frames may have been lost. */
-  void onPeerUnreachable(long peerIncarnation);
+  void onPeerUnreachable(long peerIncarnation, boolean isTimeout);
 }

@@ -155,10 +155,10 @@ public final class Worker implements WorkerEvents {
   }
 
   @Override
-  public void onPeerUnreachable(long peerIncarnation) {
+  public void onPeerUnreachable(long peerIncarnation, boolean isTimeout) {
     WorkerJob job = jobs.findActiveJob();
     if (job != null) {
-      job.reportUnreachablePeer(peerIncarnation);
+      job.reportUnreachablePeer(peerIncarnation, isTimeout);
     }
   }
 

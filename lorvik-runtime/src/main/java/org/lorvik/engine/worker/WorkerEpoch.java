@@ -228,9 +228,12 @@ final class WorkerEpoch {
         WorkerMessage.newBuilder().setFailure(failure.toBuilder().setBlocksSuperstep(true)));
   }
 
-  void reportUnreachablePeer(long peerIncarnation) {
+  void reportUnreachablePeer(long peerIncarnation, boolean isTimeout) {
     if (peers.isOwner(peerIncarnation)) {
-      steps.sendMessage(WorkerMessage.newBuilder().setPeerUnreachable(peerIncarnation));
+      steps.sendMessage(
+          WorkerMessage.newBuilder()
+              .setPeerUnreachable(peerIncarnation)
+              .setIsLinkTimeout(isTimeout));
     }
   }
 

@@ -144,9 +144,9 @@ final class WorkerJob {
     }
   }
 
-  void reportUnreachablePeer(long peerIncarnation) {
+  void reportUnreachablePeer(long peerIncarnation, boolean isTimeout) {
     if (epoch != null) {
-      epoch.reportUnreachablePeer(peerIncarnation);
+      epoch.reportUnreachablePeer(peerIncarnation, isTimeout);
     }
   }
 

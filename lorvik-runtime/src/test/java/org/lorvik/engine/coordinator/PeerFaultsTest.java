@@ -17,21 +17,21 @@ final class PeerFaultsTest {
     List<Long> delays = new ArrayList<>();
     for (long epoch = 1; epoch <= 5; epoch++) {
       long reporter = PEER + epoch;
-      faults.addReport(reporter, PEER, epoch, 0);
+      faults.addReport(reporter, PEER, epoch, 0, /* isTimeout= */ true);
       delays.add(faults.getRedeliveryDelayMillis());
       assertThat(faults.startRedelivery(_ -> true)).isEmpty();
     }
     assertThat(delays).containsExactly(200L, 800L, 3200L, 10_000L, 10_000L);
 
-    faults.addReport(1, PEER, 6, 1);
+    faults.addReport(1, PEER, 6, 1, /* isTimeout= */ true);
     assertThat(faults.getRedeliveryDelayMillis()).isEqualTo(200);
   }
 
   @Test
   void evictsTheWorkerOnMostFailingLinksAndResetsTheDelay() {
     for (long epoch = 1; epoch <= 2; epoch++) {
-      faults.addReport(1, PEER, epoch, 0);
-      faults.addReport(2, PEER, epoch, 0);
+      faults.addReport(1, PEER, epoch, 0, /* isTimeout= */ true);
+      faults.addReport(2, PEER, epoch, 0, /* isTimeout= */ true);
       assertThat(faults.startRedelivery(_ -> true))
           .isEqualTo(epoch == 1 ? Optional.empty() : Optional.of(PEER));
     }

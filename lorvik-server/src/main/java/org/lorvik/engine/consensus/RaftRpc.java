@@ -1,6 +1,7 @@
 package org.lorvik.engine.consensus;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -72,6 +73,11 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private final long processNonce = new SecureRandom().nextLong();
 
   private final AtomicBoolean hasLoggedWrongReceiver = new AtomicBoolean();
+
+  /** Outlasts several elections, but ends in case only this member's log can win one. */
+  private static final long YIELD_NANOS =
+      MILLISECONDS.toNanos(8 * LocalServer.MAX_ELECTION_TIMEOUT_MILLIS);
+
   private final ConsensusOptions options;
   private final VoteGuard voteGuard;
   private final CandidacyGuard candidacyGuard;
@@ -87,6 +93,8 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private volatile @Nullable RaftServer server;
   private volatile @Nullable LocalServer localServer;
   private volatile boolean hasCaughtUp;
+  private volatile long yieldedTerm = -1;
+  private volatile long yieldEndNanos = System.nanoTime();
 
   RaftRpc(
       ConsensusOptions options,
@@ -119,6 +127,12 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
 
   long getVoteRequestCount() {
     return voteRequestCount.get();
+  }
+
+  /** Stops the appends of {@code term}, which ends it, and delays this member's next candidacy. */
+  void yieldLeadership(long term) {
+    yieldEndNanos = System.nanoTime() + YIELD_NANOS;
+    yieldedTerm = term;
   }
 
   void sendHeartbeats() {
@@ -273,6 +287,9 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     if (stallDetector.isDiskStalled()) {
       throw new IOException("a coordinator with a stalled disk does not campaign");
     }
+    if (System.nanoTime() - yieldEndNanos < 0) {
+      throw new IOException("a coordinator that has just yielded its leadership does not campaign");
+    }
     prepareVote(request);
     Message requestWithNonce =
         request.toBuilder()
@@ -296,6 +313,9 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
             > options.getMemberCount() / 2) {
       // Without heartbeats this member steps down, and the followers elect one of them.
       throw new IOException("the leader's disk has stalled");
+    }
+    if (request.getLeaderTerm() == yieldedTerm) {
+      throw new IOException("the leader has yielded term " + yieldedTerm);
     }
     // No follower may commit an entry that a later leader can still replace.
     long commitIndex =

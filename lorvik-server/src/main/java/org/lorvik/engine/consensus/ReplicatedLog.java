@@ -173,6 +173,14 @@ public final class ReplicatedLog implements AutoCloseable {
     return leadership != null;
   }
 
+  /** Lets another member win an election, if there is one. Thread-safe. */
+  public void yieldLeadership() {
+    Leadership current = leadership;
+    if (current != null && options.getMemberCount() > 1) {
+      rpc.yieldLeadership(current.getTerm());
+    }
+  }
+
   /** Replicates the command, or drops it without a leadership. Called on the event thread. */
   public void proposeCommand(Command command, Runnable onApplied) {
     if (leadership != null) {

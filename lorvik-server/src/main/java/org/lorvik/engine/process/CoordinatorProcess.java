@@ -163,6 +163,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
 
     @Override
+    public void yieldLeadership() {
+      log.yieldLeadership();
+    }
+
+    @Override
     public void sendToWorker(long connectionId, CoordinatorMessage message) {
       workers.sendMessage(connectionId, message);
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Frame;
@@ -35,11 +35,13 @@ final class PeerConnections {
 
   private final Transport transport;
   private final String localHost;
-  private final LongConsumer onPeerUnreachable;
+  private final BiConsumer<Long, Boolean> onPeerUnreachable;
   private final Map<Long, Link> linksByIncarnation = new ConcurrentHashMap<>();
   private volatile long minEpoch = Long.MIN_VALUE;
 
-  PeerConnections(Transport transport, String localHost, LongConsumer onPeerUnreachable) {
+  /** {@code onPeerUnreachable} receives the incarnation, and whether its link timed out. */
+  PeerConnections(
+      Transport transport, String localHost, BiConsumer<Long, Boolean> onPeerUnreachable) {
     this.transport = transport;
     this.localHost = localHost;
     this.onPeerUnreachable = onPeerUnreachable;
@@ -88,6 +90,7 @@ final class PeerConnections {
     // Confined to the event loop.
     private int connectionCount;
     private long connectionStartOffset;
+    private long connectionStartNanos;
     private int stalledTickCount;
     private boolean isTickScheduled;
 
@@ -157,6 +160,7 @@ final class PeerConnections {
 
     private void openConnection() {
       connectionCount++;
+      connectionStartNanos = System.nanoTime();
       transport.openConnection(
           eventLoop,
           InetSocketAddress.createUnresolved(peer.getHost(), peer.getPort()),
@@ -180,6 +184,7 @@ final class PeerConnections {
 
     private void onConnectionClosed() {
       boolean canResume = retransmits && channel != null && !isSuperseded && !transport.isClosed();
+      boolean isTimeout = hasTimedOut();
       channel = null;
       synchronized (this) {
         if (canResume && queue.isIdle()) {
@@ -196,7 +201,15 @@ final class PeerConnections {
         }
         closeLink();
       }
-      onPeerUnreachable.accept(peer.getIncarnation());
+      onPeerUnreachable.accept(peer.getIncarnation(), isTimeout);
+    }
+
+    private boolean hasTimedOut() {
+      return channel == null
+          ? System.nanoTime() - connectionStartNanos
+              >= MILLISECONDS.toNanos(
+                  transport.getHandshakeTimeoutMillis() - LinkProtocol.getTickMillis(transport))
+          : stalledTickCount >= LinkProtocol.TICKS_PER_TIMEOUT;
     }
 
     /** An evicted process that rejoins would keep its old connections open indefinitely. */

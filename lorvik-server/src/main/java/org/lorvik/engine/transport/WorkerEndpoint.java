@@ -47,8 +47,9 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
         new PeerConnections(
             transport,
             advertisedHost,
-            incarnation ->
-                eventThread.execute(() -> requireNonNull(events).onPeerUnreachable(incarnation)));
+            (incarnation, isTimeout) ->
+                eventThread.execute(
+                    () -> requireNonNull(events).onPeerUnreachable(incarnation, isTimeout)));
     inboundLinks = new InboundLinks(() -> LinkProtocol.getTickMillis(transport), System::nanoTime);
     port =
         transport.bindPort(

@@ -76,6 +76,23 @@ class AvailabilityTest {
   }
 
   @Test
+  void followerReplacesLeaderThatYields() throws Exception {
+    cluster.startMembers(3);
+    cluster.commitEntries(1);
+    Member leader = cluster.awaitLeader();
+
+    waitUntil(
+        "another leader",
+        () -> {
+          leader.log().yieldLeadership();
+          return cluster.streamLeaders().anyMatch(member -> !member.equals(leader));
+        });
+
+    cluster.commitEntries(1);
+    cluster.awaitConvergence();
+  }
+
+  @Test
   void followerReplacesLeaderWhoseDiskHangs() throws Exception {
     cluster.isStorageDown = true;
     cluster.startMembers(3);

@@ -116,6 +116,7 @@ class LinkFaultTest {
                   takeNext(sender.unreachableIncarnations),
                   takeNext(sender.unreachableIncarnations)))
           .containsExactlyInAnyOrder(1L, 2L);
+      assertThat(sender.isLastFailureTimeout).isTrue();
       assertThat(
               List.of(takeNext(receiver.receivedFrameSizes), takeNext(receiver.receivedFrameSizes)))
           .containsExactlyInAnyOrder(30_000, Frame.MAX_PAYLOAD_BYTES);

@@ -28,6 +28,7 @@ import org.lorvik.engine.protocol.WorkerEvents;
 final class TestWorker implements WorkerEvents, AutoCloseable {
   final BlockingQueue<Integer> receivedFrameSizes = new LinkedBlockingQueue<>();
   final BlockingQueue<Long> unreachableIncarnations = new LinkedBlockingQueue<>();
+  volatile boolean isLastFailureTimeout;
   final BlockingQueue<String> coordinatorTexts = new LinkedBlockingQueue<>();
   final BufferPool bufferPool = new BufferPool();
   final InetSocketAddress address;
@@ -97,7 +98,8 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   }
 
   @Override
-  public void onPeerUnreachable(long peerIncarnation) {
+  public void onPeerUnreachable(long peerIncarnation, boolean isTimeout) {
+    isLastFailureTimeout = isTimeout;
     unreachableIncarnations.add(peerIncarnation);
   }
 

@@ -80,6 +80,11 @@ final class CoordinatorNode implements CoordinatorNetwork {
   }
 
   @Override
+  public void yieldLeadership() {
+    cluster.queue.scheduleEvent(EventQueue.SECOND, () -> cluster.log.replaceLeader(this));
+  }
+
+  @Override
   public void sendToWorker(long connectionId, CoordinatorMessage message) {
     ControlConnection connection = connections.get(connectionId);
     if (connection != null) {

@@ -9,6 +9,7 @@ final class Links {
   private final EventQueue queue;
   private final long maxLatency;
   private final long[][] blockEndTimes = new long[HOST_COUNT][HOST_COUNT];
+  private final long[][] rejectionEndTimes = new long[HOST_COUNT][HOST_COUNT];
 
   Links(EventQueue queue, long maxLatency) {
     this.queue = queue;
@@ -41,6 +42,15 @@ final class Links {
       blockEndTimes[source][target] =
           Math.max(blockEndTimes[source][target], queue.getTime() + duration);
     }
+  }
+
+  /** Makes frames fail at once, as behind a firewall that answers with TCP resets. */
+  void rejectFrames(int source, int target, long duration) {
+    rejectionEndTimes[source][target] = queue.getTime() + duration;
+  }
+
+  boolean isRejected(int source, int target) {
+    return queue.getTime() < rejectionEndTimes[source][target];
   }
 
   void isolateHost(int host, long duration, boolean blocksOutbound, boolean blocksInbound) {

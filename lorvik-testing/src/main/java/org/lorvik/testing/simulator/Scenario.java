@@ -88,6 +88,22 @@ record Scenario(
         List.of(jobs));
   }
 
+  Scenario withCoordinatorCount(int count) {
+    return new Scenario(
+        count,
+        workerCount,
+        workerMemoryBytes,
+        logBudgetBytes,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        faultWeights,
+        maxFaultCount,
+        faultProbability,
+        frameAnomalyProbability,
+        jobs);
+  }
+
   static Scenario drawScenario(EventQueue queue) {
     int workerCount = 1 + queue.random.nextInt(6);
     List<Fault> faultWeights = new ArrayList<>(List.of(Fault.KILL_WORKER));

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.proto.ClusterSnapshot;
@@ -57,8 +58,17 @@ final class SimulatedLog {
 
   /** Starts a new term, if any member has a quorum. */
   void electLeader() {
-    List<CoordinatorNode> candidates =
-        cluster.coordinators.stream().filter(this::hasQuorum).toList();
+    electLeaderAmong(cluster.coordinators.stream());
+  }
+
+  void replaceLeader(CoordinatorNode member) {
+    if (member.equals(leader)) {
+      electLeaderAmong(cluster.coordinators.stream().filter(other -> !other.equals(member)));
+    }
+  }
+
+  private void electLeaderAmong(Stream<CoordinatorNode> members) {
+    List<CoordinatorNode> candidates = members.filter(this::hasQuorum).toList();
     if (candidates.isEmpty()) {
       return;
     }

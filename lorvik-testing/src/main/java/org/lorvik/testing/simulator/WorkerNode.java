@@ -211,7 +211,12 @@ final class WorkerNode implements WorkerNetwork {
     EventQueue queue = cluster.queue;
     WorkerNode target = cluster.getWorker(peer);
     long blockedDuration = cluster.links.getBlockedDuration(host, target.host);
-    Runnable reportLoss = () -> worker.onPeerUnreachable(peer.getIncarnation());
+    Runnable reportLoss =
+        () -> worker.onPeerUnreachable(peer.getIncarnation(), blockedDuration > PEER_TIMEOUT);
+    if (cluster.links.isRejected(host, target.host)) {
+      process.scheduleAction(cluster.links.drawLatency(), reportLoss);
+      return;
+    }
     if (blockedDuration > PEER_TIMEOUT) {
       process.scheduleAction(PEER_TIMEOUT, reportLoss);
       return;

@@ -6,6 +6,7 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,63 @@ class DeadHostTest {
     assertThat(countEvictions(/* workerCount= */ 3, 3 * SECOND, fault)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, 45, 0", "29000, 45, 0", "60000, 31, 0", "60000, 55, 1"})
+  void evictsOnlyForPersistentResets(
+      int faultMillis, int observedSeconds, int expectedEvictionCount) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.countEvent(Fault.RESET_PEER_CONNECTION.name());
+          cluster.links.rejectFrames(
+              cluster.workers.getFirst().host,
+              cluster.workers.getLast().host,
+              faultMillis * MILLISECOND);
+        };
+    assertThat(countEvictions(/* workerCount= */ 2, observedSeconds * SECOND, fault))
+        .isEqualTo(expectedEvictionCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The workers return one by one.
+    "1, 6, 6000, 0",
+    "1, 4, 6000, 0",
+    // The link returns just before the timeout.
+    "1, 1, 3300, 0",
+    "3, 1, 3300, 0",
+    // Another coordinator takes over.
+    "3, 6, 60000, 0",
+    "3, 4, 60000, 0",
+    "3, 2, 60000, 2"
+  })
+  void leaderThatLosesMostWorkersEvictsNone(
+      int coordinatorCount, int cutCount, int faultMillis, int expectedEvictionCount) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.countEvent(Fault.ISOLATE_COORDINATOR.name());
+          int leaderHost = Objects.requireNonNull(cluster.log.findLeader()).host;
+          for (int index = 0; index < cutCount; index++) {
+            long duration = (faultMillis + 300L * index) * MILLISECOND;
+            cluster.links.blockLink(cluster.workers.get(index).host, leaderHost, duration);
+            cluster.workers.get(index).resetConnection();
+          }
+        };
+    assertThat(countEvictions(coordinatorCount, /* workerCount= */ 6, 60 * SECOND, fault))
+        .isEqualTo(expectedEvictionCount);
+  }
+
+  @Test
+  void secondLeaderEvictsSilentMajority() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.countEvent(Fault.ISOLATE_WORKER.name());
+          cluster.workers.forEach(
+              worker -> cluster.links.isolateHost(worker.host, 40 * SECOND, true, true));
+        };
+    assertThat(countEvictions(/* coordinatorCount= */ 3, /* workerCount= */ 4, 28 * SECOND, fault))
+        .isEqualTo(4);
+  }
+
   /** Isolates one worker of each of {@code count} hosts, each for {@code step} longer. */
   private static void isolateWorkers(Cluster cluster, int count, long duration, long step) {
     for (int index = 0; index < count; index++) {
@@ -107,12 +165,18 @@ class DeadHostTest {
     return countEvictions(WORKER_COUNT, duration, fault);
   }
 
-  /** Returns the number of workers that are evicted within {@code duration} of the fault. */
   private long countEvictions(int workerCount, long duration, Consumer<Cluster> fault) {
+    return countEvictions(/* coordinatorCount= */ 1, workerCount, duration, fault);
+  }
+
+  /** Returns the number of workers that are evicted within {@code duration} of the fault. */
+  private long countEvictions(
+      int coordinatorCount, int workerCount, long duration, Consumer<Cluster> fault) {
     var job = Scenario.JobPlan.createDefault(new Workload(Workload.Program.PAGERANK, 3), 3);
     Scenario scenario =
         Scenario.createWithoutFaults(
-            workerCount, /* maxWorkDuration= */ SECOND, Scenario.AMPLE_LOG_BYTES, job);
+                workerCount, /* maxWorkDuration= */ SECOND, Scenario.AMPLE_LOG_BYTES, job)
+            .withCoordinatorCount(coordinatorCount);
     List<Long> counts = new ArrayList<>();
     Consumer<Cluster> script =
         cluster -> {
@@ -124,8 +188,12 @@ class DeadHostTest {
               () ->
                   counts.add(members.stream().filter(id -> !cluster.members.contains(id)).count()));
         };
-    Simulation.runScenario(
-        new EventQueue(seed, false), scenario, cluster -> runOnceJobIsRunning(cluster, script));
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(seed, false), scenario, cluster -> runOnceJobIsRunning(cluster, script));
+    while (counts.isEmpty()) {
+      result.queue.runNextEvent();
+    }
     return counts.getFirst();
   }
 

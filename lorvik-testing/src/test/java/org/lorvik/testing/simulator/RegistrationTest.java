@@ -52,17 +52,43 @@ class RegistrationTest {
     assertThat(coordinator.listWorkers()).extracting(WorkerStatus::getRefusal).containsExactly("");
   }
 
+  @ParameterizedTest
+  @CsvSource({"w5, 1, true", "other, 5, true", "other, 5, false"})
+  void refusesIdOrAddressOfRunningMember(String id, int port, boolean isDisconnected) {
+    cluster.addWorker();
+    runEventsUntil(SECOND);
+    WorkerInfo member = coordinator.takeSnapshot().getWorkers(0);
+    if (isDisconnected) {
+      long term = coordinator.getTerm();
+      cluster.coordinators.getFirst().endLeadership();
+      cluster.log.electLeader();
+      while (cluster.coordinators.getFirst().term <= term) {
+        cluster.queue.runNextEvent();
+      }
+    }
+
+    registerWorker(member.toBuilder().setId(id).setPort(port).setIncarnation(1000));
+    runEventsUntil(2 * SECOND);
+
+    assertThat(cluster.members).containsExactly(member.getIncarnation());
+  }
+
   private void registerWorker(int number, String version) {
+    registerWorker(
+        WorkerInfo.newBuilder()
+            .setId("w")
+            .setIncarnation(number)
+            .setPort(number)
+            .setVersion(version));
+  }
+
+  private void registerWorker(WorkerInfo.Builder worker) {
     Register.Builder register =
         Register.newBuilder()
-            .setInfo(
-                WorkerInfo.newBuilder()
-                    .setId("w")
-                    .setIncarnation(number)
-                    .setPort(number)
-                    .setVersion(version))
+            .setInfo(worker)
             .setNonce(ByteString.copyFromUtf8(coordinator.takeSnapshot().getClusterName()));
-    coordinator.onWorkerMessage(number, WorkerMessage.newBuilder().setRegister(register).build());
+    coordinator.onWorkerMessage(
+        worker.getIncarnation(), WorkerMessage.newBuilder().setRegister(register).build());
   }
 
   private void runEventsUntil(long time) {
