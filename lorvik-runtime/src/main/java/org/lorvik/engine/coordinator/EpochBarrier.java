@@ -162,6 +162,8 @@ final class EpochBarrier {
       }
       case Supersteps _ -> runSupersteps();
       case WritingOutput writing -> {
+        // With nothing to redo, the output starts while the adopters still load.
+        completeRecoveryIfDone();
         if (writing.isComplete()) {
           job.decideOutcome(JobState.COMPLETED, "", writing.buildManifest());
         }
@@ -173,16 +175,20 @@ final class EpochBarrier {
     if (!completeSupersteps()) {
       return;
     }
-    if (recovery.canComplete(progress.getMinSuperstep())) {
-      RecoveryCompleted.Builder result = recovery.completeRecovery(context.getNowNanos());
-      job.proposeCommand(
-          Command.newBuilder().setCompleteRecovery(result.setEpoch(owners.getEpoch())), () -> {});
-    }
+    completeRecoveryIfDone();
     records.checkSuperstepLimit();
     startSupersteps();
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
       checkpoints.leaveLastBarrier(progress.getMinSuperstep());
       startOutput();
+    }
+  }
+
+  private void completeRecoveryIfDone() {
+    if (recovery.canComplete(progress.getMinSuperstep())) {
+      RecoveryCompleted.Builder result = recovery.completeRecovery(context.getNowNanos());
+      job.proposeCommand(
+          Command.newBuilder().setCompleteRecovery(result.setEpoch(owners.getEpoch())), () -> {});
     }
   }
 

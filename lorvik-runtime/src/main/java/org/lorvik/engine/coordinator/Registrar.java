@@ -16,6 +16,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.ObservedCounters;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -39,12 +40,23 @@ final class Registrar {
   // The connections that wait for the commit of each proposed worker id.
   private final Map<String, Set<Long>> connectionsByProposedId = new HashMap<>();
   private final SequencedMap<String, WorkerStatus> refusedById = new LinkedHashMap<>();
+  private final ObservedCounters initialCounters;
+  // The incarnations whose counters exceed the log's, and whether a commit has confirmed that.
+  private final Map<Long, Boolean> isResetConfirmedByIncarnation = new HashMap<>();
   private boolean isFinishProposed;
 
   Registrar(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
     this.cluster = cluster;
     this.membership = membership;
+    this.initialCounters =
+        ObservedCounters.newBuilder()
+            .setClusterName(cluster.getClusterName())
+            .setTerm(context.getTerm())
+            .setJobNumber(cluster.getLastJobNumber())
+            .setEpoch(cluster.getLastEpoch())
+            .setLeadershipStartMs(context.getWallClockMillis())
+            .build();
     if (cluster.getClusterName().isEmpty()) {
       initializeCluster("cluster-" + Long.toHexString(context.nextRandomLong()));
     }
@@ -68,6 +80,12 @@ final class Registrar {
         waitingConnections.add(connectionId);
       }
       return;
+    } else if (exceedsInitialCounters(register.getCounters())) {
+      if (confirmReset(incarnation)) {
+        reply.setFenced(true).setResetsCounters(true);
+      } else {
+        reply.setRefusal("the worker has seen a later term, job or epoch than this coordinator");
+      }
     } else if (membership.isLive(incarnation)) {
       membership.attachConnection(incarnation, connectionId);
       long lastEndedJobNumber = cluster.getLastEndedJobNumber();
@@ -75,6 +93,7 @@ final class Registrar {
       reply.setWelcome(
           Welcome.newBuilder()
               .setLastEndedJobNumber(lastEndedJobNumber)
+              .setLeadershipStartMs(initialCounters.getLeadershipStartMs())
               .setKeepaliveIntervalMs(
                   context.getConfig().probesHosts()
                       ? HostFailureDetector.KEEPALIVE_INTERVAL_MILLIS
@@ -154,6 +173,38 @@ final class Registrar {
     // It is a member if it kept running while the coordinators were upgraded.
     membership.evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
     return cause;
+  }
+
+  private boolean exceedsInitialCounters(ObservedCounters counters) {
+    return counters.getClusterName().equals(initialCounters.getClusterName())
+        && counters.getLeadershipStartMs() != initialCounters.getLeadershipStartMs()
+        && (counters.getTerm() > initialCounters.getTerm()
+            || counters.getJobNumber() > initialCounters.getJobNumber()
+            || counters.getEpoch() > initialCounters.getEpoch());
+  }
+
+  /**
+   * Evicts a worker that is ahead of this leader's log, and returns whether that is committed. A
+   * restored coordinator commits it, but a deposed leader cannot.
+   */
+  private boolean confirmReset(long incarnation) {
+    Boolean isConfirmed = isResetConfirmedByIncarnation.putIfAbsent(incarnation, false);
+    if (isConfirmed != null) {
+      return isConfirmed;
+    }
+    // Repeating the cluster's name changes no state.
+    Command.Builder barrier = Command.newBuilder().setInitializeCluster(cluster.getClusterName());
+    context.proposeCommand(
+        barrier,
+        () -> {
+          membership.evictWorker(
+              incarnation,
+              "the coordinator was restored to an earlier state",
+              /* hasExited= */ false);
+          context.proposeCommand(
+              barrier, () -> isResetConfirmedByIncarnation.put(incarnation, true));
+        });
+    return false;
   }
 
   /** Returns a member with either the id or the address of {@code worker}, but not both. */

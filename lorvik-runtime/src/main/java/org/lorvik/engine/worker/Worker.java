@@ -10,6 +10,7 @@ import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.IoStall;
+import org.lorvik.engine.proto.ObservedCounters;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.proto.WorkerMetrics;
@@ -51,6 +52,7 @@ public final class Worker implements WorkerEvents {
   private ByteString nonce = ByteString.EMPTY;
   private String clusterName = "";
   private long term;
+  private final ObservedCounters.Builder counters = ObservedCounters.newBuilder();
   private int unacknowledgedHeartbeatCount;
   private long heartbeatsUntilCollection;
   private WorkerJobs jobs = new WorkerJobs();
@@ -97,11 +99,15 @@ public final class Worker implements WorkerEvents {
     if (!message.getClusterName().isEmpty() && !message.getClusterName().equals(clusterName)) {
       enterCluster(message.getClusterName());
     }
+    if (message.getResetsCounters()) {
+      resetCounters();
+    }
     if (message.getTerm() < term) {
       network.reconnectToCoordinator();
       return;
     }
     term = message.getTerm();
+    updateCounters(message);
     unacknowledgedHeartbeatCount = 0;
     switch (message.getTypeCase()) {
       case HEARTBEAT -> {
@@ -193,13 +199,27 @@ public final class Worker implements WorkerEvents {
   /** Forgets the counters of an earlier cluster whose coordinators had the same addresses. */
   private void enterCluster(String name) {
     if (!clusterName.isEmpty()) {
-      jobs.closeJobs(_ -> true);
-      jobs = new WorkerJobs();
-      fence.resetCounters();
-      network.discardFramesBefore(0);
-      term = 0;
+      resetCounters();
     }
     clusterName = name;
+  }
+
+  private void resetCounters() {
+    jobs.closeJobs(_ -> true);
+    jobs = new WorkerJobs();
+    fence.resetCounters();
+    network.discardFramesBefore(0);
+    term = 0;
+    counters.clear();
+  }
+
+  private void updateCounters(CoordinatorMessage message) {
+    long jobNumber = Math.max(message.getJobNumber(), message.getWelcome().getLastEndedJobNumber());
+    counters.setJobNumber(Math.max(counters.getJobNumber(), jobNumber));
+    counters.setEpoch(Math.max(counters.getEpoch(), message.getEpoch()));
+    if (message.hasWelcome()) {
+      counters.setLeadershipStartMs(message.getWelcome().getLeadershipStartMs());
+    }
   }
 
   /** A 0.1.0 coordinator checks no version, but admits no new incarnation without the nonce. */
@@ -245,6 +265,7 @@ public final class Worker implements WorkerEvents {
                             .setIncarnation(incarnation)
                             .setVersion(ProductVersion.CURRENT))
                     .setIsMember(isMember)
+                    .setCounters(counters.setClusterName(clusterName).setTerm(term))
                     .setNonce(nonce))
             .build());
   }

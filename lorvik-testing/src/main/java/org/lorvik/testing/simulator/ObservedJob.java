@@ -164,6 +164,13 @@ final class ObservedJob {
             && events.getLast().getStateChanged().getState() == status.getState(),
         Invariant.MONOTONIC_PROGRESS,
         () -> "the job is " + describeStatus() + ", but its events are " + events);
+    checkThat(
+        status.getState() != JobState.COMPLETED
+            || events.reversed().stream()
+                .takeWhile(event -> !event.hasRecoveryCompleted())
+                .noneMatch(JobEvent::hasRecoveryStarted),
+        Invariant.MONOTONIC_PROGRESS,
+        () -> "the completed job's last recovery has no recovery_completed event");
   }
 
   /** Submits until the job is known, so a slow commit or a leader change repeats the submission. */

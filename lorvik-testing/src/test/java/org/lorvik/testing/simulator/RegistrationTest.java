@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.coordinator.Coordinator;
+import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -71,6 +72,31 @@ class RegistrationTest {
     runEventsUntil(2 * SECOND);
 
     assertThat(cluster.members).containsExactly(member.getIncarnation());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 0, 0", "1, 9, 0", "1, 0, 9"})
+  void resetsWorkerThatIsAheadOfTheLog(long term, long jobNumber, long epoch) {
+    cluster.expectedEvictionCause = "restored to an earlier state";
+    cluster.addWorker();
+    runEventsUntil(SECOND);
+    WorkerNode worker = cluster.workers.getFirst();
+    long oldIncarnation = worker.incarnation;
+    long lastConnectionId = cluster.createConnectionId() - 1;
+    worker.receiveMessage(
+        lastConnectionId,
+        CoordinatorMessage.newBuilder()
+            .setTerm(term)
+            .setJobNumber(jobNumber)
+            .setEpoch(epoch)
+            .setEndJob(true)
+            .build());
+
+    cluster.log.electLeader();
+    runEventsUntil(6 * SECOND);
+
+    assertThat(cluster.members).containsExactly(worker.incarnation).doesNotContain(oldIncarnation);
+    assertThat(cluster.getEventCount("expected eviction")).isOne();
   }
 
   private void registerWorker(int number, String version) {
