@@ -6,6 +6,6 @@ A model tester found it with `workers/recovery_never_completes_in_output`. The j
 
 **Fix.** The output phase does so too.
 
-**Test.** The simulator's `ObservedJob.checkEvents`.
+**Test.** `PeerCheckpointTest.recoveryWithoutRedoCompletesDuringTheOutput`.
 
 **Cost.** None.

@@ -96,6 +96,19 @@ class PeerCheckpointTest {
     assertThat(runJob(seed, faults)).containsKeys(RECOVERY, "full checkpoint");
   }
 
+  /** {@link ObservedJob#checkEvents} requires the last recovery's completion event. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void recoveryWithoutRedoCompletesDuringTheOutput(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          runAfterEvent(cluster, "WRITING_OUTPUT", () -> interruptLongOutput(cluster));
+          runAfterEvent(cluster, "full checkpoint", () -> killWorkers(cluster, 1));
+        };
+
+    assertThat(runJob(seed, faults)).containsKeys(RECOVERY, "full checkpoint");
+  }
+
   @ParameterizedTest
   @EnumSource
   void parityReplacesDamagedCopiesOfTwoHolders(SimulatedLogDisk.CopyDamage damage) {
