@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.coordinator.Coordinator;
+import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -52,17 +53,68 @@ class RegistrationTest {
     assertThat(coordinator.listWorkers()).extracting(WorkerStatus::getRefusal).containsExactly("");
   }
 
+  @ParameterizedTest
+  @CsvSource({"w5, 1, true", "other, 5, true", "other, 5, false"})
+  void refusesIdOrAddressOfRunningMember(String id, int port, boolean isDisconnected) {
+    cluster.addWorker();
+    runEventsUntil(SECOND);
+    WorkerInfo member = coordinator.takeSnapshot().getWorkers(0);
+    if (isDisconnected) {
+      long term = coordinator.getTerm();
+      cluster.coordinators.getFirst().endLeadership();
+      cluster.log.electLeader();
+      while (cluster.coordinators.getFirst().term <= term) {
+        cluster.queue.runNextEvent();
+      }
+    }
+
+    registerWorker(member.toBuilder().setId(id).setPort(port).setIncarnation(1000));
+    runEventsUntil(2 * SECOND);
+
+    assertThat(cluster.members).containsExactly(member.getIncarnation());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 0, 0", "1, 9, 0", "1, 0, 9"})
+  void resetsWorkerThatIsAheadOfTheLog(long term, long jobNumber, long epoch) {
+    cluster.expectedEvictionCause = "restored to an earlier state";
+    cluster.addWorker();
+    runEventsUntil(SECOND);
+    WorkerNode worker = cluster.workers.getFirst();
+    long oldIncarnation = worker.incarnation;
+    long lastConnectionId = cluster.createConnectionId() - 1;
+    worker.receiveMessage(
+        lastConnectionId,
+        CoordinatorMessage.newBuilder()
+            .setTerm(term)
+            .setJobNumber(jobNumber)
+            .setEpoch(epoch)
+            .setEndJob(true)
+            .build());
+
+    cluster.log.electLeader();
+    runEventsUntil(6 * SECOND);
+
+    assertThat(cluster.members).containsExactly(worker.incarnation).doesNotContain(oldIncarnation);
+    assertThat(cluster.getEventCount("expected eviction")).isOne();
+  }
+
   private void registerWorker(int number, String version) {
+    registerWorker(
+        WorkerInfo.newBuilder()
+            .setId("w")
+            .setIncarnation(number)
+            .setPort(number)
+            .setVersion(version));
+  }
+
+  private void registerWorker(WorkerInfo.Builder worker) {
     Register.Builder register =
         Register.newBuilder()
-            .setInfo(
-                WorkerInfo.newBuilder()
-                    .setId("w")
-                    .setIncarnation(number)
-                    .setPort(number)
-                    .setVersion(version))
+            .setInfo(worker)
             .setNonce(ByteString.copyFromUtf8(coordinator.takeSnapshot().getClusterName()));
-    coordinator.onWorkerMessage(number, WorkerMessage.newBuilder().setRegister(register).build());
+    coordinator.onWorkerMessage(
+        worker.getIncarnation(), WorkerMessage.newBuilder().setRegister(register).build());
   }
 
   private void runEventsUntil(long time) {
