@@ -31,6 +31,9 @@ final class ImportCrashTest extends FaultTestBase {
     appendComments(toPath(workload.getGraphLocation(algorithm) + "-text"));
     List<ClusterStatus.Worker> workers = cluster.getProcesses().listLiveWorkers();
     String stoppedWorker = workers.getLast().id();
+    // Tasks go to workers in registration order, and the planning task must not go to this one.
+    cluster.getProcesses().destroyProcess(stoppedWorker);
+    cluster.repairCluster();
     cluster.getProcesses().sendSignal(stoppedWorker, Signal.STOP);
     job =
         workload.startJob(
