@@ -55,7 +55,9 @@ final class ActiveJob {
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {
-    context.proposeCommand(command.setJobId(data.getId()), onApplied);
+    context.proposeCommand(
+        command.setJobId(data.getId()).setLeaderStartMs(context.getStartWallClockMillis()),
+        onApplied);
   }
 
   /** Proposes the state that clients see, unless it equals the last proposed one. */

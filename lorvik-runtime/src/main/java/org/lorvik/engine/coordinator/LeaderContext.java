@@ -27,6 +27,7 @@ final class LeaderContext {
   private final CoordinatorNetwork network;
   private final Storage storage;
   private final long term;
+  private final long startWallClockMillis;
   private final Supplier<String> clusterName;
   private final Runnable onChange;
   private boolean isActive = true;
@@ -46,6 +47,7 @@ final class LeaderContext {
     this.network = network;
     this.storage = storage;
     this.term = term;
+    this.startWallClockMillis = scheduler.getWallClockMillis();
     this.onChange = onChange;
   }
 
@@ -76,6 +78,11 @@ final class LeaderContext {
 
   long getWallClockMillis() {
     return scheduler.getWallClockMillis();
+  }
+
+  /** Returns when this leadership started. */
+  long getStartWallClockMillis() {
+    return startWallClockMillis;
   }
 
   long getNowNanos() {

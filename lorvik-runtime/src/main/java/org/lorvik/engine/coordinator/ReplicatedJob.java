@@ -117,6 +117,7 @@ final class ReplicatedJob {
   /** Applies a command. {@code newEpoch} is the number of the epoch that it starts, if it does. */
   void applyCommand(Command command, long newEpoch) {
     long timeMs = command.getTimeMs();
+    timeBreakdown.setLeaderStartMs(command.getLeaderStartMs());
     if (applyOutputCommand(command)) {
       return;
     }

@@ -59,7 +59,9 @@ final class StatusReports {
             driver == null ? 0 : Math.min(stage.getTaskCount(), driver.getCompletedTaskCount()))
         .setVertexCount(data.getGraph().getVertexCount())
         .setEdgeCount(data.getGraph().getEdgeCount())
-        .putAllTimeBreakdownMs(job.getTimeBreakdown().computeTotals(context.getWallClockMillis()))
+        .putAllTimeBreakdownMs(
+            job.getTimeBreakdown()
+                .computeTotals(context.getStartWallClockMillis(), context.getWallClockMillis()))
         .setSubmitTimeMs(data.getSubmitTimeMs());
   }
 

@@ -10,7 +10,7 @@ import org.lorvik.engine.proto.TimeCategory;
 
 /**
  * Divides a job's time into categories. A superstep that a recovery, move or checkpoint delayed
- * counts as a normal one, and its excess counts for that cause.
+ * counts as a normal one, and its excess counts for that cause. A leader change is a recovery.
  */
 final class TimeBreakdown {
   // A normal superstep is the median of this many recent ones without a delay.
@@ -26,6 +26,13 @@ final class TimeBreakdown {
     if (isNew) {
       account.setEndMs(job.getSubmitTimeMs());
       job.getEventsList().forEach(this::addEvent);
+    }
+  }
+
+  /** Ignores a {@code leaderStartMs} of 0, which means that it is unknown. */
+  void setLeaderStartMs(long leaderStartMs) {
+    if (leaderStartMs != 0) {
+      account.setLeaderStartMs(leaderStartMs);
     }
   }
 
@@ -62,8 +69,9 @@ final class TimeBreakdown {
   }
 
   /** Returns the milliseconds by category number, until {@code nowMs} or the job's end. */
-  Map<Integer, Long> computeTotals(long nowMs) {
-    TimeAccount.Builder copy = account.clone();
+  Map<Integer, Long> computeTotals(long leaderStartMs, long nowMs) {
+    // The current leader may not have committed a command for this job yet.
+    TimeAccount.Builder copy = account.clone().setLeaderStartMs(leaderStartMs);
     advanceTime(copy, nowMs);
     settleSuperstep(copy);
     return copy.getTotalMsMap();
@@ -84,10 +92,17 @@ final class TimeBreakdown {
   private static void advanceTime(TimeAccount.Builder account, long timeMs) {
     // A new leader's clock can be behind the previous leader's.
     long millis = Math.max(0, timeMs - account.getEndMs());
+    boolean spansLeaderChange =
+        account.getEndMs() < account.getLeaderStartMs() && account.getLeaderStartMs() <= timeMs;
     account.setEndMs(account.getEndMs() + millis);
     switch (account.getCategory()) {
       case TIME_NONE -> {}
-      case TIME_SUPERSTEPS -> account.setSuperstepMs(account.getSuperstepMs() + millis);
+      case TIME_SUPERSTEPS -> {
+        account.setSuperstepMs(account.getSuperstepMs() + millis);
+        if (spansLeaderChange) {
+          addDelayCause(account, TimeCategory.TIME_RECOVERY);
+        }
+      }
       case TIME_RECOVERY ->
           account
               .setSuperstepMs(account.getSuperstepMs() + millis)

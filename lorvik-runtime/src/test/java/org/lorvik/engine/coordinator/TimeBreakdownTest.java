@@ -16,6 +16,7 @@ import org.lorvik.engine.proto.TimeCategory;
 class TimeBreakdownTest {
   private final JobData.Builder job = JobData.newBuilder().setSubmitTimeMs(1000);
   private TimeBreakdown breakdown = new TimeBreakdown(job);
+  private long leaderStartMs;
 
   @Test
   void attributesTheExcessOfDelayedSupersteps() {
@@ -75,6 +76,24 @@ class TimeBreakdownTest {
         .containsEntry("TIME_SUPERSTEPS", 14_000L);
   }
 
+  @Test
+  void countsTimeWithoutLeaderAsRecovery() {
+    breakdown.enterState(JobState.RUNNING, 1000);
+    completeSuperstep(1100, TimeCategory.TIME_NONE);
+    leaderStartMs = 31_000;
+    assertThat(computeTotals(31_100))
+        .isEqualTo(Map.of("TIME_SUPERSTEPS", 200L, "TIME_RECOVERY", 29_900L));
+
+    breakdown.setLeaderStartMs(leaderStartMs);
+    // The new leader adopts a record that its predecessor did not commit.
+    completeSuperstep(1200, TimeCategory.TIME_NONE);
+    breakdown = new TimeBreakdown(job.build().toBuilder());
+    completeSuperstep(31_300, TimeCategory.TIME_CHECKPOINTS);
+    completeSuperstep(31_500, TimeCategory.TIME_NONE);
+    assertThat(computeTotals(31_500))
+        .isEqualTo(Map.of("TIME_SUPERSTEPS", 500L, "TIME_RECOVERY", 30_000L));
+  }
+
   private void completeSuperstep(long timeMs, TimeCategory cause) {
     breakdown.addEvent(
         JobEvent.newBuilder()
@@ -86,7 +105,7 @@ class TimeBreakdownTest {
   private Map<String, Long> computeTotals(long nowMs) {
     Map<String, Long> totals = new HashMap<>();
     breakdown
-        .computeTotals(nowMs)
+        .computeTotals(leaderStartMs, nowMs)
         .forEach((number, millis) -> totals.put(TimeCategory.forNumber(number).name(), millis));
     return totals;
   }

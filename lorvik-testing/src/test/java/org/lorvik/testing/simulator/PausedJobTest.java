@@ -18,6 +18,7 @@ import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.TimeCategory;
 
 /**
  * A paused job lets queued jobs run. The invariants check that its healthy partitions repeat no
@@ -61,6 +62,21 @@ class PausedJobTest {
         .containsEntry("COMPLETED", 2)
         .containsEntry("recovery", 1)
         .containsEntry("ACTIVATE_JOB", 1);
+  }
+
+  @Test
+  void leaderChangeCountsAsRecoveryTime() {
+    runJobs(
+        LARGE_JOB,
+        SMALL_JOB,
+        new Step(KILL_WORKER.condition(), each -> each.log.electLeader()),
+        new Step(
+            each -> getStatus(each, 0).getState() == JobState.COMPLETED,
+            each ->
+                assertThat(
+                        getStatus(each, 0)
+                            .getTimeBreakdownMsOrDefault(TimeCategory.TIME_RECOVERY_VALUE, 0))
+                    .isPositive()));
   }
 
   @Test
