@@ -51,9 +51,8 @@ final class JobMonitor {
   static JobStatus followJob(
       LorvikClient client, String jobId, Consumer<JobEvent> listener, StateCheck check)
       throws InterruptedException {
-    String iterations = client.getJobOverview(jobId).parameters().getOrDefault("iterations", "");
     JobProgress progress =
-        new JobProgress(iterations.matches("\\d{1,9}") ? Integer.parseInt(iterations) : 0);
+        new JobProgress(JobProgress.getIterationCount(client.getJobOverview(jobId).parameters()));
     JobMonitor monitor = new JobMonitor();
     try {
       EventPage page = new EventPage(List.of(), 0, false);

@@ -3,6 +3,7 @@ package org.lorvik.cli;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.JobEvent;
@@ -25,6 +26,14 @@ final class JobProgress {
   /** {@code iterationCount} is the last superstep, or 0 if it is unknown. */
   JobProgress(int iterationCount) {
     this.iterationCount = iterationCount;
+  }
+
+  /** Returns the last superstep, or 0 if it is unknown or {@code iterations} is only a limit. */
+  static int getIterationCount(Map<String, String> parameters) {
+    String iterations = parameters.getOrDefault("iterations", "");
+    return !parameters.containsKey("tolerance") && iterations.matches("\\d{1,9}")
+        ? Integer.parseInt(iterations)
+        : 0;
   }
 
   JobState getState() {

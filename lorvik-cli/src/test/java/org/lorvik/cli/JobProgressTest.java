@@ -3,6 +3,7 @@ package org.lorvik.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonParser;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.lorvik.client.JobEvent;
@@ -41,6 +42,13 @@ final class JobProgressTest {
         "{type: superstep_completed, superstep: 3, duration_ms: 2000, active_vertex_count: 17}");
     assertThat(progress.formatLine(true))
         .isEqualTo("RUNNING superstep 3, 0.50 supersteps/s, 17 active vertices");
+  }
+
+  @Test
+  void iterationCountIsUnknownWithTolerance() {
+    assertThat(JobProgress.getIterationCount(Map.of("iterations", "300"))).isEqualTo(300);
+    assertThat(JobProgress.getIterationCount(Map.of("iterations", "300", "tolerance", "0.001")))
+        .isZero();
   }
 
   private static Optional<String> applyEvent(JobProgress progress, String json) {

@@ -56,11 +56,18 @@ public final class HttpApiServer implements AutoCloseable {
     this.routes = routes;
     this.token = ClusterFile.deriveToken(cluster.secret());
     this.readToken = ClusterFile.deriveReadToken(cluster.secret());
-    this.securityPolicy =
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none';"
-            + " form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script';"
-            + " connect-src 'self' "
-            + cluster.coordinators().stream().map(cluster::getUrl).collect(Collectors.joining(" "));
+    this.securityPolicy = createSecurityPolicy(cluster);
+  }
+
+  static String createSecurityPolicy(ClusterFile cluster) {
+    return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri"
+        + " 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for"
+        + " 'script'; connect-src 'self' "
+        + cluster.coordinators().stream()
+            .map(cluster::getUrl)
+            // The policy's grammar has no IPv6 literals, so only the port restricts such a source.
+            .map(url -> url.replaceFirst("\\[.*]", "*"))
+            .collect(Collectors.joining(" "));
   }
 
   /** Serves {@code service}, which is one of the coordinators of {@code cluster}. */

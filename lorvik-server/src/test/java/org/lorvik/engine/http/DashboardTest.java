@@ -358,6 +358,85 @@ final class DashboardTest {
     assertThat(browser.getText("figures")).doesNotContain("Redo");
   }
 
+  @Test
+  void retriesStalledBodyButReadsSlowBody() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: RUNNING");
+    ClusterFile cluster = coordinators.cluster;
+    try (var proxy = new SlowBodyProxy(cluster.getUrl(cluster.coordinators().getFirst()))) {
+      browser.driver.get(proxy.getUrl() + "/#token=" + READ_TOKEN);
+      browser.waitForText("title", "RUNNING");
+
+      proxy.mode = SlowBodyProxy.Mode.STALLED;
+      browser.waitForText("connection", "old. No leader answers");
+
+      putJob("state: CANCELLED");
+      proxy.mode = SlowBodyProxy.Mode.SLOW;
+      browser.waitForText("title", "CANCELLED");
+    }
+  }
+
+  @Test
+  void drainingWorkerCountsTowardsMinWorkers() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: PAUSED reason: 'too few workers' spec { run { min_workers: 4 } }");
+    for (int index = 0; index < 4; index++) {
+      WorkerStatus.Builder worker = WorkerStatus.newBuilder();
+      worker.setAlive(index != 0).setDraining(index == 1).getInfoBuilder().setId("w" + index);
+      coordinators.workers.add(worker.build());
+    }
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("reason", "resumes by itself");
+    assertThat(browser.getText("reason")).contains("with 1 more worker.");
+  }
+
+  @Test
+  void panelsAgreeOnRedoThatIncludesInterruptedSuperstep() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: RUNNING");
+    appendSupersteps(0, 2, 500);
+    appendEvent(1010, "worker_lost { worker: 'w0' shards { partition_count: 1 } }");
+    appendEvent(1010, "recovery_started { assignments { worker_id: 'w1' partition_count: 1 } }");
+    appendEvent(
+        1600, "superstep_completed { superstep: 2 time_ms: %d }".formatted(START_MILLIS + 1600));
+    appendEvent(
+        1600,
+        "recovery_completed { reload_ms: 31 redo_ms: 506 recomputed { partition_count: 1 } }");
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("events", "reload 31 ms, redo 506 ms");
+    assertThat(browser.getText("faults"))
+        .contains("Cost 100 ms: reload 31 ms, redo 506 ms, less 437 ms of normal superstep time");
+  }
+
+  @Test
+  void showsNoEtaWithTolerance() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob(
+        """
+        state: RUNNING superstep: 9 spec { run { program {
+          parameters [{ key: 'iterations' value: '300' }, { key: 'tolerance' value: '0.001' }] } } }
+        """);
+    appendSupersteps(0, 10, 100);
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("figures", "Supersteps/s");
+    assertThat(browser.getText("figures")).doesNotContain("ETA");
+  }
+
+  @Test
+  void securityPolicyHasNoIpv6Literal() {
+    var members =
+        List.of(
+            new ClusterFile.Coordinator("c0", "::1", 7000, 7000, 7000),
+            new ClusterFile.Coordinator("c1", "127.0.0.1", 7001, 7001, 7001),
+            new ClusterFile.Coordinator("c2", "localhost", 7002, 7002, 7002));
+    var cluster =
+        new ClusterFile(
+            1, FakeCoordinators.SECRET, FakeCoordinators.STORAGE_LOCATION, members, true);
+    assertThat(HttpApiServer.createSecurityPolicy(cluster))
+        .endsWith(
+            "connect-src 'self' https://*:7000 https://127.0.0.1:7001 https://localhost:7002");
+  }
+
   private void putJob(String text) throws TextFormat.ParseException {
     coordinators.putJob(
         TextFormat.parse(

@@ -1,6 +1,6 @@
 // Reads the HTTP API from whichever coordinator leads.
 
-const REQUEST_TIMEOUT_MS = 5000;
+const IDLE_TIMEOUT_MS = 5000;
 
 export class AuthenticationError extends Error {}
 
@@ -40,16 +40,32 @@ export class LeaderClient {
 
   async #fetchDocument(url, path) {
     const controller = new AbortController();
-    // The timeout covers only the headers, because a long job's events are a large body.
-    const timer = setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
-    const response = await fetch(`${url}/api/v1/${path}`, {
-      headers: { Authorization: `Bearer ${this.#token}` },
-      signal: controller.signal,
-    }).finally(() => clearTimeout(timer));
-    const body = await response.json();
-    if (!response.ok) {
-      throw new (response.status === 401 ? AuthenticationError : Error)(body.error);
+    let timer;
+    // Each chunk restarts the timeout, because a long job's events are a large body.
+    const restartTimer = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => controller.abort(), IDLE_TIMEOUT_MS);
+    };
+    restartTimer();
+    try {
+      const response = await fetch(`${url}/api/v1/${path}`, {
+        headers: { Authorization: `Bearer ${this.#token}` },
+        signal: controller.signal,
+      });
+      restartTimer();
+      const progressMonitor = new TransformStream({
+        transform(chunk, output) {
+          restartTimer();
+          output.enqueue(chunk);
+        },
+      });
+      const body = await new Response(response.body.pipeThrough(progressMonitor)).json();
+      if (!response.ok) {
+        throw new (response.status === 401 ? AuthenticationError : Error)(body.error);
+      }
+      return body;
+    } finally {
+      clearTimeout(timer);
     }
-    return body;
   }
 }

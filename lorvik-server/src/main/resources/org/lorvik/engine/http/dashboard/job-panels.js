@@ -95,8 +95,9 @@ export function renderJob(job, history, ranges, workers, nowMs) {
 }
 
 function describeRemedy(job, workers) {
-  const usableCount = workers.filter((worker) => worker.alive && !worker.draining).length;
-  const missingCount = Number(job.options.min_workers ?? 1) - usableCount;
+  // The coordinator counts draining workers towards min_workers.
+  const liveCount = workers.filter((worker) => worker.alive).length;
+  const missingCount = Number(job.options.min_workers ?? 1) - liveCount;
   const commands = "Start workers with 'lorvik cluster add-workers' or 'lorvik worker'.";
   if (missingCount > 0) {
     return `The job resumes by itself with ${formatQuantity(missingCount, "more worker")}. ${commands}`;
@@ -108,9 +109,10 @@ function describeRemedy(job, workers) {
 
 function listProgress(job, history, nowMs) {
   const { stage, superstep } = job;
-  const iterationCount = /^\d{1,9}$/.test(job.parameters.iterations)
-    ? Number(job.parameters.iterations)
-    : 0;
+  const { iterations, tolerance } = job.parameters;
+  // With a tolerance, `iterations` is only an upper bound.
+  const iterationCount =
+    tolerance === undefined && /^\d{1,9}$/.test(iterations) ? Number(iterations) : 0;
   const meanMs = history.getMeanSuperstepMs();
   const pause = findOpenInterval(history.pauses);
   const entries = [];

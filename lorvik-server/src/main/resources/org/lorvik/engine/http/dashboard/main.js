@@ -42,9 +42,7 @@ function createClient() {
 
 function findDefaultJob(jobs) {
   return (
-    jobs.find(
-      ({ state }) => ![...TERMINAL_STATES, "QUEUED", "PAUSED", "SUSPENDED"].includes(state),
-    ) ??
+    jobs.find(({ state }) => ![...TERMINAL_STATES, "QUEUED", "PAUSED"].includes(state)) ??
     jobs.find(({ state }) => !TERMINAL_STATES.includes(state)) ??
     jobs.at(-1)
   );

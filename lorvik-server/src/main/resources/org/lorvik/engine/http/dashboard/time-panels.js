@@ -64,17 +64,16 @@ function describeCost(fault, pauses, nowMs) {
     reload: sumValues(fault.completions.map((event) => event.reload_ms)),
     redo: sumValues(fault.completions.map((event) => event.redo_ms)),
   };
-  if (fault.completions.length) {
-    const remainderMs = costMs - sumValues(Object.values(parts));
-    // The redo can include the interrupted superstep, which is not part of the cost.
-    parts.redo += Math.min(0, remainderMs);
-    parts["detection and other"] = remainderMs;
-  }
+  const remainderMs = fault.completions.length ? costMs - sumValues(Object.values(parts)) : 0;
+  parts["detection and other"] = remainderMs;
+  // The redo can include the interrupted superstep, which is not part of the cost.
+  const deductionText =
+    remainderMs < 0 ? `, less ${formatDuration(-remainderMs)} of normal superstep time` : "";
   const partsText = Object.entries(parts)
     .filter(([, durationMs]) => durationMs > 0)
     .map(([name, durationMs]) => `${name} ${formatDuration(durationMs)}`)
     .join(", ");
-  return `Cost ${formatDuration(costMs)}${fault.endMs ? "" : " so far"}${partsText && `: ${partsText}`}`;
+  return `Cost ${formatDuration(costMs)}${fault.endMs ? "" : " so far"}${partsText && `: ${partsText}`}${deductionText}`;
 }
 
 function describeRedo({ epoch, assignments }) {
