@@ -8,7 +8,16 @@ The coordinator must write nothing there, and the steps of docs/storage.md must 
 import json
 import re
 
-from harness import IS_CONTROL, SMALL_WORKER, Cluster, find_free_base_port, run_check, run_lorvik, wait_until
+from harness import (
+    IS_CONTROL,
+    SMALL_WORKER,
+    Cluster,
+    SetupError,
+    find_free_base_port,
+    run_check,
+    run_lorvik,
+    wait_until,
+)
 
 
 def check_promise(workspace):
@@ -47,8 +56,11 @@ def check_promise(workspace):
         cluster.path.write_text(json.dumps({**document, "storage": f"file:{root}/new-storage"}))
     start_processes()
     if not IS_CONTROL:
-        marker = root / "new-storage/identities" / document["id"]
-        wait_until(lambda: f"{marker} is missing" in (root / "c0.log").read_text(), 40, "the coordinator's error")
+        marker = root / "new-storage/identities" / document.get("id", "ID")
+        try:
+            wait_until(lambda: f"{marker} is missing" in (root / "c0.log").read_text(), 40, "the coordinator's error")
+        except SetupError:
+            return [f"the coordinator's log does not name the missing file {marker} after 40 s"]
         if list((root / "new-storage").iterdir()):
             return ["the coordinator wrote to what may be a bare mount point"]
         marker.parent.mkdir()
@@ -56,7 +68,10 @@ def check_promise(workspace):
     cluster.call_api("leader")
     job_id = cluster.submit_job("run", "wcc", "--input", root / "edges.txt", "--output", root / "components")
     if not IS_CONTROL:
-        wait_until(lambda: cluster.get_job(job_id)["reason"], 30, "the job's pause")
+        try:
+            wait_until(lambda: cluster.get_job(job_id)["reason"], 30, "the job's pause")
+        except SetupError:
+            return ["the job has no reason after 30 s without the cluster's nonce"]
         reason = cluster.get_job(job_id)["reason"]
         match = re.search(r"new-storage/(cluster-\w+)/nonce is missing", reason)
         if not match:

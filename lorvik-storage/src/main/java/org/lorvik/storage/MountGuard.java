@@ -20,8 +20,9 @@ import java.util.stream.Stream;
 
 /**
  * Remembers mount points, and finds a {@code file:} location absent while its mount is gone. A
- * mount point that only another process has seen may be a local directory on this machine, so it
- * counts as absent only while it is also empty.
+ * mount point that only another process has seen may be a local directory on this machine. It
+ * counts as one only with {@link Storage#LOCAL_MARKER_NAME}, since a bare mount point can have
+ * files.
  */
 final class MountGuard implements StorageGuard {
   private static final String PREFIX = "file:";
@@ -75,13 +76,16 @@ final class MountGuard implements StorageGuard {
     // The listing precedes the table, because it makes an automounter mount the directory again.
     String[] names = new File(directory).list();
     boolean isObserved = observedMountPoints.contains(mountPoint);
-    if ((isObserved || names == null || names.length == 0) && !readMounts().contains(mountPoint)) {
+    boolean isLocal = names != null && List.of(names).contains(Storage.LOCAL_MARKER_NAME);
+    if ((isObserved || !isLocal) && !readMounts().contains(mountPoint)) {
       throw new AbsentStorageException(
           mountPoint,
           "%s is not mounted; mount it, or, if it is now a local directory, %s"
               .formatted(
                   directory,
-                  isObserved ? "restart the cluster's processes" : "create a file in it"));
+                  isObserved
+                      ? "restart the cluster's processes"
+                      : "create the file " + Storage.LOCAL_MARKER_NAME + " in it"));
     }
   }
 

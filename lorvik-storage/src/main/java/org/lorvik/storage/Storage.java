@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
  * exception names the location.
  */
 public interface Storage {
+  /** The file with which an operator declares that its directory is not a bare mount point. */
+  String LOCAL_MARKER_NAME = ".lorvik-local";
+
   Optional<FileStatus> getStatus(String location) throws IOException;
 
   /**

@@ -65,7 +65,7 @@ class MountGuardTest {
   }
 
   @Test
-  void mountPointOfAnotherProcessIsAbsentOnlyWhileEmpty() throws IOException {
+  void mountPointOfAnotherProcessIsAbsentUnlessDeclaredLocal() throws IOException {
     String output = "file:" + share + "/output";
     List<String> mountPoints = guard.listMountPoints(output);
     assertThat(mountPoints).containsExactly("file:" + share);
@@ -74,7 +74,10 @@ class MountGuardTest {
     guard.addMountPoints(mountPoints);
 
     assertThatThrownBy(() -> storage.getStatus(output)).isInstanceOf(AbsentStorageException.class);
-    Files.createFile(share.resolve("local file"));
+    Files.writeString(share.resolve("NOT_MOUNTED"), "text");
+    assertThatThrownBy(() -> storage.writeFile(output, new byte[1]))
+        .isInstanceOf(AbsentStorageException.class);
+    Files.createFile(share.resolve(Storage.LOCAL_MARKER_NAME));
     assertThat(storage.getStatus(output)).isEmpty();
   }
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.lorvik.client.ClusterFile;
 import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.ProcessIdentity;
+import org.lorvik.storage.RoutingStorage;
 
 /** The files of a local cluster. Records of processes lie outside their data directories. */
 public record ClusterDirectory(Path root) {
@@ -119,8 +120,11 @@ public record ClusterDirectory(Path root) {
     return findWorkingDirectory(pid).orElse(realRoot).equals(realRoot);
   }
 
-  /** Returns another directory from which a coordinator with {@code secret} runs. */
-  Optional<Path> findRunningCopy(String secret) throws IOException {
+  /**
+   * Returns another directory from which a coordinator with the secret and storage of {@code
+   * cluster} runs.
+   */
+  Optional<Path> findRunningCopy(ClusterFile cluster) throws IOException {
     Path realRoot = root.toRealPath();
     // Other programs' working directories may be on a hung mount.
     return ProcessHandle.allProcesses()
@@ -134,18 +138,33 @@ public record ClusterDirectory(Path root) {
         .flatMap(process -> findWorkingDirectory(process.pid()).stream())
         .distinct()
         .filter(
-            path -> !path.equals(realRoot) && new ClusterDirectory(path).runsCoordinator(secret))
+            path -> !path.equals(realRoot) && new ClusterDirectory(path).runsCoordinator(cluster))
         .findFirst();
   }
 
-  private boolean runsCoordinator(String secret) {
+  private boolean runsCoordinator(ClusterFile cluster) {
     try {
       return Files.exists(getSettingsFile())
-          && ClusterFile.readFile(root).secret().equals(secret)
+          && sharesFiles(ClusterFile.readFile(root), cluster)
           && !findLiveProcesses().keySet().stream().allMatch(ClusterDirectory::isWorker);
     } catch (IOException | LorvikException _) {
       // The directory is another user's, or is being created or deleted.
       return false;
+    }
+  }
+
+  static boolean sharesFiles(ClusterFile first, ClusterFile second) {
+    if (!first.secret().equals(second.secret())) {
+      return false;
+    }
+    try (var storage = new RoutingStorage()) {
+      return first.storage().equals(second.storage())
+          || storage
+              .resolveLocation(first.storage())
+              .equals(storage.resolveLocation(second.storage()));
+    } catch (IOException _) {
+      // The locations may be two names of one directory.
+      return true;
     }
   }
 

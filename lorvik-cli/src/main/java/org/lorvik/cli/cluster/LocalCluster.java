@@ -108,7 +108,7 @@ public final class LocalCluster {
             directory.getClusterFile()
                 + " belongs to a cluster on other hosts; choose another --directory");
       }
-      Optional<Path> runningCopy = directory.findRunningCopy(cluster.secret());
+      Optional<Path> runningCopy = directory.findRunningCopy(cluster);
       if (runningCopy.isPresent()) {
         throw new LorvikException(
             "%s is a copy of the running cluster in %s, and would overwrite its files in %s; stop that cluster first, or choose a new --directory"

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -42,6 +44,9 @@ final class AccessFailures {
   private final Map<String, Long> firstRejectionMillisByLocation = new HashMap<>();
   private final Map<Long, Series> seriesByIncarnation = new HashMap<>();
   private final Set<String> faultyWorkerIds = new HashSet<>();
+  // The workers that could not plan the first stage, in the order of their last failures.
+  private final SequencedSet<String> failedPlannerIds = new LinkedHashSet<>();
+  private long firstPlanningFailureMillis;
   private boolean isProbing;
 
   AccessFailures(ActiveJob job, LeaderContext context, Membership membership) {
@@ -65,10 +70,28 @@ final class AccessFailures {
         || context.getNowMillis() - firstMillis >= INPUT_REJECTION_TIMEOUT_MILLIS;
   }
 
+  /** Restarts the timeouts, because a task has succeeded. */
+  void recordSuccess() {
+    firstRejectionMillisByLocation.clear();
+    failedPlannerIds.clear();
+  }
+
   /**
-   * Runs {@code onConfirmed} if {@code failure} is no access error, or if the leader has it too.
-   * Otherwise runs {@code onRefuted} with the reason for a pause, or with "" once {@code worker} is
-   * evicted, and the caller repeats the work.
+   * Returns those of {@code workers} that should get tasks, so that each tries the input in turn.
+   */
+  List<WorkerInfo> selectWorkers(List<WorkerInfo> workers) {
+    List<String> failedIds = List.copyOf(failedPlannerIds);
+    int minIndex =
+        workers.stream().mapToInt(worker -> failedIds.indexOf(worker.getId())).min().orElse(-1);
+    return workers.stream()
+        .filter(worker -> failedIds.indexOf(worker.getId()) == minIndex)
+        .toList();
+  }
+
+  /**
+   * Runs {@code onConfirmed} if {@code failure} is no access error, if the leader has it too, or if
+   * no worker can start the job. Otherwise runs {@code onRefuted} with the reason for a pause, or
+   * with "" once {@code worker} is evicted, and the caller repeats the work.
    */
   void confirmFailure(
       WorkerInfo worker, Failure failure, Runnable onConfirmed, Consumer<String> onRefuted) {
@@ -80,7 +103,7 @@ final class AccessFailures {
         Scheduler.ExecutorKind.CONCURRENT,
         () -> canReadAny(failure.getLocationsList()),
         isReadable -> {
-          if (isReadable) {
+          if (isReadable && !haveAllPlannersFailed(failure)) {
             onRefuted.accept(
                 evictWorker(worker, failure)
                     ? ""
@@ -137,8 +160,26 @@ final class AccessFailures {
     return nowMillis - series.firstMillis;
   }
 
-  /** Returns false, and keeps {@code worker}, if every other worker has had such a fault too. */
+  private boolean haveAllPlannersFailed(Failure failure) {
+    return !failedPlannerIds.isEmpty()
+        && !failure.getLocationsList().stream().allMatch(this::hasWorked)
+        && context.getNowMillis() - firstPlanningFailureMillis >= INPUT_REJECTION_TIMEOUT_MILLIS
+        && membership.getUsableWorkers().stream()
+            .allMatch(worker -> failedPlannerIds.contains(worker.getId()));
+  }
+
+  /**
+   * Returns false, and keeps {@code worker}, if no worker has read the job's input yet, or if every
+   * other worker has had such a fault too.
+   */
   private boolean evictWorker(WorkerInfo worker, Failure failure) {
+    if (!job.getData().hasGraph() && job.getData().getStage().getName().isEmpty()) {
+      if (failedPlannerIds.isEmpty()) {
+        firstPlanningFailureMillis = context.getNowMillis();
+      }
+      failedPlannerIds.addLast(worker.getId());
+      return false;
+    }
     faultyWorkerIds.add(worker.getId());
     boolean hasReplacement =
         membership.getUsableWorkers().stream()
@@ -149,6 +190,9 @@ final class AccessFailures {
     if (hasReplacement) {
       membership.quarantineWorker(
           worker.getIncarnation(), "it " + describeFault(failure), QUARANTINE_MILLIS);
+    } else {
+      // The fault is the location's, so other jobs can use these workers.
+      membership.endQuarantines(faultyWorkerIds);
     }
     return hasReplacement;
   }

@@ -102,6 +102,8 @@ final class JobDriver {
         job.proposeState(
             JobState.PAUSED,
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
+      } else if (!claimer.getAbsenceReason().isEmpty()) {
+        job.proposeState(JobState.PAUSED, claimer.getAbsenceReason());
       } else if (!isActive()) {
         String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
@@ -118,12 +120,13 @@ final class JobDriver {
     }
   }
 
-  /** Returns whether the job waits for more workers or memory, or only for its publication. */
+  /** Returns whether the job waits for workers, memory, its output or its publication. */
   boolean isBlocked() {
     return job.isOutcomeProposed()
         ? finisher.isPublicationPaused()
         : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
             || memory.lacksMemory()
+            || !claimer.getAbsenceReason().isEmpty()
             || (stages != null && stages.isBlockedByExits())
             || (epochs != null && epochs.isBlockedByExits());
   }

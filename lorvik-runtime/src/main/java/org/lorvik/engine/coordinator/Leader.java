@@ -68,7 +68,10 @@ final class Leader {
 
   void submitJob(JobSpec spec, Runnable onApplied) {
     context.proposeCommand(
-        Command.newBuilder().setSubmitJob(spec).addAllMountPoints(mounts.listMountPoints(spec)),
+        Command.newBuilder()
+            .setSubmitJob(spec)
+            .setHasMountRecords(true)
+            .addAllMountPoints(mounts.listMountPoints(spec)),
         () -> {
           mounts.recordLinkTargets(spec);
           onApplied.run();

@@ -248,6 +248,12 @@ final class Membership {
     }
   }
 
+  void endQuarantines(Set<String> workerIds) {
+    if (quarantineEndMillis.keySet().removeAll(workerIds)) {
+      version++;
+    }
+  }
+
   /** Makes {@code incarnation} unusable for new work, so that jobs move their partitions off it. */
   void drainWorker(long incarnation, Runnable onCommitted) {
     context.proposeCommand(

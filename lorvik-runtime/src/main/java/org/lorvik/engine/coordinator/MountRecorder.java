@@ -12,6 +12,7 @@ import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.AbsentStorageException;
+import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
 
 /** Replicates the mount points of each job's locations, for a leader that starts without them. */
@@ -27,7 +28,13 @@ final class MountRecorder {
     this.cluster = cluster;
     this.storage = context.getStorage();
     for (ReplicatedJob job : cluster.getUnfinishedJobs()) {
-      storage.addMountPoints(job.getData().getMountPointsList());
+      // The nonce guards the cluster's own share, which is a local directory on its server.
+      storage.addMountPoints(
+          job.getData().getMountPointsList().stream()
+              .filter(
+                  mountPoint ->
+                      !Locations.isWithin(context.getConfig().storageLocation(), mountPoint))
+              .toList());
       recordLinkTargets(job.getData().getSpec());
     }
   }

@@ -1,8 +1,10 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.NestedLocations;
 import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.ClaimedOutput;
@@ -11,7 +13,7 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.Scheduler;
-import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.Locations;
 
 /** Claims the active job's output location and commits the claim, before any worker writes. */
 final class OutputClaimer {
@@ -19,12 +21,15 @@ final class OutputClaimer {
   private static final int MAX_CONFLICT_COUNT = 5;
   private static final int MAX_COMMIT_CHECK_COUNT = 600;
   private static final long COMMIT_CHECK_INTERVAL_MILLIS = 1000;
+  private static final long ABSENCE_CHECK_INTERVAL_MILLIS = 1000;
   private static final long WRITE_TIMEOUT_MILLIS = 10_000;
 
   private final ActiveJob job;
   private final LeaderContext context;
   private final AccessFailures accessFailures;
   private final OutputClaim claim;
+  private final OutputPresence presence;
+  private String absenceReason = "";
   private boolean isStarted;
   private boolean isWriting;
   private boolean isChecking;
@@ -32,12 +37,14 @@ final class OutputClaimer {
   private int conflictCount;
   private int failureCount;
 
-  private record Attempt(boolean isNewDirectory, Optional<String> conflict) {}
+  private record Attempt(
+      boolean isNewDirectory, Optional<String> conflict, List<String> mountPoints) {}
 
   OutputClaimer(ActiveJob job, LeaderContext context, AccessFailures accessFailures) {
     this.job = job;
     this.context = context;
     this.accessFailures = accessFailures;
+    this.presence = new OutputPresence(context.getStorage(), job.getData());
     this.claim = context.getOutputClaim(job.getData());
   }
 
@@ -62,27 +69,52 @@ final class OutputClaimer {
     return !needsClaim() && (!isWriting || isOverdue);
   }
 
+  /** Returns why the job waits for its output's file system, or "". */
+  String getAbsenceReason() {
+    return absenceReason;
+  }
+
   /** Fails the job if its claim was deleted, which a worker cannot tell from an outage. */
   void checkClaim() {
-    if (isChecking || !job.getData().hasClaim()) {
-      return;
+    if (!isChecking && job.getData().hasClaim()) {
+      isChecking = true;
+      readClaim();
     }
-    isChecking = true;
+  }
+
+  private void readClaim() {
     String directory = job.getLocations().stagingDirectory();
     context.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
-        () -> FencedDirectories.hasMarker(context.getStorage(), directory),
-        hasMarker -> {
-          isChecking = false;
-          if (!hasMarker) {
-            job.failJob(describeDeletedClaim(directory));
-          }
+        () -> {
+          presence.checkClaim(directory);
+          return Failure.getDefaultInstance();
         },
-        _ -> isChecking = false);
+        this::finishCheck,
+        throwable -> {
+          Failure failure = Failures.classifyFailure(throwable);
+          if (throwable instanceof JobFailedException) {
+            job.failJob(failure.getMessage());
+          }
+          finishCheck(failure);
+        });
   }
 
-  static String describeDeletedClaim(String directory) {
-    return "the job's claim " + directory + " was deleted";
+  private void finishCheck(Failure failure) {
+    updateAbsenceReason(failure);
+    // A job that has yielded its workers gets no further reports from them.
+    isChecking = !absenceReason.isEmpty() && !job.isOutcomeProposed();
+    if (isChecking) {
+      context.scheduleCallback(ABSENCE_CHECK_INTERVAL_MILLIS, this::readClaim);
+    }
+  }
+
+  private void updateAbsenceReason(Failure failure) {
+    // Without the cluster's storage, no other job could run either.
+    boolean isAbsent =
+        failure.getAccessError() == Failure.AccessError.ABSENT_STORAGE
+            && !Locations.isWithin(failure.getLocations(0), context.getClusterDirectory());
+    absenceReason = isAbsent ? "storage is unavailable: " + failure.getMessage() : "";
   }
 
   /** Only release 0.1.0 decides that a job completes before it has a claim. */
@@ -114,12 +146,14 @@ final class OutputClaimer {
             () -> {
               boolean isNewDirectory =
                   access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty());
+              presence.checkUnclaimedOutput();
               NestedLocations.checkOutput(
                   context.getStorage(), spec, context.getConfig().storageLocation());
               return new Attempt(
                   isNewDirectory,
                   access.retryOperation(
-                      () -> claim.acquireClaim(context.getTerm(), publishedNames)));
+                      () -> claim.acquireClaim(context.getTerm(), publishedNames)),
+                  context.getStorage().listMountPoints(context.getStorage().followLinks(output)));
             },
             attempt -> finishWrite(() -> finishAttempt(attempt)),
             throwable -> finishWrite(() -> handleFailure(Failures.classifyFailure(throwable))));
@@ -131,6 +165,7 @@ final class OutputClaimer {
   }
 
   private void handleFailure(Failure failure) {
+    updateAbsenceReason(failure);
     if (!Failures.shouldRetry(failure, ++failureCount) || accessFailures.isUnusableInput(failure)) {
       failJob(failure.getMessage());
     } else if (needsClaim()) {
@@ -140,12 +175,15 @@ final class OutputClaimer {
   }
 
   private void finishAttempt(Attempt attempt) {
+    absenceReason = "";
     if (attempt.conflict().isEmpty()) {
       ClaimedOutput.Builder claimed =
           ClaimedOutput.newBuilder()
               .setDirectoryName(claim.getDirectoryName(context.getTerm()))
               .setIsNewDirectory(attempt.isNewDirectory());
-      job.proposeCommand(Command.newBuilder().setClaimOutput(claimed), () -> {});
+      job.proposeCommand(
+          Command.newBuilder().setClaimOutput(claimed).addAllMountPoints(attempt.mountPoints()),
+          () -> {});
     } else if (++conflictCount < MAX_CONFLICT_COUNT) {
       context.scheduleCallback(
           Math.floorMod(context.nextRandomLong(), Failures.getRetryDelayMillis(conflictCount)),

@@ -12,7 +12,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.lorvik.engine.coordinator.ResumableFileAction.DirectoryAction;
-import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
@@ -21,7 +20,6 @@ import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.PreparedPublication;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.StateChanged;
-import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
@@ -38,6 +36,7 @@ final class OutputPublisher {
   private final String output;
   private final String stagingDirectory;
   private final OutputManifest manifest;
+  private final OutputPresence presence;
 
   // The results of this leader's earlier attempts.
   private final Map<String, String> tokens = new ConcurrentSkipListMap<>();
@@ -50,6 +49,7 @@ final class OutputPublisher {
     this.storage = context.getStorage();
     this.output = job.getData().getSpec().getOutputLocation();
     this.stagingDirectory = job.getLocations().stagingDirectory();
+    this.presence = new OutputPresence(storage, job.getData());
     this.manifest = job.getData().getOutcome().getOutput();
   }
 
@@ -179,8 +179,6 @@ final class OutputPublisher {
   }
 
   private void checkClaim() throws IOException {
-    if (!FencedDirectories.hasMarker(storage, stagingDirectory)) {
-      throw new JobFailedException(OutputClaimer.describeDeletedClaim(stagingDirectory));
-    }
+    presence.checkClaim(stagingDirectory);
   }
 }

@@ -49,6 +49,7 @@ final class ReplicatedJob {
                 .setId(id)
                 .setSpec(submission.getSubmitJob())
                 .addAllMountPoints(submission.getMountPointsList())
+                .setHasMountRecords(submission.getHasMountRecords())
                 .setSubmitTimeMs(submission.getTimeMs())
                 .build());
     job.addEvent(
@@ -149,7 +150,8 @@ final class ReplicatedJob {
     switch (command.getTypeCase()) {
       case ADD_MOUNT_POINTS -> data.addAllMountPoints(command.getMountPointsList());
       case CLAIM_OUTPUT ->
-          data.setClaim(data.hasClaim() ? data.getClaim() : command.getClaimOutput());
+          data.setClaim(data.hasClaim() ? data.getClaim() : command.getClaimOutput())
+              .addAllMountPoints(command.getMountPointsList());
       case PREPARE_PUBLICATION ->
           data.setPublication(
               data.hasPublication() ? data.getPublication() : command.getPreparePublication());

@@ -169,6 +169,7 @@ final class StageDriver {
       return;
     }
     pauseReason = "";
+    accessFailures.recordSuccess();
     exits.clearExits(taskIndex);
     results.addResult(new StageLineage.Output(attempt.task(), result, stageNumber, incarnation));
     if (result.hasPlan()) {
@@ -405,7 +406,7 @@ final class StageDriver {
     }
     RunTask template = createTaskTemplate(workers);
     for (boolean requiresAffinity : List.of(true, false)) {
-      for (WorkerInfo worker : listFreeThreads(workers)) {
+      for (WorkerInfo worker : listFreeThreads(accessFailures.selectWorkers(workers))) {
         waitingTasks
             .takeTask(worker, requiresAffinity)
             .ifPresent(taskIndex -> startAttempt(worker, template, taskIndex));

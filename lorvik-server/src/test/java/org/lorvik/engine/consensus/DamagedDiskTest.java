@@ -267,16 +267,36 @@ class DamagedDiskTest {
       // Enough entries to purge the first log segment.
       cluster.commitEntries(90);
       cluster.stopMembers();
-      List<Path> snapshots = cluster.listFiles("c0", "snapshot\\.\\d+_\\d+");
-      for (Path snapshot : snapshots) {
-        byte[] content = Files.readAllBytes(snapshot);
-        content[content.length / 2] ^= 1;
-        Files.write(snapshot, content);
-      }
+      List<Path> snapshots = flipSnapshotBits(cluster);
 
       assertThatThrownBy(() -> cluster.startMember("c0"))
           .isInstanceOf(IOException.class)
           .hasMessageContaining(snapshots.getLast() + " is damaged");
     }
+  }
+
+  @Test
+  void replaysCompleteLogInsteadOfCorruptSnapshot() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.snapshotInterval = 8;
+      cluster.startMembers(1);
+      cluster.commitEntries(10);
+      cluster.stopMembers();
+      assertThat(flipSnapshotBits(cluster)).isNotEmpty();
+
+      assertThat(cluster.startMember("c0").state().hasRestoredSnapshot).isFalse();
+      cluster.commitEntries(1);
+      cluster.awaitConvergence();
+    }
+  }
+
+  private static List<Path> flipSnapshotBits(TestCluster cluster) throws IOException {
+    List<Path> snapshots = cluster.listFiles("c0", "snapshot\\.\\d+_\\d+");
+    for (Path snapshot : snapshots) {
+      byte[] content = Files.readAllBytes(snapshot);
+      content[content.length / 2] ^= 1;
+      Files.write(snapshot, content);
+    }
+    return snapshots;
   }
 }

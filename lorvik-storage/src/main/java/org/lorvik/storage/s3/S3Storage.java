@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RejectedRequestException;
 import org.lorvik.storage.RemoteStorage;
@@ -82,7 +83,8 @@ public final class S3Storage extends RemoteStorage {
     try {
       return findObjectOrPrefix(location);
     } catch (NoSuchBucketException exception) {
-      return Optional.empty();
+      // A gateway without its metadata gives this answer too, so no object counts as missing.
+      throw new PermanentStorageException("the bucket does not exist");
     } catch (S3Exception exception) {
       checkNotDenied(location, exception);
       if (exception.statusCode() == HttpURLConnection.HTTP_FORBIDDEN

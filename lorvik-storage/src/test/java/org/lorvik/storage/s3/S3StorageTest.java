@@ -25,6 +25,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.StorageContract;
@@ -208,7 +209,9 @@ class S3StorageTest extends StorageContract {
 
   @Test
   void deniedAccessAndMissingBucketAreNotOutages() throws IOException {
-    assertThat(storage.getStatus("s3://absent-bucket/edges")).isEmpty();
+    assertThatThrownBy(() -> storage.getStatus("s3://absent-bucket/edges"))
+        .isInstanceOf(PermanentStorageException.class)
+        .hasMessageContaining("the bucket does not exist");
     storage.writeFile(file, createContent(1));
     try {
       System.setProperty("aws.accessKeyId", SeaweedServer.UNAUTHORIZED_ACCESS_KEY);

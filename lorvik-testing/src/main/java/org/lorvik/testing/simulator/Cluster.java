@@ -186,7 +186,11 @@ final class Cluster {
       countEvent("expected eviction");
       return;
     } else if (cause.contains("that the leader can read")
-        && getEventCount("worker without mount") > 0) {
+        && workers.stream()
+            .anyMatch(
+                worker ->
+                    worker.incarnation == removal.getIncarnation()
+                        && storage.hostsWithoutMount.contains(worker.host))) {
       return;
     } else if (cause.startsWith("not enough memory") && getEventCount("exhausted overdraft") > 0) {
       return;

@@ -34,6 +34,9 @@ final class FaultyStorage implements Storage {
   /** Returns the backend's error for every request to a location, if there is one. */
   Function<String, Optional<IOException>> errorInjector = _ -> Optional.empty();
 
+  /** The hosts whose requests have reached the mount point. */
+  final Set<Integer> hostsWithoutMount = new TreeSet<>();
+
   final InMemoryStorage mountPointFiles = new InMemoryStorage();
   private final EventQueue queue;
   private final Set<String> temporaryLocations = new TreeSet<>();
@@ -62,6 +65,9 @@ final class FaultyStorage implements Storage {
         (_, method, arguments) -> {
           boolean isAbsent =
               arguments[0] instanceof String location && isUnmounted.test(host, location);
+          if (isAbsent) {
+            hostsWithoutMount.add(host);
+          }
           try {
             return method.invoke(isAbsent ? mountPointFiles : this, arguments);
           } catch (InvocationTargetException exception) {

@@ -190,10 +190,7 @@ class OutputOwnershipTest {
             : new FileSystemException("/input", null, "Not a directory");
     cluster.storage.errorInjector =
         location -> Optional.of(error).filter(_ -> location.equals("mem:/input"));
-    runEventsUntil(() -> cluster.members.size() == 2);
-    JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(OUTPUT);
-    spec.getImportGraphBuilder().setLocation("mem:/input");
-    runEventsUntil(getLeader().coordinator.submitJob(spec.build())::isDone);
+    submitImport("mem:/input");
     assertThat(awaitEnd().getReason()).contains("/input");
     assertThat(cluster.queue.getTime()).isBetween(minSeconds * SECOND, maxSeconds * SECOND);
   }
@@ -223,6 +220,48 @@ class OutputOwnershipTest {
     assertThat(files.listDirectory(OUTPUT))
         .extracting(FileStatus::getName)
         .containsExactly("_SUCCESS", "part-00000", "part-00001");
+  }
+
+  @Test
+  void failsWithoutEvictionIfOnlyLeaderHasInput() throws IOException {
+    files.writeFile("mem:/input", new byte[] {'1', ' ', '2'});
+    cluster.storage.isUnmounted = (host, location) -> host > 0 && location.equals("mem:/input");
+    submitImport("mem:/input");
+
+    assertThat(awaitEnd().getReason()).contains("mem:/input: the input does not exist");
+    assertThat(cluster.storage.hostsWithoutMount).hasSize(2);
+    assertThat(getJob().getEventTotals().getLostWorkerCount()).isZero();
+  }
+
+  @Test
+  void failsWithoutEvictionIfGlobIsBelowFile() throws IOException {
+    files.writeFile("mem:/input", new byte[] {'1', ' ', '2'});
+    submitImport("mem:/input/*");
+
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.FAILED);
+    assertThat(getJob().getEventTotals().getLostWorkerCount()).isZero();
+  }
+
+  @Test
+  void jobWithoutMountRecordsClaimsNothingBelowBareMountPoint() throws IOException {
+    files.writeFile("mem:/parent/NOT_MOUNTED", new byte[0]);
+    runEventsUntil(() -> cluster.members.size() == 2);
+    JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(OUTPUT);
+    spec.getGenerateBuilder().setModel("rmat").setVertexCount(16).setEdgeCount(64);
+    getLeader().proposeCommand(Command.newBuilder().setSubmitJob(spec).build(), () -> {});
+    runEventsUntil(() -> cluster.queue.getTime() > 10 * SECOND);
+
+    assertThat(getJob().getState().getReason()).contains("mem:/parent may be an unmounted share");
+    assertThat(files.listDirectory(OUTPUT)).isEmpty();
+    files.writeFile("mem:/parent/.lorvik-local", new byte[0]);
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  private void submitImport(String input) {
+    runEventsUntil(() -> cluster.members.size() == 2);
+    JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(OUTPUT);
+    spec.getImportGraphBuilder().setLocation(input);
+    runEventsUntil(getLeader().coordinator.submitJob(spec.build())::isDone);
   }
 
   private void submitJob() {

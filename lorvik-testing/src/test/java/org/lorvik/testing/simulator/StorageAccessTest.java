@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +124,6 @@ class StorageAccessTest {
         runFault(
             JobData::hasGraph,
             cluster -> {
-              cluster.countEvent("worker without mount");
               cluster.storage.isUnmounted = (host, _) -> host == cluster.workers.getFirst().host;
             });
 
@@ -145,7 +146,6 @@ class StorageAccessTest {
         runFault(
             _ -> true,
             cluster -> {
-              cluster.countEvent("worker without mount");
               cluster.storage.isUnmounted =
                   (host, location) ->
                       host > 0
@@ -164,12 +164,71 @@ class StorageAccessTest {
         runFault(
             JobData::hasGraph,
             cluster -> {
-              cluster.countEvent("worker without mount");
               cluster.storage.isUnmounted =
                   (host, location) -> host > 0 && location.contains("/graph/");
             });
 
     assertPaused(jobs, "that the leader can read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimBelowBareMountPointPausesOnlyItsJob(boolean isPublishing) {
+    List<JobData> jobs =
+        runFault(
+            isPublishing ? JobData::hasPublication : JobData::hasCheckpoint,
+            cluster -> {
+              String output = listJobs(cluster).getFirst().getSpec().getOutputLocation();
+              var files = cluster.storage.mountPointFiles;
+              assertThatCode(() -> files.writeFile(output + "/NOT_MOUNTED", new byte[0]))
+                  .doesNotThrowAnyException();
+              cluster.queue.scheduleEvent(FAULT_DURATION, () -> files.deleteRecursively(output));
+              cluster.storage.isUnmounted =
+                  (host, location) -> host == 0 && location.startsWith(output);
+              // FileStorage reports a worker's missing parent directory as a failed request.
+              injectError(output, new NoSuchFileException(output)).accept(cluster);
+            });
+
+    assertPaused(jobs, "may be an unmounted share");
+    assertThat(jobs.getLast().getState().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @Test
+  void rejectionsOfInputWithSuccessInBetweenFailNoJob() {
+    var rejection = new FileSystemException("/a", null, "Operation not permitted");
+    List<Long> rejectionTimes = new ArrayList<>();
+
+    runFault(
+        JobData::hasClaim,
+        cluster -> {
+          List<String> rejectedLocations = new ArrayList<>();
+          cluster.storage.errorInjector =
+              location -> {
+                long time = cluster.queue.getTime();
+                boolean isInputFile =
+                    location.contains("/input/")
+                        && cluster
+                            .storage
+                            .files
+                            .getStatus(location)
+                            .filter(file -> !file.isDirectory())
+                            .isPresent();
+                if (!isInputFile) {
+                  return Optional.empty();
+                }
+                if (rejectedLocations.isEmpty()
+                    || (time > 35 * SECOND && rejectedLocations.contains(location))) {
+                  rejectedLocations.add(location);
+                  rejectionTimes.add(time);
+                  return Optional.of(rejection);
+                }
+                // An outage prolongs the import after its planning task has succeeded.
+                return Optional.of(new IOException("injected"))
+                    .filter(_ -> listJobs(cluster).getFirst().hasStage());
+              };
+        });
+
+    assertThat(rejectionTimes.getLast() - rejectionTimes.getFirst()).isGreaterThan(30 * SECOND);
   }
 
   private static void assertPaused(List<JobData> jobs, String expectedReason) {
