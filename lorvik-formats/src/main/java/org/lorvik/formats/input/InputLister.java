@@ -49,7 +49,11 @@ final class InputLister {
     if (root.isPresent()) {
       lister.addTree(root.get());
     } else if (!globs.isEmpty()) {
-      lister.addChildren(InputNames.getFixedPrefix(location), globs);
+      String prefix = InputNames.getFixedPrefix(location);
+      if (storage.getStatus(prefix).filter(status -> !status.isDirectory()).isPresent()) {
+        throw new InvalidInputException(location + ": " + prefix + " is a file, not a directory");
+      }
+      lister.addChildren(prefix, globs);
     } else {
       Optional<FileStatus> graph = storage.getStatus(location + BvGraphReader.EXTENSION);
       if (graph.isPresent()) {

@@ -108,7 +108,9 @@ final class JobDriver {
         String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
             JobState.PAUSED,
-            "waiting for " + activeId + ", which started while this job lacked workers or memory");
+            "waiting for "
+                + activeId
+                + ", which started while this job lacked workers, memory or storage");
       } else if (epochs != null && job.getData().hasGraph()) {
         epochs.advanceEpochs();
       } else {

@@ -238,7 +238,8 @@ class OutputOwnershipTest {
     files.writeFile("mem:/input", new byte[] {'1', ' ', '2'});
     submitImport("mem:/input/*");
 
-    assertThat(awaitEnd().getState()).isEqualTo(JobState.FAILED);
+    assertThat(awaitEnd().getReason()).contains("mem:/input is a file, not a directory");
+    assertThat(cluster.queue.getTime()).isLessThan(5 * SECOND);
     assertThat(getJob().getEventTotals().getLostWorkerCount()).isZero();
   }
 
