@@ -15,8 +15,7 @@ Rejected without an attempt: a timeout per log batch or task, which cannot tell 
 | Log, peer copies, standby copies (`FileLogDisk`, `OpenFile`) | `BlockingCall` |
 | Growth of the spill file | `BlockingCall`, or the heartbeat timeout once the event thread waits for the pool's monitor |
 | Shuffle files, and `file:` inputs, graphs, checkpoints and outputs (`FileStorage`, `AtomicOutput`, `LocatedInputStream`) | `BlockingCall` |
-| Status, open, read, create, write and commit on S3, HDFS and connectors | `BlockingCall`, or the client's timeout |
-| Listing, move, deletion and checksum on those | Only the client's timeout, since one call makes any number of requests |
+| Calls to S3, HDFS and connectors | [Only the client's timeout](bug-slow-s3-evicts-workers.md) |
 | A peer's shuffle file | Two handshake timeouts, then the stages restart |
 | A log backlog, a job's cleanup, a cancelled attempt | They wait for the calls above |
 | Retries while storage is unavailable | `PAUSED` with the error |

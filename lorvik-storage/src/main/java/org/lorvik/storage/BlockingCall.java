@@ -7,12 +7,16 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * An I/O call that has not returned. Its duration must depend only on its byte count, so a loop
  * over files or directory entries starts one call for each.
+ *
+ * <p>Only calls for {@code file:} locations are listed. The client of a remote backend has its own
+ * timeouts, which observe the progress within a call.
  */
 public final class BlockingCall implements AutoCloseable {
   private static final Set<BlockingCall> pendingCalls = ConcurrentHashMap.newKeySet();
 
   private final Operation operation;
   private final String location;
+  private final long offset;
   private final long byteCount;
 
   /** What a call does. */
@@ -23,16 +27,27 @@ public final class BlockingCall implements AutoCloseable {
     DELETE
   }
 
-  private BlockingCall(Operation operation, String location, long byteCount) {
+  private BlockingCall(Operation operation, String location, long offset, long byteCount) {
     this.operation = operation;
     this.location = location;
+    this.offset = offset;
     this.byteCount = byteCount;
   }
 
   /** Lists the call until it is closed. It may have to transfer {@code byteCount} bytes. */
   public static BlockingCall startCall(Operation operation, String location, long byteCount) {
-    BlockingCall call = new BlockingCall(operation, location, byteCount);
-    pendingCalls.add(call);
+    return registerCall(new BlockingCall(operation, location, 0, byteCount));
+  }
+
+  /** Like {@link #startCall}, for a read at {@code offset} that another process may repeat. */
+  public static BlockingCall startRead(String location, long offset, long byteCount) {
+    return registerCall(new BlockingCall(Operation.READ, location, offset, byteCount));
+  }
+
+  private static BlockingCall registerCall(BlockingCall call) {
+    if (call.location.startsWith("file:")) {
+      pendingCalls.add(call);
+    }
     return call;
   }
 
@@ -47,6 +62,10 @@ public final class BlockingCall implements AutoCloseable {
 
   public String getLocation() {
     return location;
+  }
+
+  public long getOffset() {
+    return offset;
   }
 
   public long getByteCount() {

@@ -110,7 +110,8 @@ public final class FileStorage implements Storage {
       if (offset > channel.size()) {
         throw createEndOfFileException(location, offset);
       }
-      return new LocatedInputStream(location, Channels.newInputStream(channel.position(offset)));
+      return new LocatedInputStream(
+          location, offset, Channels.newInputStream(channel.position(offset)));
     } catch (IOException | RuntimeException exception) {
       channel.close();
       throw exception;
@@ -121,7 +122,7 @@ public final class FileStorage implements Storage {
   public void readFully(String location, long offset, MemorySegment destination)
       throws IOException {
     FileChannel channel = openChannel(location);
-    try (var _ = BlockingCall.startCall(READ, location, destination.byteSize());
+    try (var _ = BlockingCall.startRead(location, offset, destination.byteSize());
         channel) {
       if (Segments.fillSegment(channel::read, offset, destination)) {
         return;

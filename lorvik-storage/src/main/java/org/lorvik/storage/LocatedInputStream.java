@@ -10,10 +10,12 @@ import java.util.Objects;
 /** Adds the location to the exceptions of a backend's stream. */
 final class LocatedInputStream extends FilterInputStream {
   private final String location;
+  private long position;
 
-  LocatedInputStream(String location, InputStream input) {
+  LocatedInputStream(String location, long position, InputStream input) {
     super(input);
     this.location = location;
+    this.position = position;
   }
 
   @Override
@@ -25,9 +27,19 @@ final class LocatedInputStream extends FilterInputStream {
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    try (var _ = BlockingCall.startCall(READ, location, length)) {
-      return StorageExceptions.callBackend("read", location, () -> in.read(bytes, offset, length));
+    try (var _ = BlockingCall.startRead(location, position, length)) {
+      int byteCount =
+          StorageExceptions.callBackend("read", location, () -> in.read(bytes, offset, length));
+      position += Math.max(0, byteCount);
+      return byteCount;
     }
+  }
+
+  @Override
+  public long skip(long byteCount) throws IOException {
+    long skippedBytes = in.skip(byteCount);
+    position += skippedBytes;
+    return skippedBytes;
   }
 
   @Override

@@ -1,7 +1,5 @@
 package org.lorvik.storage;
 
-import static org.lorvik.storage.BlockingCall.Operation.READ;
-import static org.lorvik.storage.BlockingCall.Operation.WRITE;
 import static org.lorvik.storage.StorageExceptions.callBackend;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
@@ -54,9 +52,7 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final Optional<FileStatus> getStatus(String location) throws IOException {
-    try (var _ = BlockingCall.startCall(READ, location, 0)) {
-      return callBackend("access", location, () -> fetchStatus(location));
-    }
+    return callBackend("access", location, () -> fetchStatus(location));
   }
 
   @Override
@@ -75,35 +71,21 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final InputStream openStream(String location, long offset) throws IOException {
-    try (var _ = BlockingCall.startCall(READ, location, 0)) {
-      return new LocatedInputStream(
-          location, callBackend("open", location, () -> openInput(location, offset)));
-    }
+    return new LocatedInputStream(
+        location, offset, callBackend("open", location, () -> openInput(location, offset)));
   }
 
   @Override
   public final void readFully(String location, long offset, MemorySegment destination)
       throws IOException {
-    runRangeRead(
-        location, offset, destination.byteSize(), () -> readRange(location, offset, destination));
-  }
-
-  /** Runs {@code read}, which returns false if the file ends first. */
-  protected static void runRangeRead(
-      String location, long offset, long byteCount, StorageExceptions.BackendCall<Boolean> read)
-      throws IOException {
-    try (var _ = BlockingCall.startCall(READ, location, byteCount)) {
-      if (!callBackend("read", location, read)) {
-        throw createEndOfFileException(location, offset + byteCount);
-      }
+    if (!callBackend("read", location, () -> readRange(location, offset, destination))) {
+      throw createEndOfFileException(location, offset + destination.byteSize());
     }
   }
 
   @Override
   public final StorageOutput createFile(String location, Durability durability) throws IOException {
-    try (var _ = BlockingCall.startCall(WRITE, location, 0)) {
-      return callBackend("create", location, () -> openOutput(location));
-    }
+    return callBackend("create", location, () -> openOutput(location));
   }
 
   @Override

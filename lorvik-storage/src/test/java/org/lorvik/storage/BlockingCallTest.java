@@ -3,6 +3,7 @@ package org.lorvik.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -43,7 +44,7 @@ class BlockingCallTest {
 
   @Test
   void outputCallsIncludeEarlierBytes() throws IOException {
-    String location = "test:/output";
+    String location = "file:/output";
     try (StorageOutput output =
         new AtomicOutput(location) {
           @Override
@@ -73,7 +74,7 @@ class BlockingCallTest {
 
   @Test
   void streamHasCallOnlyDuringRead() throws IOException {
-    String location = "test:/input";
+    String location = "file:/input";
     InputStream backend =
         new InputStream() {
           @Override
@@ -87,12 +88,44 @@ class BlockingCallTest {
             return read();
           }
         };
-    try (InputStream input = new LocatedInputStream(location, backend)) {
+    try (InputStream input = new LocatedInputStream(location, 0, backend)) {
       assertThat(input.read(new byte[5])).isNegative();
 
       assertThat(observedCalls).containsExactly("READ 5");
       assertThat(describeCalls(location)).isEmpty();
     }
+  }
+
+  @Test
+  void listsNoCallOfRemoteBackend() {
+    for (String location : List.of("s3://bucket/file", "hdfs://host/file", "gs://bucket/file")) {
+      try (var _ = BlockingCall.startCall(BlockingCall.Operation.WRITE, location, 1)) {
+        assertThat(describeCalls(location)).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void streamCallsHaveFileOffsets() throws IOException {
+    String location = "file:/offsets";
+    List<Long> offsets = new ArrayList<>();
+    InputStream backend =
+        new ByteArrayInputStream(new byte[20]) {
+          @Override
+          public synchronized int read(byte[] bytes, int offset, int length) {
+            BlockingCall.listPendingCalls().stream()
+                .filter(call -> call.getLocation().equals(location))
+                .forEach(call -> offsets.add(call.getOffset()));
+            return super.read(bytes, offset, length);
+          }
+        };
+    try (InputStream input = new LocatedInputStream(location, 100, backend)) {
+      assertThat(input.read(new byte[5])).isEqualTo(5);
+      input.skipNBytes(2);
+      assertThat(input.read()).isZero();
+    }
+
+    assertThat(offsets).containsExactly(100L, 107L);
   }
 
   private static List<String> describeCalls(String location) {

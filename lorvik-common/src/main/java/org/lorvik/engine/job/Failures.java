@@ -34,8 +34,10 @@ public final class Failures {
   public static Failure classifyFailure(Throwable throwable) {
     return switch (throwable) {
       case ClassifiedException exception -> exception.failure;
-      case MemoryLimitException _ ->
-          createFailure(Failure.Kind.MEMORY_LIMIT, throwable.getMessage());
+      case MemoryLimitException exception ->
+          createFailure(Failure.Kind.MEMORY_LIMIT, throwable.getMessage()).toBuilder()
+              .setRefusedBytes(exception.getRefusedBytes())
+              .build();
       case JobFailedException _ -> createFailure(Failure.Kind.JOB_FAILED, throwable.getMessage());
       case UncheckedIOException exception ->
           classifyFailure(Objects.requireNonNull(exception.getCause()));

@@ -69,7 +69,7 @@ public final class NativeAllocator {
     long usedBytes =
         ALLOCATED_BYTES.getAndUpdate(bytes -> size <= limit - bytes ? bytes + size : bytes);
     if (size > limit - usedBytes) {
-      throw createException(usedBytes + size, limit);
+      throw createException(usedBytes + size, limit, size);
     }
     long address;
     try {
@@ -94,9 +94,15 @@ public final class NativeAllocator {
   }
 
   static MemoryLimitException createException(long requiredBytes, long availableBytes) {
+    return createException(requiredBytes, availableBytes, 0);
+  }
+
+  private static MemoryLimitException createException(
+      long requiredBytes, long availableBytes, long refusedBytes) {
     return new MemoryLimitException(
         "not enough memory: a worker requires at least %d bytes, but %d bytes are available"
-            .formatted(requiredBytes, availableBytes));
+            .formatted(requiredBytes, availableBytes),
+        refusedBytes);
   }
 
   private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {

@@ -171,7 +171,12 @@ final class CheckpointScheduler {
       return !canMove;
     }
     // A move has no timeout, since the checkpoint of its next attempt would take as long.
-    return !isLogBudgetSpent() && (canMove ? pending.isFailing() : isOverdue() || !isDue);
+    boolean isUploadBlocked =
+        pending.isFailing()
+            || membership
+                .getIoStalls()
+                .hasStallWithin(pending.getElapsedMillis(context.getNowMillis()));
+    return !isLogBudgetSpent() && (canMove ? isUploadBlocked : isOverdue() || !isDue);
   }
 
   /** Called once {@link #passBarrier} has returned true. */

@@ -189,7 +189,10 @@ final class EpochDriver {
             && !moves.hasPreloads()
             && !wasCapacityReduced
             && !memory.isCapacityReduced();
-    if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
+    if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
+        && failure.getRefusedBytes() > memory.getPeakClusterBytes()) {
+      job.failJob(failure.getMessage());
+    } else if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT
         && speculativeLoads.disableLoads(worker.getIncarnation())) {

@@ -60,6 +60,12 @@ final class IoStalls {
         .orElse("");
   }
 
+  /** Returns whether a pending call has exceeded its timeout within the last {@code millis}. */
+  boolean hasStallWithin(long millis) {
+    return stallsByIncarnation.values().stream()
+        .anyMatch(stall -> stall.report.getOverdueMs() < millis);
+  }
+
   void recordHeartbeat(WorkerInfo worker, WorkerMessage heartbeat) {
     if (!heartbeat.hasIoStall()) {
       removeWorker(worker.getIncarnation());

@@ -13,7 +13,9 @@ import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.proto.IoStall;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.BlockingCall;
+import org.lorvik.storage.Durability;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.TemporaryNames;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,8 @@ final class IoWatchdog {
   private static final long TIMEOUT_MILLIS = 30_000;
   // The timeout of a call grows by about 1 s per MB.
   private static final long MIN_BYTES_PER_MILLI = 1000;
+  private static final int PROBE_BUFFER_BYTES = 64 << 10;
+  private static final long MAX_PROBE_WRITE_BYTES = 64 << 20;
 
   private final Scheduler scheduler;
   private final WorkerResources resources;
@@ -98,6 +102,8 @@ final class IoWatchdog {
         .setLocation(call.getLocation())
         .setIsRead(call.getOperation() == BlockingCall.Operation.READ)
         .setIsLocal(resources.ioMonitor().isLocal(call.getLocation()))
+        .setOffset(call.getOffset())
+        .setByteCount(call.getByteCount())
         .setOverdueMs(overdueMillis)
         .build();
   }
@@ -110,9 +116,9 @@ final class IoWatchdog {
     if (stall.getIsLocal()) {
       probeLogDisk();
     } else if (stall.getIsRead()) {
-      probeRead(resources.storage(), stall.getLocation());
+      probeRead(resources.storage(), stall);
     } else {
-      probeWrite(resources.storage(), stall.getLocation());
+      probeWrite(resources.storage(), stall);
     }
   }
 
@@ -126,20 +132,36 @@ final class IoWatchdog {
     }
   }
 
-  private static void probeRead(Storage storage, String location) throws IOException {
+  /** Reads the same range, since only a part of a striped or cached file may hang. */
+  private static void probeRead(Storage storage, IoStall stall) throws IOException {
+    String location = stall.getLocation();
     if (storage.getStatus(location).filter(status -> !status.isDirectory()).isPresent()) {
-      try (InputStream input = storage.openStream(location, 0)) {
-        input.readNBytes(1);
+      try (InputStream input = storage.openStream(location, stall.getOffset())) {
+        for (long remainingBytes = Math.max(1, stall.getByteCount());
+            remainingBytes > 0;
+            remainingBytes -= PROBE_BUFFER_BYTES) {
+          input.readNBytes((int) Math.min(remainingBytes, PROBE_BUFFER_BYTES));
+        }
       }
     }
   }
 
-  private static void probeWrite(Storage storage, String location) throws IOException {
+  /** Writes as many bytes, since a small write succeeds even on saturated storage. */
+  private static void probeWrite(Storage storage, IoStall stall) throws IOException {
+    String location = stall.getLocation();
     String directory = location.substring(0, location.lastIndexOf('/'));
     // The directory of a job that has ended must not be created again.
     if (storage.getStatus(directory).isPresent()) {
       String file = directory + "/" + TemporaryNames.createName();
-      storage.writeFile(file, new byte[1]);
+      byte[] buffer = new byte[PROBE_BUFFER_BYTES];
+      try (StorageOutput output = storage.createFile(file, Durability.DURABLE)) {
+        for (long remainingBytes = Math.clamp(stall.getByteCount(), 1, MAX_PROBE_WRITE_BYTES);
+            remainingBytes > 0;
+            remainingBytes -= buffer.length) {
+          output.write(buffer, 0, (int) Math.min(remainingBytes, buffer.length));
+        }
+        output.commit();
+      }
       storage.deleteRecursively(file);
     }
   }

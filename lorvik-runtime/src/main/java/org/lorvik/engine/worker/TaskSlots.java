@@ -4,8 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Runs at most one task per thread, since each may use that thread's share of the memory. The
- * leader does not know of tasks from an earlier connection or incarnation that have yet to stop.
+ * Runs at most one task of a job per thread, since each may use that thread's share of the memory.
+ * The leader does not know of tasks from an earlier connection or incarnation that have yet to
+ * stop.
  */
 final class TaskSlots {
   private final Queue<Runnable> waitingStarts = new ArrayDeque<>();

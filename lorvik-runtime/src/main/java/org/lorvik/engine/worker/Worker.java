@@ -1,6 +1,8 @@
 package org.lorvik.engine.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,8 @@ public final class Worker implements WorkerEvents {
   private final WorkerNetwork network;
   private final NonceGuard nonceGuard;
   private final WorkerResources resources;
-  private final TaskSlots taskSlots;
+  // Outlives an incarnation. Jobs share no slots, since a task of an ended job may never return.
+  private final Map<Long, TaskSlots> taskSlotsByJob = new HashMap<>();
   private final IoWatchdog watchdog;
   private final EpochFence fence = new EpochFence();
   private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
@@ -64,7 +67,6 @@ public final class Worker implements WorkerEvents {
     this.config = config;
     this.scheduler = scheduler;
     this.network = network;
-    this.taskSlots = new TaskSlots(config.info().getThreadCount());
     this.nonceGuard = new NonceGuard(resources.storage());
     this.resources = resources.withStorage(new GuardedStorage(resources.storage(), nonceGuard));
     this.watchdog = new IoWatchdog(scheduler, this.resources);
@@ -188,12 +190,16 @@ public final class Worker implements WorkerEvents {
   private WorkerJob createJob(long jobNumber) {
     JobChannel channel =
         new JobChannel(jobNumber, config.info().getId(), incarnation, scheduler, network);
+    TaskSlots taskSlots =
+        taskSlotsByJob.computeIfAbsent(
+            jobNumber, _ -> new TaskSlots(config.info().getThreadCount()));
     return new WorkerJob(channel, config, resources, fence, taskSlots);
   }
 
   private void endJobs(long lastNumber, CoordinatorMessage message, Runnable onStopped) {
     jobs.endJobs(lastNumber, message.getUnfinishedJobNumbersList(), onStopped);
     fence.rejectJobs(jobs::hasEnded);
+    taskSlotsByJob.keySet().removeIf(jobs::hasEnded);
   }
 
   /** Forgets the counters of an earlier cluster whose coordinators had the same addresses. */
@@ -207,6 +213,7 @@ public final class Worker implements WorkerEvents {
   private void resetCounters() {
     jobs.closeJobs(_ -> true);
     jobs = new WorkerJobs();
+    taskSlotsByJob.clear();
     fence.resetCounters();
     network.discardFramesBefore(0);
     term = 0;

@@ -77,6 +77,18 @@ class WorkerTest {
   }
 
   @Test
+  void startsTaskWhileThatOfEndedJobIsBlocked() {
+    var message = createMessage(1).setRunTask(RunTask.getDefaultInstance());
+    worker.onCoordinatorMessage(message.setJobNumber(1).build());
+    worker.onCoordinatorMessage(createMessage(1).setJobNumber(1).setEndJob(true).build());
+    calls.clear();
+
+    worker.onCoordinatorMessage(message.setJobNumber(2).build());
+
+    assertThat(calls).containsOnlyOnce("submitWork");
+  }
+
+  @Test
   void readsNonceOnlyForCoordinatorOfSameVersion() {
     var reply = createMessage(1).setClusterName("cluster").setNonceLocation("file:/nonce");
     calls.clear();

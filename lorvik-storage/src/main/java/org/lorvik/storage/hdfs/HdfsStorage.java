@@ -188,12 +188,9 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       throws IOException {
     if (destination.byteSize() >= MIN_REOPENING_BYTES) {
       readFully(location, offset, destination);
-    } else {
-      runRangeRead(
-          location,
-          offset,
-          destination.byteSize(),
-          () -> openFiles.readRange(location, offset, destination));
+    } else if (!callBackend(
+        "read", location, () -> openFiles.readRange(location, offset, destination))) {
+      throw createEndOfFileException(location, offset + destination.byteSize());
     }
   }
 

@@ -105,6 +105,9 @@ final class WorkerNode implements WorkerNetwork {
       cluster.countEvent("speculative load");
       hasSpeculativeLoad = true;
     }
+    if (message.hasTakeCheckpoint()) {
+      cluster.countEvent("storage checkpoint request");
+    }
     if (message.hasTakePeerCheckpoint()) {
       cluster.countEvent("peer checkpoint request");
     }

@@ -214,6 +214,26 @@ class BlockedIoTest {
     assertThat(result.eventCounts).containsKey("move");
   }
 
+  @Test
+  void superstepsContinueIfCheckpointOfMoveBlocks() {
+    runFault(
+        Scenario.JobPlan.createDefault(JOB.workload(), 100),
+        Work.CHECKPOINT,
+        cluster -> {
+          cluster.eventListener =
+              () -> {
+                if (cluster.getEventCount("storage checkpoint request") > 0) {
+                  cluster.eventListener = () -> {};
+                  cluster.workers.forEach(
+                      worker -> Work.CHECKPOINT.blockWorker(worker, DURATION, 0));
+                }
+              };
+          var _ = getLeader(cluster).coordinator.drainWorker(cluster.workers.getLast().getId());
+        });
+
+    assertThat(statuses.get(45).getSuperstep()).isGreaterThan(statuses.get(25).getSuperstep());
+  }
+
   private static void slowWorkers(Cluster cluster, Work work) {
     Map<Long, List<BlockingCall>> callsByPeriod = new HashMap<>();
     Supplier<List<BlockingCall>> calls =

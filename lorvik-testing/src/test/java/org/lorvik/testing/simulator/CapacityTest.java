@@ -55,10 +55,7 @@ class CapacityTest {
         runScript(
             createScenario(2, JOB),
             cluster -> {
-              SecondFaultTest.runWhen(
-                  cluster,
-                  status -> status.getSuperstep() >= 1,
-                  () -> cluster.faults.restartWorker(cluster.workers.getLast(), 60 * SECOND));
+              scheduleWorkerLoss(cluster);
               cluster.computeListener =
                   call -> {
                     if (call.superstep() == 12 && cluster.getEventCount(REFUSAL) == 0) {
@@ -67,6 +64,24 @@ class CapacityTest {
                   };
             });
     assertThat(result.eventCounts).containsKeys(REFUSAL, "PAUSED", "COMPLETED");
+  }
+
+  @Test
+  void allocationBeyondPeakMemoryFailsJobWithoutEviction() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              cluster.expectedFailureReason = "oversized array";
+              cluster.computeListener =
+                  call -> {
+                    if (call.superstep() == 12) {
+                      throw new MemoryLimitException("oversized array", Long.MAX_VALUE);
+                    }
+                  };
+              scheduleWorkerLoss(cluster);
+            });
+    assertThat(result.eventCounts).containsKey("FAILED");
   }
 
   @Test
@@ -107,6 +122,13 @@ class CapacityTest {
             refuseAllocation(cluster);
           }
         };
+  }
+
+  private static void scheduleWorkerLoss(Cluster cluster) {
+    SecondFaultTest.runWhen(
+        cluster,
+        status -> status.getSuperstep() >= 1,
+        () -> cluster.faults.restartWorker(cluster.workers.getLast(), 60 * SECOND));
   }
 
   private static void refuseAllocation(Cluster cluster) {
