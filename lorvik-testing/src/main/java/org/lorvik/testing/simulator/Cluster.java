@@ -56,8 +56,11 @@ final class Cluster {
   /** The memory for partitions of the workers that start from now on. */
   long workerMemoryBytes;
 
-  /** The time that a script's slow work and faults add to the simulation's timeouts. */
-  long scriptDuration;
+  /** The limit for all slow computations after the last fault, which ends a livelock. */
+  long maxSlowWorkDuration;
+
+  /** When the latest slow computation ends. The simulation's timeouts restart then. */
+  long slowWorkEndTime;
 
   int peakMemberCount;
 
@@ -100,8 +103,17 @@ final class Cluster {
   void slowSupersteps() {
     computeListener =
         computeListener.andThen(
-            _ -> getComputingWorker().process.delayResult(SLOW_SUPERSTEP_DURATION));
-    scriptDuration = 100 * SLOW_SUPERSTEP_DURATION;
+            _ -> {
+              getComputingWorker().process.delayResult(SLOW_SUPERSTEP_DURATION);
+              slowWorkEndTime = queue.getTime() + SLOW_SUPERSTEP_DURATION;
+            });
+    maxSlowWorkDuration = 100 * SLOW_SUPERSTEP_DURATION;
+  }
+
+  /** Returns whether {@code timeout} has passed since {@code startTime} and the last slow work. */
+  boolean hasTimedOut(long startTime, long timeout) {
+    long progressTime = Math.clamp(slowWorkEndTime, startTime, startTime + maxSlowWorkDuration);
+    return queue.getTime() >= progressTime + timeout;
   }
 
   void addWorker() {

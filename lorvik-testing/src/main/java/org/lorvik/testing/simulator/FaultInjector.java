@@ -8,6 +8,7 @@ import org.lorvik.engine.protocol.Scheduler;
 final class FaultInjector {
   private static final long MAX_FAULT_DURATION = 15 * EventQueue.SECOND;
   private static final long HOLD_DURATION = 60 * EventQueue.SECOND;
+  private static final long PAUSE_CHECK_INTERVAL = 10 * EventQueue.SECOND;
 
   private final Cluster cluster;
   private final EventQueue queue;
@@ -161,7 +162,7 @@ final class FaultInjector {
       }
       case HOLD_STORAGE_OUTAGE -> {
         // A job proceeds without storage for as long as its slow supersteps take.
-        long outageDuration = HOLD_DURATION + cluster.scriptDuration;
+        long outageDuration = HOLD_DURATION + cluster.maxSlowWorkDuration;
         cluster.storage.startOutage(outageDuration, 1);
         schedulePauseCheck("", outageDuration);
       }
@@ -172,6 +173,16 @@ final class FaultInjector {
     isHolding = true;
     stopFaults();
     endTime = queue.getTime() + duration;
+    long startTime = queue.getTime();
+    for (long delay = HOLD_DURATION; delay < duration; delay += PAUSE_CHECK_INTERVAL) {
+      queue.scheduleEvent(
+          delay,
+          () -> {
+            if (cluster.hasTimedOut(startTime, HOLD_DURATION)) {
+              cluster.checkPause(expectedReason);
+            }
+          });
+    }
     queue.scheduleEvent(duration - 1, () -> cluster.checkPause(expectedReason));
   }
 

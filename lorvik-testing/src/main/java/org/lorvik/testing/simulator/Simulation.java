@@ -93,8 +93,7 @@ final class Simulation {
     while (!cluster.jobs.stream().allMatch(ObservedJob::hasEnded)) {
       runEvent();
       checkThat(
-          queue.getTime()
-              < cluster.faults.getEndTime() + cluster.scriptDuration + TERMINATION_TIMEOUT,
+          !cluster.hasTimedOut(cluster.faults.getEndTime(), TERMINATION_TIMEOUT),
           Invariant.TERMINATION,
           () -> "the jobs are " + cluster.jobs.stream().map(ObservedJob::describeStatus).toList());
     }
@@ -110,10 +109,7 @@ final class Simulation {
       }
       leak = findLeak(initialBytes);
     } while (!leak.isEmpty()
-        && queue.getTime()
-            < Math.max(endTime, cluster.faults.getEndTime())
-                + cluster.scriptDuration
-                + CLEANUP_TIMEOUT);
+        && !cluster.hasTimedOut(Math.max(endTime, cluster.faults.getEndTime()), CLEANUP_TIMEOUT));
     if (!leak.isEmpty()) {
       throw new Violation(Invariant.NO_LEAK, leak);
     }
