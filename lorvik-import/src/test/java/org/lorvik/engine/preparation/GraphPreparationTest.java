@@ -23,6 +23,7 @@ import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GenerateSpec;
+import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
@@ -123,10 +124,10 @@ class GraphPreparationTest {
 
     PreparedGraph second = cluster.prepareGraph(input, REQUIREMENTS);
 
-    assertThat(second.toBuilder().setGraphDescriptor(first.getGraphDescriptor()).build())
-        .isEqualTo(first);
+    assertThat(clearLayoutLocations(second)).isEqualTo(clearLayoutLocations(first));
     assertThat(cluster.readSections(second)).isEqualTo(cluster.readSections(first));
     assertThat(cluster.listFiles("mem:/cluster/job2/"))
+        .isNotEmpty()
         .allMatch(location -> location.endsWith(".manifest"));
     assertThat(cluster.listFiles("mem:/graph/"))
         .isEqualTo(files)
@@ -404,5 +405,15 @@ class GraphPreparationTest {
     assertThatThrownBy(() -> cluster.prepareGraph(input, requirements))
         .isInstanceOf(JobFailedException.class)
         .hasMessageContaining(message);
+  }
+
+  /** Each job has its own copy of a layout's manifest. Manifest 0 is that of the graph. */
+  private static PreparedGraph clearLayoutLocations(PreparedGraph graph) throws IOException {
+    GraphDescriptor.Builder descriptor =
+        GraphDescriptor.parseFrom(graph.getGraphDescriptor()).toBuilder();
+    for (int index = 1; index < descriptor.getManifestsCount(); index++) {
+      descriptor.getManifestsBuilder(index).clearLocation();
+    }
+    return graph.toBuilder().setGraphDescriptor(descriptor.build().toByteString()).build();
   }
 }
