@@ -94,26 +94,25 @@ public final class BufferPool {
     freeAddressesByCapacity.clear();
   }
 
-  private long allocateBlock(long capacity) {
+  /** Synchronized, so that no other request takes the memory between the check and its use. */
+  private synchronized long allocateBlock(long capacity) {
     MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
     long requiredBytes =
         capacity + (spillFile == null ? 0 : NativeAllocator.getLimitBytes() / RESERVE_DIVISOR);
     if (!NativeAllocator.canAllocateBytes(requiredBytes)) {
-      synchronized (this) {
-        // Buffers of other sizes must not fail a job.
-        freeUnusedMemory();
-        if (OptionalAllocations.isActive() && !NativeAllocator.canAllocateBytes(requiredBytes)) {
-          throw NativeAllocator.createException(
-              NativeAllocator.getAllocatedBytes() + requiredBytes, NativeAllocator.getLimitBytes());
-        }
-        if (spillFile != null && !NativeAllocator.canAllocateBytes(requiredBytes)) {
-          long address =
-              overdraft == null
-                  ? spillFile.acquireBlock(capacity)
-                  : overdraft.trySpillBlock(spillFile, capacity);
-          if (address != 0) {
-            return address;
-          }
+      // Buffers of other sizes must not fail a job.
+      freeUnusedMemory();
+      if (OptionalAllocations.isActive() && !NativeAllocator.canAllocateBytes(requiredBytes)) {
+        throw NativeAllocator.createException(
+            NativeAllocator.getAllocatedBytes() + requiredBytes, NativeAllocator.getLimitBytes());
+      }
+      if (spillFile != null && !NativeAllocator.canAllocateBytes(requiredBytes)) {
+        long address =
+            overdraft == null
+                ? spillFile.acquireBlock(capacity)
+                : overdraft.trySpillBlock(spillFile, capacity);
+        if (address != 0) {
+          return address;
         }
       }
     }

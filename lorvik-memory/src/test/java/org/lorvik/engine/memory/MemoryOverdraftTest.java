@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +73,29 @@ class MemoryOverdraftTest {
         var _ = pool.acquireBuffer(MIB)) {
       assertThat(reports).isNotEmpty();
     }
+  }
+
+  @Test
+  void concurrentRequestsSpillWithoutReport() throws InterruptedException {
+    int threadCount = 4;
+    AtomicInteger reportCount = new AtomicInteger();
+    pool = new BufferPool(directory.resolve("spill"), 64 * MIB);
+    long blockBytes = BufferPool.roundCapacity(initialBytes + MIB);
+    NativeAllocator.setLimitBytes(initialBytes + blockBytes * 7 / 5);
+    MemoryOverdraft.setEnabled(new MemoryOverdraft(pool, _ -> reportCount.incrementAndGet()));
+    List<Callable<NativeBuffer>> requests =
+        Collections.nCopies(threadCount, () -> pool.acquireBuffer(blockBytes));
+
+    try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+      for (int round = 0; round < 5000; round++) {
+        // The memory suffices for one request, after that has freed this unused buffer.
+        pool.freeUnusedMemory();
+        pool.acquireBuffer(blockBytes / 2).close();
+        threads.invokeAll(requests).forEach(buffer -> buffer.resultNow().close());
+      }
+    }
+
+    assertThat(reportCount).hasValue(0);
   }
 
   private void enableOverdraft(String spillName) {
