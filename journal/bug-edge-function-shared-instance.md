@@ -9,4 +9,4 @@ a send may call the function, which would overwrite a scratch buffer that the ca
 
 **Test.** `ProgramIsolationTest.eachThreadHasItsOwnEdgeFunction`.
 
-**Cost.** A program with an edge function has two instances per thread. The function is looked up outside the loops over edges; the speed was not measured.
+**Cost.** Extra instances, [within a budget](bug-edge-function-doubles-heap.md). The function is looked up outside the loops over edges; the speed was not measured.

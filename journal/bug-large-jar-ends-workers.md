@@ -8,4 +8,4 @@
 
 **Test.** `JarClassLoaderTest.unreadEntriesTakeNoHeap`.
 
-**Cost.** Workers and the master process need space for the jar in their temporary directory. A process that is killed during the copy leaves its file there. The leader still holds the compressed jar on its heap.
+**Cost.** Workers and the master process need space for the jar in the data directory. A process that is killed during the copy leaves its file there until the next start. The leader still holds the compressed jar on its heap.

@@ -86,7 +86,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             Objects.requireNonNullElse(heartbeatTimeoutMillis, defaultTimeoutMillis),
             /* probesHosts= */ heartbeatTimeoutMillis == null && localTimeoutMillis == null,
             /* probesProcesses= */ heartbeatTimeoutMillis == null,
-            JavaCommands.createMasterCommand());
+            JavaCommands.createMasterCommand(dataDirectory.toAbsolutePath()));
     try (CoordinatorProcess process = CoordinatorProcess.startCoordinator(options);
         var _ =
             HttpApiServer.startServer(

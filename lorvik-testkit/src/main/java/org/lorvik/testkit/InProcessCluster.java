@@ -14,6 +14,7 @@ import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -146,7 +147,8 @@ final class InProcessCluster implements AutoCloseable {
             LogSink.IN_MEMORY,
             () -> 0,
             ReadRetryPolicy.NONE,
-            () -> false));
+            () -> false,
+            ProgramClass::load));
   }
 
   private void loadShard(int worker) throws IOException {

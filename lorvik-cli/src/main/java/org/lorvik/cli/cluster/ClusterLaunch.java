@@ -49,6 +49,7 @@ final class ClusterLaunch implements AutoCloseable {
     startProcess(
         id,
         JavaCommands.createCoordinatorProcess(
+            directory.root(),
             List.of(
                 "--cluster=" + directory.getClusterFile(),
                 "--id=" + id,
@@ -172,7 +173,8 @@ final class ClusterLaunch implements AutoCloseable {
             resources.logBudgetBytes(),
             cluster.secret())
         .writeFile(optionsFile);
-    return startProcess(id, JavaCommands.createWorkerProcess(optionsFile, settings));
+    return startProcess(
+        id, JavaCommands.createWorkerProcess(directory.root(), optionsFile, settings));
   }
 
   private Process startProcess(String id, ProcessBuilder builder) throws IOException {

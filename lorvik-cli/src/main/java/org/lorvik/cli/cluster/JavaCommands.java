@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lorvik.engine.master.MasterMain;
 
 /** Builds the command lines of a local cluster's JVMs, from the same option files as bin/lorvik. */
 public final class JavaCommands {
@@ -64,8 +65,10 @@ public final class JavaCommands {
   }
 
   /** Returns the command, without a main class, of the JVM that runs a jar's master computation. */
-  public static List<String> createMasterCommand() {
+  public static List<String> createMasterCommand(Path dataDirectory) {
     List<String> command = createBaseCommand();
+    command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
+    command.add("-D" + MasterMain.JAR_DIRECTORY_PROPERTY + "=" + dataDirectory);
     command.add(
         "-Xmx" + (Math.min(MAX_MASTER_HEAP_BYTES, Runtime.getRuntime().maxMemory()) >> 20) + "m");
     // The process reports an OutOfMemoryError as the job's failure.
@@ -74,8 +77,9 @@ public final class JavaCommands {
     return command;
   }
 
-  static ProcessBuilder createCoordinatorProcess(List<String> arguments, ClusterSettings settings) {
-    List<String> command = createBaseCommand();
+  static ProcessBuilder createCoordinatorProcess(
+      Path clusterDirectory, List<String> arguments, ClusterSettings settings) {
+    List<String> command = createMemberCommand(clusterDirectory);
     command.add("-Xms64m");
     // ClusterDirectory finds coordinators by this option, and the JDK truncates command lines.
     command.add(
@@ -89,11 +93,11 @@ public final class JavaCommands {
     return createDetachedProcess(command);
   }
 
-  static ProcessBuilder createWorkerProcess(Path optionsFile, ClusterSettings settings)
-      throws IOException {
+  static ProcessBuilder createWorkerProcess(
+      Path clusterDirectory, Path optionsFile, ClusterSettings settings) throws IOException {
     WorkerResources resources = settings.resources();
     long memoryBytes = resources.memoryBytes();
-    List<String> command = createBaseCommand();
+    List<String> command = createMemberCommand(clusterDirectory);
     // Without relocation, the workers of one machine share the AOT cache's pages.
     command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     long heapBytes = Math.clamp(memoryBytes / 2, MIN_WORKER_HEAP_BYTES, PARQUET_HEAP_BYTES);
@@ -155,6 +159,15 @@ public final class JavaCommands {
             "-XX:Tier3InvokeNotifyFreqLog=9"));
     // A batch thread does not preempt on wake-up, so it finds several frames when its turn comes.
     command.addAll(0, List.of("chrt", "--batch", "0"));
+  }
+
+  private static List<String> createMemberCommand(Path clusterDirectory) {
+    List<String> command = createBaseCommand();
+    if (TemporaryCluster.isTemporaryDirectory(clusterDirectory)) {
+      // These processes end with SIGKILL, so they never delete the libraries that they unpack.
+      command.add("-Djava.io.tmpdir=" + clusterDirectory.toAbsolutePath());
+    }
+    return command;
   }
 
   private static List<String> createBaseCommand() {

@@ -101,7 +101,7 @@ public final class TemporaryCluster implements AutoCloseable {
    * Cancels the jobs, kills the processes, and deletes the jobs' staged files and the directory.
    */
   public static void disposeCluster(Path directory) throws IOException, InterruptedException {
-    if (!String.valueOf(directory.getFileName()).startsWith(DIRECTORY_PREFIX)) {
+    if (!isTemporaryDirectory(directory)) {
       throw new LorvikException(directory + " is not the directory of a temporary cluster");
     }
     List<JobStatus> jobs = cancelJobs(directory);
@@ -113,6 +113,10 @@ public final class TemporaryCluster implements AutoCloseable {
         claim.releaseClaims();
       }
     }
+  }
+
+  static boolean isTemporaryDirectory(Path directory) {
+    return String.valueOf(directory.getFileName()).startsWith(DIRECTORY_PREFIX);
   }
 
   private static List<OutputClaim> listClaims(Storage storage, Path directory, List<JobStatus> jobs)

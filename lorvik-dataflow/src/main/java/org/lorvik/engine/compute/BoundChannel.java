@@ -2,14 +2,12 @@ package org.lorvik.engine.compute;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.program.ChannelSpec;
-import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
@@ -34,14 +32,9 @@ public abstract class BoundChannel {
     this.isGraphWeighted = graph.isWeighted();
   }
 
-  /** Takes each thread's edge function from a program instance that only this thread uses. */
-  public final void bindEdgeFunctions(List<ProgramSchema> schemasByThread) {
-    if (spec.edgeFunction() != null) {
-      edgeFunctions =
-          schemasByThread.stream()
-              .map(schema -> Objects.requireNonNull(schema.getChannels().get(index).edgeFunction()))
-              .toList();
-    }
+  /** Sets each thread's edge function. The list is empty if the channel has none. */
+  public final void bindEdgeFunctions(List<DoubleBinaryOperator> functionsByThread) {
+    edgeFunctions = functionsByThread;
   }
 
   /** Loads the sections that a shard needs to subscribe, unless an earlier call has. */

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,6 +29,9 @@ import org.lorvik.engine.proto.SuperstepRecord;
  * each reply to stdout after its length as an int32. It ends with its parent.
  */
 public final class MasterMain {
+  /** The system property that names the directory for the copy of the jar. */
+  public static final String JAR_DIRECTORY_PROPERTY = "lorvik.master.jarDirectory";
+
   static final int MAX_REPLY_BYTES = 8 << 20;
 
   // ProgramWatchdog aborts a loop at the limit. A call that is still running after this is blocked.
@@ -97,8 +101,10 @@ public final class MasterMain {
   }
 
   private static JarClassLoader openJar(LoadRequest load) {
+    String directory =
+        System.getProperty(JAR_DIRECTORY_PROPERTY, System.getProperty("java.io.tmpdir"));
     try {
-      return new JarClassLoader(load.getJar().newInput());
+      return new JarClassLoader(load.getJar().newInput(), Path.of(directory));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.MutableCallSite;
 import java.net.URL;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.concurrent.CancellationException;
@@ -30,9 +31,10 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
   private final MutableCallSite loopCheck =
       new MutableCallSite(MethodHandles.empty(MethodType.methodType(void.class)));
 
-  public JarClassLoader(InputStream content) throws IOException {
+  /** Reads the jar from an unlinked copy in {@code jarDirectory}. */
+  public JarClassLoader(InputStream content, Path jarDirectory) throws IOException {
     super(ClassLoader.getPlatformClassLoader());
-    jar = LocalJars.openCopy(content);
+    jar = LocalJars.openCopy(content, jarDirectory);
   }
 
   CallSite getLoopCheck() {
@@ -92,7 +94,7 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
   @Override
   protected @Nullable URL findResource(String name) {
     JarEntry entry = jar.getJarEntry(name);
-    return entry == null ? null : new JarEntryHandler(jar, entry).createUrl();
+    return entry == null ? null : new JarEntryHandler(jar).createUrl(entry.getName());
   }
 
   @Override

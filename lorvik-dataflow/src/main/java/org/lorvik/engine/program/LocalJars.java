@@ -16,12 +16,24 @@ import java.util.zip.ZipFile;
 import org.lorvik.engine.job.JobFailedException;
 
 /** Opens jars from temporary files, so that their entries take no heap until they are read. */
-final class LocalJars {
+public final class LocalJars {
+  private static final String FILE_PREFIX = "lorvik-jar-copy-";
+  private static final String FILE_SUFFIX = ".tmp";
+
   private LocalJars() {}
 
+  /** Deletes the incomplete copies of killed processes. The caller has locked {@code directory}. */
+  public static void deleteCopies(Path directory) throws IOException {
+    try (var copies = Files.newDirectoryStream(directory, FILE_PREFIX + "[0-9]*" + FILE_SUFFIX)) {
+      for (Path copy : copies) {
+        Files.deleteIfExists(copy);
+      }
+    }
+  }
+
   /** Copies and verifies a jar. Its file is unlinked at once, and freed when the jar is closed. */
-  static JarFile openCopy(InputStream content) throws IOException {
-    Path path = createTemporaryFile();
+  static JarFile openCopy(InputStream content, Path directory) throws IOException {
+    Path path = createTemporaryFile(directory);
     try {
       try (OutputStream output = Files.newOutputStream(path)) {
         content.transferTo(output);
@@ -35,12 +47,12 @@ final class LocalJars {
     }
   }
 
-  private static Path createTemporaryFile() throws IOException {
+  private static Path createTemporaryFile(Path directory) throws IOException {
     try {
-      return Files.createTempFile("lorvik-program", ".jar");
+      return Files.createTempFile(Files.createDirectories(directory), FILE_PREFIX, FILE_SUFFIX);
     } catch (IOException exception) {
       // Unwrapped, it would be reported as a missing or forbidden file of the job.
-      throw new IOException("cannot copy the jar to java.io.tmpdir: " + exception, exception);
+      throw new IOException("cannot copy the jar to " + directory + ": " + exception, exception);
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.lorvik.api.Parameters;
@@ -21,6 +22,11 @@ public final class ProgramClass {
   /** One instance, for use by one thread, and what its constructor declared. */
   public record Instance(VertexProgram program, ProgramSchema schema) {}
 
+  /** Loads a job's class, and selects the directory for the local copy of its jar. */
+  public interface Loader {
+    ProgramClass loadProgram(ProgramSpec spec, Storage storage) throws IOException;
+  }
+
   public static final int MAX_CONSTRUCTOR_SECONDS = 300;
 
   private final ProgramSpec spec;
@@ -31,13 +37,19 @@ public final class ProgramClass {
     this.constructor = constructor;
   }
 
-  /** Loads the class from the job's jar, or from the engine's class path if it has none. */
+  /** Loads the class in a process that has no data directory. */
   public static ProgramClass load(ProgramSpec spec, Storage storage) throws IOException {
+    return load(spec, storage, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Loads the class from the job's jar, or from the engine's class path if it has none. */
+  public static ProgramClass load(ProgramSpec spec, Storage storage, Path jarDirectory)
+      throws IOException {
     if (spec.getJarLocation().isEmpty()) {
       return load(spec, ProgramClass.class.getClassLoader());
     }
     try (InputStream jar = storage.openStream(spec.getJarLocation(), 0)) {
-      return load(spec, new JarClassLoader(jar));
+      return load(spec, new JarClassLoader(jar, jarDirectory));
     }
   }
 

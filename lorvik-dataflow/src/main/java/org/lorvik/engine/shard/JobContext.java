@@ -30,6 +30,7 @@ import org.lorvik.storage.Storage;
 /** What the shards of one job on one worker share: the graph, the program and the threads. */
 final class JobContext implements AutoCloseable {
   private static final int MAX_READ_BATCH_LENGTH = 12;
+  private static final int EXTRA_INSTANCE_HEAP_DIVISOR = 16;
 
   final Storage storage;
   final BufferPool pool;
@@ -66,16 +67,21 @@ final class JobContext implements AutoCloseable {
     this.graph =
         StoredGraph.open(storage, resources.sections(), configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
-    this.programClass = ProgramClass.load(spec, storage);
+    this.programClass = resources.programLoader().loadProgram(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
-    List<ProgramClass.Instance> instances = createThreadInstances(configuration);
+    List<ProgramClass.Instance> instances =
+        Stream.generate(() -> createInstance(configuration))
+            .limit(executor.getThreadCount())
+            .toList();
     this.schema = instances.getFirst().schema();
     this.channels = ChannelKinds.bindChannels(schema, graph);
-    if (schema.getChannels().stream().anyMatch(channel -> channel.edgeFunction() != null)) {
-      // A send may call an edge function, which must not overwrite the caller's scratch buffers.
-      List<ProgramSchema> schemas =
-          createThreadInstances(configuration).stream().map(ProgramClass.Instance::schema).toList();
-      channels.forEach(channel -> channel.bindEdgeFunctions(schemas));
+    EdgeFunctions functions =
+        new EdgeFunctions(
+            () -> createInstance(configuration).schema(),
+            instances.size(),
+            Runtime.getRuntime().maxMemory() / EXTRA_INSTANCE_HEAP_DIVISOR);
+    for (ShardChannel channel : channels) {
+      channel.bindEdgeFunctions(functions.createFunctions(schema, channel.getIndex()));
     }
     this.runners = new PartitionRunner[instances.size()];
     for (int index = 0; index < runners.length; index++) {
@@ -126,12 +132,10 @@ final class JobContext implements AutoCloseable {
         body);
   }
 
-  private List<ProgramClass.Instance> createThreadInstances(Configure configuration) {
-    List<ProgramClass.Instance> instances =
-        Stream.generate(programClass::createInstance).limit(executor.getThreadCount()).toList();
-    instances.forEach(
-        instance -> instance.schema().resolveVertices(configuration.getGraphDescriptor()));
-    return instances;
+  private ProgramClass.Instance createInstance(Configure configuration) {
+    ProgramClass.Instance instance = programClass.createInstance();
+    instance.schema().resolveVertices(configuration.getGraphDescriptor());
+    return instance;
   }
 
   private void runOnNewThreads(

@@ -6,6 +6,7 @@ import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.graph.SectionSource;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.storage.Storage;
 
 /**
@@ -23,4 +24,5 @@ public record ShardResources(
     LogSink logSink,
     LongSupplier clock,
     ReadRetryPolicy retryPolicy,
-    BooleanSupplier hasJobEnded) {}
+    BooleanSupplier hasJobEnded,
+    ProgramClass.Loader programLoader) {}

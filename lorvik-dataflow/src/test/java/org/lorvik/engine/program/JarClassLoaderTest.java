@@ -8,8 +8,11 @@ import com.google.gson.JsonParser;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -19,13 +22,15 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses Gson's jar as a sample of compiled code. */
 final class JarClassLoaderTest {
   private final Path jar =
       Path.of(JsonParser.class.getProtectionDomain().getCodeSource().getLocation().getPath());
-  private final JarClassLoader loader =
-      new JarClassLoader(new ByteArrayInputStream(Files.readAllBytes(jar)));
+  private final JarClassLoader loader = createLoader(Files.readAllBytes(jar));
 
   JarClassLoaderTest() throws IOException {}
 
@@ -74,7 +79,7 @@ final class JarClassLoaderTest {
                 "99"),
             Deflater.NO_COMPRESSION);
 
-    try (JarClassLoader versioned = new JarClassLoader(new ByteArrayInputStream(content))) {
+    try (JarClassLoader versioned = createLoader(content)) {
       assertThat(versioned.getResourceAsStream("name")).hasContent("17");
       assertThat(versioned.getResource("name").openStream()).hasContent("17");
     }
@@ -87,8 +92,7 @@ final class JarClassLoaderTest {
             .replace("correct", "altered")
             .getBytes(ISO_8859_1);
 
-    assertThatThrownBy(() -> new JarClassLoader(new ByteArrayInputStream(content)))
-        .hasMessageContaining("the jar is damaged");
+    assertThatThrownBy(() -> createLoader(content)).hasMessageContaining("the jar is damaged");
   }
 
   @Test
@@ -98,9 +102,50 @@ final class JarClassLoaderTest {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    try (var _ = new JarClassLoader(new ByteArrayInputStream(content))) {
+    try (var _ = createLoader(content)) {
       assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(entryBytes / 4);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "a b+c", "100%", "%41", "a#b?c", "größe"})
+  @SuppressWarnings("deprecation") // Libraries resolve relative URLs with this constructor.
+  void urlReadsTheEntryOfItsPath(String name) throws IOException {
+    byte[] content =
+        createJar(
+            Map.of(name + "/first", "1", name + "/second", "2", "third", "3"),
+            Deflater.NO_COMPRESSION);
+
+    try (JarClassLoader resources = createLoader(content)) {
+      URL url = resources.getResource(name + "/first");
+      assertThat(url.openStream()).hasContent("1");
+      assertThat(new URL(url, "second").openStream()).hasContent("2");
+      assertThat(new URL(url, "../third").openStream()).hasContent("3");
+      assertThatThrownBy(new URL(url, "absent")::openStream)
+          .isInstanceOf(FileNotFoundException.class);
+    }
+  }
+
+  @Test
+  void copiesTheJarToTheGivenDirectory(@TempDir Path root) throws IOException {
+    Path directory = root.resolve("deleted");
+    var content =
+        new ByteArrayInputStream(Files.readAllBytes(jar)) {
+          @Override
+          public synchronized long transferTo(OutputStream output) throws IOException {
+            assertThat(directory).isNotEmptyDirectory();
+            return super.transferTo(output);
+          }
+        };
+
+    try (var _ = new JarClassLoader(content, directory)) {
+      assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  private static JarClassLoader createLoader(byte[] content) throws IOException {
+    return new JarClassLoader(
+        new ByteArrayInputStream(content), Path.of(System.getProperty("java.io.tmpdir")));
   }
 
   private static byte[] createJar(Map<String, String> entries, int level) throws IOException {

@@ -19,6 +19,7 @@ import org.lorvik.engine.compute.ReadRetryPolicy;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StagedFile;
@@ -105,7 +106,8 @@ class OutputStagerTest {
                 LogSink.IN_MEMORY,
                 () -> 0,
                 ReadRetryPolicy.NONE,
-                () -> false))) {
+                () -> false,
+                ProgramClass::load))) {
       shards.configureShards(configuration.build(), assignments, Map.of());
       return shards.startOutput(
           WriteOutput.newBuilder().setDirectory("mem:/staging").build(),

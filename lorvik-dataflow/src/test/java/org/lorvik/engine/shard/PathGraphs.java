@@ -13,6 +13,7 @@ import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.preparation.SequentialStageDriver;
+import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.storage.InMemoryStorage;
@@ -75,6 +76,7 @@ public final class PathGraphs {
             LogSink.IN_MEMORY,
             () -> 0,
             ReadRetryPolicy.NONE,
-            () -> false));
+            () -> false,
+            ProgramClass::load));
   }
 }

@@ -76,7 +76,8 @@ final class WorkerJob {
                 logWriter,
                 channel.getScheduler()::getMonotonicNanos,
                 this::awaitReadRetry,
-                channel::isClosed));
+                channel::isClosed,
+                resources.programLoader()));
     this.standbyCopier = new StandbyCopier(channel, shards, standbyCopies);
     this.loader =
         new ShardLoader(channel, resources.storage(), shards, executor, this::advanceEpoch);

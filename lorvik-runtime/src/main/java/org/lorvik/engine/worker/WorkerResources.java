@@ -4,6 +4,7 @@ import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Storage;
@@ -17,9 +18,18 @@ public record WorkerResources(
     StageRunner stageRunner,
     BufferPool pool,
     ParallelExecutor executor,
-    Runnable garbageCollector) {
+    Runnable garbageCollector,
+    ProgramClass.Loader programLoader) {
   WorkerResources withStorage(Storage newStorage) {
     return new WorkerResources(
-        newStorage, logDisk, shuffleDisk, ioMonitor, stageRunner, pool, executor, garbageCollector);
+        newStorage,
+        logDisk,
+        shuffleDisk,
+        ioMonitor,
+        stageRunner,
+        pool,
+        executor,
+        garbageCollector,
+        programLoader);
   }
 }

@@ -32,7 +32,8 @@ class WorkerTest {
               null,
               new BufferPool(),
               null,
-              () -> calls.add("gc")));
+              () -> calls.add("gc"),
+              null));
 
   @Test
   void collectsGarbageOnceAfterJob() {

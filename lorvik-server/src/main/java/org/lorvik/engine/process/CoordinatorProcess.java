@@ -24,6 +24,7 @@ import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.master.ChildProcessMaster;
 import org.lorvik.engine.master.InProcessMaster;
 import org.lorvik.engine.program.JobMaster;
+import org.lorvik.engine.program.LocalJars;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.ProgramSpec;
@@ -59,6 +60,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     ProcessResources resources = new ProcessResources();
     try {
       resources.lockDirectory(options.dataDirectory());
+      LocalJars.deleteCopies(options.dataDirectory());
       Storage storage = resources.addResource(new RoutingStorage());
       // Storage calls may occupy all background threads.
       ExecutorService probeThread =

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.lorvik.engine.program.LocalJars;
 import org.lorvik.storage.FileStorage;
 
 /** A worker's data directory, which may also hold other programs' files. */
@@ -41,6 +42,7 @@ record WorkerDirectory(Path root) {
       }
     }
     resources.lockDirectory(root);
+    LocalJars.deleteCopies(root);
     for (Path file : listWorkerFiles()) {
       new FileStorage().deleteRecursively("file:" + file);
     }

@@ -12,6 +12,7 @@ import org.lorvik.engine.log.FileLogDisk;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.preparation.GraphPreparation;
+import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.transport.ClusterSecret;
@@ -137,7 +138,8 @@ public final class WorkerProcess implements AutoCloseable {
                 new GraphPreparation(),
                 bufferPool,
                 computeThreads,
-                new IdleCollector(network::getHeartbeatTimeoutMillis)::collectGarbage));
+                new IdleCollector(network::getHeartbeatTimeoutMillis)::collectGarbage,
+                (spec, jobStorage) -> ProgramClass.load(spec, jobStorage, directory)));
     eventThread.execute(worker::start);
     leaveRequest = () -> eventThread.execute(() -> worker.leaveCluster(drainLatch::countDown));
     List<InetSocketAddress> coordinators =

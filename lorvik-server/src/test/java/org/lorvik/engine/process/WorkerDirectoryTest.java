@@ -23,7 +23,10 @@ final class WorkerDirectoryTest {
             createFile("spill"));
     acquireDirectory();
     List<Path> ownFiles =
-        List.of(createFile("shuffle/7fa3c2d94be01a65-3/run"), createFile("log/segment-12"));
+        List.of(
+            createFile("shuffle/7fa3c2d94be01a65-3/run"),
+            createFile("log/segment-12"),
+            createFile("lorvik-jar-copy-12.tmp"));
     acquireDirectory();
     assertThat(foreignFiles).allMatch(Files::exists);
     assertThat(ownFiles).noneMatch(Files::exists);

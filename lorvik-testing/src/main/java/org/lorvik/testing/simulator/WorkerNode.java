@@ -11,6 +11,7 @@ import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.placement.MemoryReserve;
+import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -76,7 +77,8 @@ final class WorkerNode implements WorkerNetwork {
                 new SimulatedStageRunner(cluster),
                 pool,
                 ParallelExecutor.create(1),
-                () -> {}));
+                () -> {},
+                ProgramClass::load));
     worker.start();
     scheduleConnection();
   }
