@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.NonceGuard;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.ObservedCounters;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -28,21 +30,33 @@ import org.slf4j.LoggerFactory;
  */
 final class Registrar {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
+  private static final long RETRY_DELAY_MILLIS = 100;
 
   private final LeaderContext context;
   private final ClusterState cluster;
   private final Membership membership;
-  // Registrations that wait for the cluster's name, or for the commit of a worker with their id.
+  // Registrations that wait for the cluster's name, or for a worker with their id or address.
   private final Map<Long, Register> pendingByConnection = new LinkedHashMap<>();
   // The connections that wait for the commit of each proposed worker id.
   private final Map<String, Set<Long>> connectionsByProposedId = new HashMap<>();
   private final SequencedMap<String, WorkerStatus> refusedById = new LinkedHashMap<>();
+  private final ObservedCounters initialCounters;
+  // The incarnations whose counters exceed the log's, and whether a commit has confirmed that.
+  private final Map<Long, Boolean> isResetConfirmedByIncarnation = new HashMap<>();
   private boolean isFinishProposed;
 
   Registrar(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
     this.cluster = cluster;
     this.membership = membership;
+    this.initialCounters =
+        ObservedCounters.newBuilder()
+            .setClusterName(cluster.getClusterName())
+            .setTerm(context.getTerm())
+            .setJobNumber(cluster.getLastJobNumber())
+            .setEpoch(cluster.getLastEpoch())
+            .setLeadershipStartMs(context.getWallClockMillis())
+            .build();
     if (cluster.getClusterName().isEmpty()) {
       initializeCluster("cluster-" + Long.toHexString(context.nextRandomLong()));
     }
@@ -66,6 +80,12 @@ final class Registrar {
         waitingConnections.add(connectionId);
       }
       return;
+    } else if (exceedsInitialCounters(register.getCounters())) {
+      if (confirmReset(incarnation)) {
+        reply.setFenced(true).setResetsCounters(true);
+      } else {
+        reply.setRefusal("the worker has seen a later term, job or epoch than this coordinator");
+      }
     } else if (membership.isLive(incarnation)) {
       membership.attachConnection(incarnation, connectionId);
       long lastEndedJobNumber = cluster.getLastEndedJobNumber();
@@ -73,6 +93,7 @@ final class Registrar {
       reply.setWelcome(
           Welcome.newBuilder()
               .setLastEndedJobNumber(lastEndedJobNumber)
+              .setLeadershipStartMs(initialCounters.getLeadershipStartMs())
               .setKeepaliveIntervalMs(
                   context.getConfig().probesHosts()
                       ? HostFailureDetector.KEEPALIVE_INTERVAL_MILLIS
@@ -85,11 +106,25 @@ final class Registrar {
       reply.setFenced(true);
     } else if (!register.getNonce().toStringUtf8().equals(clusterName)) {
       reply.setNonceLocation(NonceGuard.getNonceLocation(context.getClusterDirectory()));
-    } else if (!evictPredecessor(worker)) {
-      reply.setRefusal("another live worker has the id " + worker.getId());
     } else {
-      addWorker(connectionId, register);
-      return;
+      WorkerInfo other = findConflictingMember(worker);
+      if (other == null) {
+        evictPredecessor(worker);
+        addWorker(connectionId, register);
+        return;
+      }
+      if (!membership.isConnected(other.getIncarnation())) {
+        // That member reconnects, or its probe or the heartbeat timeout evicts it.
+        pendingByConnection.put(connectionId, register);
+        context.scheduleCallback(
+            RETRY_DELAY_MILLIS, () -> retryRegistrations(List.of(connectionId)));
+        return;
+      }
+      reply.setRefusal(
+          other.getId().equals(worker.getId())
+              ? "another live worker has the id " + worker.getId()
+              : "the live worker %s has the same --host %s and --port %d"
+                  .formatted(other.getId(), worker.getHost(), worker.getPort()));
     }
     context.sendToWorker(connectionId, reply.build());
   }
@@ -140,20 +175,57 @@ final class Registrar {
     return cause;
   }
 
-  /** Evicts an earlier incarnation with the same id. Returns false if that one is still running. */
-  private boolean evictPredecessor(WorkerInfo worker) {
+  private boolean exceedsInitialCounters(ObservedCounters counters) {
+    return counters.getClusterName().equals(initialCounters.getClusterName())
+        && counters.getLeadershipStartMs() != initialCounters.getLeadershipStartMs()
+        && (counters.getTerm() > initialCounters.getTerm()
+            || counters.getJobNumber() > initialCounters.getJobNumber()
+            || counters.getEpoch() > initialCounters.getEpoch());
+  }
+
+  /**
+   * Evicts a worker that is ahead of this leader's log, and returns whether that is committed. A
+   * restored coordinator commits it, but a deposed leader cannot.
+   */
+  private boolean confirmReset(long incarnation) {
+    Boolean isConfirmed = isResetConfirmedByIncarnation.putIfAbsent(incarnation, false);
+    if (isConfirmed != null) {
+      return isConfirmed;
+    }
+    // Repeating the cluster's name changes no state.
+    Command.Builder barrier = Command.newBuilder().setInitializeCluster(cluster.getClusterName());
+    context.proposeCommand(
+        barrier,
+        () -> {
+          membership.evictWorker(
+              incarnation,
+              "the coordinator was restored to an earlier state",
+              /* hasExited= */ false);
+          context.proposeCommand(
+              barrier, () -> isResetConfirmedByIncarnation.put(incarnation, true));
+        });
+    return false;
+  }
+
+  /** Returns a member with either the id or the address of {@code worker}, but not both. */
+  private @Nullable WorkerInfo findConflictingMember(WorkerInfo worker) {
+    for (WorkerInfo other : membership.getLiveWorkers()) {
+      boolean hasSameAddress =
+          other.getHost().equals(worker.getHost()) && other.getPort() == worker.getPort();
+      if (other.getId().equals(worker.getId()) != hasSameAddress) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  private void evictPredecessor(WorkerInfo worker) {
     for (WorkerInfo other : membership.getLiveWorkers()) {
       if (other.getId().equals(worker.getId())) {
-        boolean hasSameAddress =
-            other.getHost().equals(worker.getHost()) && other.getPort() == worker.getPort();
-        if (!hasSameAddress && membership.isConnected(other.getIncarnation())) {
-          return false;
-        }
         membership.evictWorker(
             other.getIncarnation(), "the worker has restarted", /* hasExited= */ true);
       }
     }
-    return true;
   }
 
   private void addWorker(long connectionId, Register register) {
