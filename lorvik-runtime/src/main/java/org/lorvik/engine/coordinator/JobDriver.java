@@ -102,11 +102,15 @@ final class JobDriver {
         job.proposeState(
             JobState.PAUSED,
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
+      } else if (!claimer.getAbsenceReason().isEmpty()) {
+        job.proposeState(JobState.PAUSED, claimer.getAbsenceReason());
       } else if (!isActive()) {
         String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
             JobState.PAUSED,
-            "waiting for " + activeId + ", which started while this job lacked workers or memory");
+            "waiting for "
+                + activeId
+                + ", which started while this job lacked workers, memory or storage");
       } else if (epochs != null && job.getData().hasGraph()) {
         epochs.advanceEpochs();
       } else {
@@ -118,12 +122,13 @@ final class JobDriver {
     }
   }
 
-  /** Returns whether the job waits for more workers or memory, or only for its publication. */
+  /** Returns whether the job waits for workers, memory, its output or its publication. */
   boolean isBlocked() {
     return job.isOutcomeProposed()
         ? finisher.isPublicationPaused()
         : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
             || memory.lacksMemory()
+            || !claimer.getAbsenceReason().isEmpty()
             || (stages != null && stages.isBlockedByExits())
             || (epochs != null && epochs.isBlockedByExits());
   }
