@@ -113,6 +113,10 @@ class TextEvidenceTest {
           src,dst / a.org,null ! a.org>null
           a.adj=>a b / b c,d / c,d / e a ! a>b b>c,d e>a
           a.adj=>a,b / b,c d / c d / e,a ! a>b b>c d e>a
+          a.adj=>a b,c d / c d,e f,g ! a b>c d c d>e f c d>g
+          a.adj=>a b\tc d / c d\te f ! a b>c d c d>e f
+          a.adj=>a\tb c / d\te,f\tg ! a>b c d>e,f d>g
+          a.adj=>a\t"b c" / d\ta ! a>b c d>a
           """)
   void usesEvidenceForOneReading(String text, String expected) throws IOException {
     assertEdges(text, "", expected);
@@ -166,6 +170,10 @@ class TextEvidenceTest {
           source,targets / a.org,"[b.org, c.org]" ! id_type=string ! id_type=string ! a.org>[b.org, c.org]
           source,targets / ann,[bob] / bob,[cy] ! id_type=string ! id_type=string ! ann>[bob] bob>[cy]
           a.adj=>a b,c / d a ! option delimiter ! delimiter=whitespace ! a>b,c d>a
+          a.adj=>a b,c / b,c a ! option delimiter ! delimiter=whitespace ! a>b,c b,c>a
+          a.adj=>a\tb c / b\ta / c\t ! delimiter=whitespace ! delimiter=whitespace ! a>b a>c b>a
+          a.adj=>a\tb,c / b\ta ! replace each ',' with a tab ! delimiter=tab ! a>b,c b>a
+          a.adj=>a\tb|c / b\ta / c / d / e ! replace each '|' ! delimiter=tab ! a>b|c b>a
           a.adj=>a\tb c ++ b.adj=>b c\t / d e\t / f g\t ! option delimiter ! delimiter=tab ! a>b c
           src,dst / a.org,b.org / b.org,NULL ! with a filter ! `filter=dst!=null` ! a.org>b.org
           src,dst / a.org,b.org ++ src,dst / NULL,NULL ! with a filter ! `filter=dst!=null` ! a.org>b.org
