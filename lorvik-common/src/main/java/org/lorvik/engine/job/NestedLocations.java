@@ -36,12 +36,25 @@ public final class NestedLocations {
   static Optional<String> findAncestorConflict(Storage storage, String location)
       throws IOException {
     String output = storage.followLinks(location);
+    Optional<String> owner = findAncestorOwner(storage, output);
+    if (owner.isEmpty() && output.startsWith("file:")) {
+      // A bind mount and its source directory have different ancestors.
+      String resolvedOutput = storage.resolveLocation(output);
+      if (!resolvedOutput.equals(output)) {
+        owner = findAncestorOwner(storage, resolvedOutput);
+      }
+    }
+    return owner.map(description -> formatConflict(location, "is inside " + description));
+  }
+
+  private static Optional<String> findAncestorOwner(Storage storage, String output)
+      throws IOException {
     for (int end = output.lastIndexOf('/');
         end > output.indexOf('/') + 1;
         end = output.lastIndexOf('/', end - 1)) {
       Optional<String> owner = describeOwner(storage, output.substring(0, end));
       if (owner.isPresent()) {
-        return Optional.of(formatConflict(location, "is inside " + owner.get()));
+        return owner;
       }
     }
     return Optional.empty();

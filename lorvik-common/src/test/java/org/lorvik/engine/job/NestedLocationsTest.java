@@ -94,6 +94,25 @@ class NestedLocationsTest {
     assertThat(acquireClaim(createFailingStorage(location, denial), "mem:/outer/a")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "mounts"})
+  void checksAncestorsOfBindMountAndOfItsSource(String graphName, @TempDir Path temporaryDirectory)
+      throws IOException {
+    Path directory = temporaryDirectory.toRealPath();
+    Path graph = Files.createDirectory(directory.resolve(graphName));
+    Files.createFile(graph.resolve(JobLocations.GRAPH_MANIFEST_NAME));
+    Storage files = new RoutingStorage();
+    Storage storage =
+        createProxy(
+            (_, method, arguments) ->
+                method.getName().equals("resolveLocation")
+                    ? ((String) arguments[0]).replace("/mounts/alias", "/source/results")
+                    : method.invoke(files, arguments));
+
+    assertThat(acquireClaim(storage, "file:" + directory + "/mounts/alias/output").orElseThrow())
+        .contains("is inside the stored graph file:" + graph);
+  }
+
   private static Storage createFailingStorage(String location, IOException failure) {
     InMemoryStorage files = new InMemoryStorage();
     return createProxy(
