@@ -114,8 +114,9 @@ final class Registrar {
         return;
       }
       if (!membership.isConnected(other.getIncarnation())) {
-        // That member reconnects, or its probe or the heartbeat timeout evicts it.
+        // The registration waits until that member reconnects or is evicted.
         pendingByConnection.put(connectionId, register);
+        evictIfReplaced(other);
         context.scheduleCallback(
             RETRY_DELAY_MILLIS, () -> retryRegistrations(List.of(connectionId)));
         return;
@@ -210,13 +211,32 @@ final class Registrar {
   /** Returns a member with either the id or the address of {@code worker}, but not both. */
   private @Nullable WorkerInfo findConflictingMember(WorkerInfo worker) {
     for (WorkerInfo other : membership.getLiveWorkers()) {
-      boolean hasSameAddress =
-          other.getHost().equals(worker.getHost()) && other.getPort() == worker.getPort();
-      if (other.getId().equals(worker.getId()) != hasSameAddress) {
+      if (other.getId().equals(worker.getId()) != hasSameAddress(other, worker)) {
         return other;
       }
     }
     return null;
+  }
+
+  private static boolean hasSameAddress(WorkerInfo first, WorkerInfo second) {
+    return first.getHost().equals(second.getHost()) && first.getPort() == second.getPort();
+  }
+
+  /**
+   * Evicts a disconnected member if pending registrations have both its id and its address. A probe
+   * cannot detect its exit, because another worker accepts connections at that address.
+   */
+  private void evictIfReplaced(WorkerInfo member) {
+    List<WorkerInfo> pendingWorkers =
+        pendingByConnection.values().stream()
+            .map(Register::getInfo)
+            .filter(worker -> worker.getIncarnation() != member.getIncarnation())
+            .toList();
+    if (pendingWorkers.stream().anyMatch(worker -> worker.getId().equals(member.getId()))
+        && pendingWorkers.stream().anyMatch(worker -> hasSameAddress(worker, member))) {
+      membership.evictWorker(
+          member.getIncarnation(), "the worker has restarted", /* hasExited= */ true);
+    }
   }
 
   private void evictPredecessor(WorkerInfo worker) {

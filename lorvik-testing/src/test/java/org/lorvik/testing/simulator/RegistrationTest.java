@@ -60,18 +60,30 @@ class RegistrationTest {
     runEventsUntil(SECOND);
     WorkerInfo member = coordinator.takeSnapshot().getWorkers(0);
     if (isDisconnected) {
-      long term = coordinator.getTerm();
-      cluster.coordinators.getFirst().endLeadership();
-      cluster.log.electLeader();
-      while (cluster.coordinators.getFirst().term <= term) {
-        cluster.queue.runNextEvent();
-      }
+      changeLeader();
     }
 
     registerWorker(member.toBuilder().setId(id).setPort(port).setIncarnation(1000));
     runEventsUntil(2 * SECOND);
 
     assertThat(cluster.members).containsExactly(member.getIncarnation());
+  }
+
+  @Test
+  void evictsDisconnectedMemberIfNewWorkersHaveItsIdAndAddress() {
+    cluster.expectedEvictionCause = "the worker has restarted";
+    cluster.addWorker();
+    runEventsUntil(SECOND);
+    WorkerInfo member = coordinator.takeSnapshot().getWorkers(0);
+    // The member keeps running, so that the probe of its address succeeds.
+    changeLeader();
+
+    registerWorker(member.toBuilder().setPort(member.getPort() + 1).setIncarnation(1000));
+    registerWorker(member.toBuilder().setId("other").setIncarnation(1001));
+    runEventsUntil(2 * SECOND);
+
+    assertThat(cluster.members).doesNotContain(member.getIncarnation());
+    assertThat(cluster.getEventCount("expected eviction")).isOne();
   }
 
   @ParameterizedTest
@@ -97,6 +109,15 @@ class RegistrationTest {
 
     assertThat(cluster.members).containsExactly(worker.incarnation).doesNotContain(oldIncarnation);
     assertThat(cluster.getEventCount("expected eviction")).isOne();
+  }
+
+  private void changeLeader() {
+    long term = coordinator.getTerm();
+    cluster.coordinators.getFirst().endLeadership();
+    cluster.log.electLeader();
+    while (cluster.coordinators.getFirst().term <= term) {
+      cluster.queue.runNextEvent();
+    }
   }
 
   private void registerWorker(int number, String version) {
