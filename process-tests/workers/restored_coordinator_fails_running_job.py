@@ -1,0 +1,39 @@
+"""Checks that a running job survives the restore of an older copy of the only coordinator's directory.
+
+The copy is from the same job, epoch and term.
+With --control, the coordinator restarts with its latest directory.
+"""
+
+import shutil
+import signal
+
+from fault_cluster import Cluster, run_script
+
+
+def check_promise(is_control):
+    with Cluster(worker_memory="256M") as cluster:
+        cluster.start_workers(["w0", "w1"])
+        graph = cluster.generate_graph(vertex_count=3000, edge_count=20_000, partition_count=12)
+        cluster.wait_for_end(cluster.submit_pagerank("expected", graph, 150))
+        job_id = cluster.submit_pagerank("ranks", graph, 150, min_superstep_ms=60)
+        cluster.wait_for_superstep(job_id, 15)
+        data_directory, copy_directory = cluster.directory / "data/c0", cluster.directory / "copy"
+        cluster.send_signal("c0", signal.SIGSTOP)
+        shutil.copytree(data_directory, copy_directory)
+        cluster.send_signal("c0", signal.SIGCONT)
+        cluster.wait_for_superstep(job_id, 80)
+        cluster.kill_processes(["c0"])
+        if not is_control:
+            shutil.rmtree(data_directory)
+            shutil.copytree(copy_directory, data_directory)
+            # The coordinator's refusal of an old directory advises this deletion.
+            shutil.rmtree(next(cluster.directory.glob("storage/consensus/*")))
+        cluster.start_process("c0", "coordinator")
+        status = cluster.wait_for_end(job_id, 35)
+        if status["state"] != "COMPLETED":
+            cluster.print_events(job_id)
+            return [f"the job is {status['state']} at superstep {status['superstep']}: {status['reason']}"]
+        return [] if cluster.hash_output("ranks") == cluster.hash_output("expected") else ["the output differs"]
+
+
+run_script(check_promise)
