@@ -6,6 +6,10 @@ Most causes come from reading the code, and none of the fixes has been tried.
 | Test | Cause | Possible fix |
 |---|---|---|
 | `workers/superstep_records_overflow_coordinator` | `HistoryArchive` keeps 2,048 records on the heap, and the Raft log 4,096 entries between snapshots, whatever their size. A snapshot copies the state twice more. | Archive and take snapshots by size too. |
+| `coordinators/mount_depth_pauses_jobs` | A regression: `MountGuard.checkMountPoint` requires the recorded mount point, even if the job's own claim is visible there. | Accept a location that shows the job's claim. |
+| `coordinators/repaired_worker_stays_unused` | `AccessFailures` never removes a repaired worker from `faultyWorkerIds`, so `hasReplacement` stays false. | Remove a worker once it reads the location. |
+| `coordinators/unmounted_output_blocks_queue` | `JobDependencies.findIndependentIndexes` stops when it cannot resolve the paused job's own output. | Use the location that was resolved when the job claimed it. |
+| `coordinators/worker_without_output_share` | "cannot create" is a plain `IOException`, so its failure has no location, and `AccessFailures.observeRetry` ignores it. | Report the missing parent as the location. |
 | `workers/constructor_ends_workers` | The master process checks one instance, but `JobContext` creates one per thread and one more. `-XX:+ExitOnOutOfMemoryError` precedes the catch in `ProgramClass.createInstance`. | Measure one instance, and compare the total with each worker's heap. |
 | `workers/failover_postpones_checkpoint` | `RedoPredictor` counts each of the earlier leader's supersteps as long as the latest one, and `CheckpointScheduler` compares that sum with the five minutes. | Replicate the superstep time since the last storage checkpoint. |
 | `workers/rejected_link_stalls_repeatedly` | A regression of e7b90f8: `PeerFaults` needs seven epochs of resets for an eviction, and forgets the link once the job progresses. The quarantine lasts only 30 s. 594b93c evicted in about 1 s each time. | Remember the faulty link beyond the quarantine. |

@@ -163,11 +163,25 @@ public final class JavaCommands {
 
   private static List<String> createMemberCommand(Path clusterDirectory) {
     List<String> command = createBaseCommand();
-    if (TemporaryCluster.isTemporaryDirectory(clusterDirectory)) {
+    if (TemporaryCluster.isTemporaryDirectory(clusterDirectory)
+        && permitsExecution(clusterDirectory)) {
       // These processes end with SIGKILL, so they never delete the libraries that they unpack.
       command.add("-Djava.io.tmpdir=" + clusterDirectory.toAbsolutePath());
     }
     return command;
+  }
+
+  /** Returns false on a noexec mount, from which no native library can be loaded. */
+  private static boolean permitsExecution(Path directory) {
+    try {
+      Path probeFile = Files.createTempFile(directory, "probe", null);
+      boolean isExecutable =
+          probeFile.toFile().setExecutable(true) && Files.isExecutable(probeFile);
+      Files.delete(probeFile);
+      return isExecutable;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static List<String> createBaseCommand() {

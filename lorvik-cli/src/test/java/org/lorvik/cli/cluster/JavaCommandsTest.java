@@ -3,6 +3,7 @@ package org.lorvik.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class JavaCommandsTest {
 
   @Test
   void temporaryClusterContainsItsTemporaryFiles() throws IOException {
-    Path directory = root.resolve("lorvik-cluster-1");
+    Path directory = Files.createDirectory(root.resolve("lorvik-cluster-1"));
     ClusterSettings settings = ClusterSettings.forWorkers(1, WorkerResources.computeShare(1, root));
 
     assertThat(JavaCommands.createCoordinatorProcess(directory, List.of(), settings).command())

@@ -2,7 +2,9 @@ package org.lorvik.engine.shard;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +48,10 @@ final class EdgeFunctions {
   }
 
   private static boolean isStateless(Class<?> type) {
-    return type.getSuperclass() == Object.class && type.getDeclaredFields().length == 0;
+    return type.getSuperclass() == Object.class
+        && Arrays.stream(type.getDeclaredFields())
+            .allMatch(
+                field -> field.getType().isPrimitive() && Modifier.isFinal(field.getModifiers()));
   }
 
   private void createExtraInstances() {

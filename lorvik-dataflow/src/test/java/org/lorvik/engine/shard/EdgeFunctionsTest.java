@@ -32,6 +32,10 @@ class EdgeFunctionsTest {
       ChannelOptions options = ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.SUM);
       var _ = schema.addDoubleChannel("stateless", options.withEdgeFunction(Double::sum));
       var _ = schema.addDoubleChannel("stateful", options.withEdgeFunction(this::computeMessage));
+      double factor = table.length;
+      var _ =
+          schema.addDoubleChannel(
+              "scaled", options.withEdgeFunction((value, weight) -> factor * value * weight));
     }
 
     @Override
@@ -56,6 +60,7 @@ class EdgeFunctionsTest {
     EdgeFunctions functions = new EdgeFunctions(this::createSchema, THREAD_COUNT, Long.MAX_VALUE);
 
     assertThat(functions.createFunctions(schema, 0)).hasSize(THREAD_COUNT);
+    assertThat(functions.createFunctions(schema, 2)).hasSize(THREAD_COUNT);
     assertThat(extraInstanceCount).isZero();
   }
 

@@ -198,6 +198,8 @@ final class Cluster {
       countEvent("expected eviction");
       return;
     } else if (cause.contains("that the leader can read")
+        // Host 0 is the coordinators'.
+        && !storage.hostsWithoutMount.contains(0)
         && workers.stream()
             .anyMatch(
                 worker ->
