@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.placement.MemoryReserve;
@@ -25,6 +26,7 @@ final class ClusterState {
   private final Map<Long, WorkerInfo> workers = new LinkedHashMap<>();
   private final LinkedHashMap<String, WorkerInfo> lostWorkers = new LinkedHashMap<>();
   private final Set<Long> drainingIncarnations = new LinkedHashSet<>();
+  private final SequencedSet<String> linkQuarantineIds = new LinkedHashSet<>();
   private final Map<String, ReplicatedJob> jobs = new LinkedHashMap<>();
   private final List<ReplicatedJob> unfinishedJobs = new ArrayList<>();
   private @Nullable ReplicatedJob activeJob;
@@ -38,6 +40,7 @@ final class ClusterState {
     snapshot.getWorkersList().forEach(worker -> workers.put(worker.getIncarnation(), worker));
     snapshot.getLostWorkersList().forEach(worker -> lostWorkers.put(worker.getId(), worker));
     drainingIncarnations.addAll(snapshot.getDrainingIncarnationsList());
+    linkQuarantineIds.addAll(snapshot.getLinkQuarantineIdsList());
     snapshot.getJobsList().forEach(job -> jobs.put(job.getId(), new ReplicatedJob(job)));
     jobs.values().stream().filter(job -> !job.hasEnded()).forEach(unfinishedJobs::add);
     lastJobNumber = snapshot.getLastJobNumber();
@@ -60,6 +63,7 @@ final class ClusterState {
         .addAllWorkers(workers.values())
         .addAllLostWorkers(lostWorkers.values())
         .addAllDrainingIncarnations(drainingIncarnations)
+        .addAllLinkQuarantineIds(linkQuarantineIds)
         .addAllJobs(jobs.values().stream().map(ReplicatedJob::takeSnapshot).toList())
         .setLastJobNumber(lastJobNumber)
         .setLastEpoch(lastEpoch)
@@ -94,6 +98,10 @@ final class ClusterState {
         .filter(worker -> !isDraining(worker.getIncarnation()))
         .mapToLong(worker -> MemoryReserve.getPartitionBytes(worker.getMemoryBytes()))
         .sum();
+  }
+
+  Set<String> getLinkQuarantineIds() {
+    return linkQuarantineIds;
   }
 
   boolean isDraining(long incarnation) {
@@ -190,6 +198,13 @@ final class ClusterState {
         }
       }
       case SET_LEADER_YIELDED -> hasLeaderYielded = command.getSetLeaderYielded();
+      case START_LINK_QUARANTINE -> {
+        linkQuarantineIds.add(command.getStartLinkQuarantine());
+        if (linkQuarantineIds.size() > MAX_LOST_WORKER_COUNT) {
+          linkQuarantineIds.removeFirst();
+        }
+      }
+      case END_LINK_QUARANTINE -> linkQuarantineIds.remove(command.getEndLinkQuarantine());
       case SUBMIT_JOB -> submitJob(command);
       default -> changeJob(command);
     }

@@ -377,11 +377,10 @@ final class EpochDriver {
               barrier = null;
               membership.logUnreachablePeer(reporter, peer);
               peerFaults
-                  .startRedelivery(membership::isLive)
+                  .startRedelivery(membership::isResponding)
                   .ifPresent(
                       incarnation ->
-                          membership.quarantineWorker(
-                              incarnation, "other workers cannot exchange frames with it"));
+                          membership.quarantineWorker(incarnation, PeerFaults.EVICTION_CAUSE));
             }
           });
     }

@@ -88,7 +88,7 @@ final class JobDriver {
   void advanceJob() {
     // Supersteps may continue while an upload is blocked.
     boolean hasProgress = context.getNowMillis() - lastProgressMillis < IoStalls.PAUSE_DELAY_MILLIS;
-    job.setStallReason(hasProgress ? "" : membership.getIoStalls().getPauseReason());
+    job.setStallReason(hasProgress ? "" : membership.getStallReason());
     boolean canProceed = claimer.advanceClaim();
     if (job.getData().hasOutcome()) {
       closeMaster();

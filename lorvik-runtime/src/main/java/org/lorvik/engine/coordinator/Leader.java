@@ -104,9 +104,14 @@ final class Leader {
       membership.handleLeaveRequest(worker.getIncarnation());
     } else if (message.hasHostProbed()) {
       membership.recordProbeResult(worker, message.getHostProbed());
+    } else if (message.hasLinkProbed()) {
+      membership.recordLinkProbe(worker, message.getLinkProbed());
     } else if (message.hasIoProbed()) {
       membership.getIoStalls().recordProbe(worker, message.getIoProbed());
     } else if (driver != null) {
+      if (message.hasPeerUnreachable()) {
+        membership.recordUnreachablePeer(worker, message);
+      }
       driver.handleMessage(worker, message);
     }
     advanceJobs();

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.coordinator.LinkProbes.Link;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
+import org.lorvik.engine.proto.LinkProbe;
 import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -37,6 +40,7 @@ final class Membership {
     long connectionId = NO_CONNECTION;
     long lastMessageMillis;
     boolean isLeaving;
+    boolean hasConnected;
     @Nullable LinkRecoveryDetector linkDetector;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
@@ -58,6 +62,9 @@ final class Membership {
   private final CoordinatorNetwork network;
   private final UnreachableHosts unreachableHosts;
   private final IoStalls ioStalls;
+  private final LinkQuarantine linkQuarantine;
+  private final PeerLinkMonitor peerLinks;
+  private final LeaderLinkMonitor leaderLinks;
   // The replicated members, less those whose eviction is proposed.
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
@@ -78,6 +85,9 @@ final class Membership {
     this.isolationDetector = new LeaderIsolationDetector(context, cluster, network);
     this.unreachableHosts = new UnreachableHosts(context);
     this.ioStalls = new IoStalls(context, cluster, this);
+    this.linkQuarantine = new LinkQuarantine(context, cluster, this);
+    this.peerLinks = new PeerLinkMonitor(context, cluster, this);
+    this.leaderLinks = new LeaderLinkMonitor(context, cluster, network, this);
     this.lastTickMillis = context.getNowMillis();
     for (WorkerInfo worker : cluster.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
@@ -99,6 +109,10 @@ final class Membership {
     return version;
   }
 
+  void incrementVersion() {
+    version++;
+  }
+
   long getMillisSinceLastJoin() {
     return context.getNowMillis() - lastJoinMillis;
   }
@@ -113,6 +127,19 @@ final class Membership {
 
   boolean isLive(long incarnation) {
     return members.containsKey(incarnation);
+  }
+
+  /** Returns whether a worker is live, and has been silent for at most half a heartbeat timeout. */
+  boolean isResponding(long incarnation) {
+    Member member = members.get(incarnation);
+    return member != null
+        && context.getNowMillis() - member.lastMessageMillis
+            <= context.getConfig().heartbeatTimeoutMillis() / 2;
+  }
+
+  /** Returns a live worker. */
+  WorkerInfo getWorker(long incarnation) {
+    return Objects.requireNonNull(members.get(incarnation)).info;
   }
 
   /** Returns the recent exits with a higher number, in order. */
@@ -153,11 +180,16 @@ final class Membership {
             .map(member -> member.info)
             .filter(worker -> !cluster.isDraining(worker.getIncarnation()))
             .toList();
-    List<WorkerInfo> healthyWorkers =
-        workers.stream()
-            .filter(worker -> !quarantineEndMillis.containsKey(worker.getId()))
-            .toList();
-    return healthyWorkers.isEmpty() ? workers : healthyWorkers;
+    return preferWorkers(
+        preferWorkers(workers, id -> !linkQuarantine.containsWorker(id)),
+        id -> !quarantineEndMillis.containsKey(id));
+  }
+
+  private static List<WorkerInfo> preferWorkers(
+      List<WorkerInfo> workers, Predicate<String> isPreferredId) {
+    List<WorkerInfo> preferred =
+        workers.stream().filter(worker -> isPreferredId.test(worker.getId())).toList();
+    return preferred.isEmpty() ? workers : preferred;
   }
 
   void sendMessage(long incarnation, CoordinatorMessage message) {
@@ -185,6 +217,10 @@ final class Membership {
       // The worker may have left this connection, so it keeps a new leader's additional timeout.
       member.lastMessageMillis = Math.max(member.lastMessageMillis, context.getNowMillis());
       membersByConnection.put(connectionId, member);
+      if (member.hasConnected) {
+        leaderLinks.recordReconnection(incarnation);
+      }
+      member.hasConnected = true;
     }
   }
 
@@ -206,6 +242,34 @@ final class Membership {
 
   void recordProbeResult(WorkerInfo witness, HostProbe result) {
     hostDetector.recordProbeResult(witness, result);
+  }
+
+  void recordUnreachablePeer(WorkerInfo reporter, WorkerMessage report) {
+    peerLinks.recordReport(
+        new Link(reporter.getIncarnation(), report.getPeerUnreachable()),
+        report.getIsLinkTimeout());
+  }
+
+  void recordLinkProbe(WorkerInfo source, LinkProbe result) {
+    Link link = new Link(source.getIncarnation(), result.getTarget().getIncarnation());
+    if (result.hasTarget()) {
+      peerLinks.recordProbeResult(link, result.getIsReachable());
+    } else {
+      leaderLinks.clearFault(link.source());
+    }
+    if (result.getIsReachable()) {
+      linkQuarantine.recordSuccess(link);
+    }
+  }
+
+  LinkQuarantine getLinkQuarantine() {
+    return linkQuarantine;
+  }
+
+  /** Returns the fault of a worker that explains why a job makes no progress, or "". */
+  String getStallReason() {
+    String reason = ioStalls.getPauseReason();
+    return reason.isEmpty() ? leaderLinks.getPauseReason() : reason;
   }
 
   IoStalls getIoStalls() {
@@ -319,6 +383,7 @@ final class Membership {
     members.remove(incarnation);
     hostDetector.removeWorker(incarnation);
     ioStalls.removeWorker(incarnation);
+    leaderLinks.clearFault(incarnation);
     context.proposeCommand(
         Command.newBuilder()
             .setRemoveWorker(

@@ -6,12 +6,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.lorvik.engine.coordinator.LinkProbes.Link;
 
-/** The pairs of workers that could not reach each other since the job last made progress. */
+/**
+ * The links that have lost frames since the job last made progress. {@link PeerLinkMonitor} evicts
+ * sooner, so the limits here apply to links that pass its probes, but still lose their frames.
+ */
 final class PeerFaults {
-  private static final int MAX_TIMEOUT_COUNT = 2;
-  // A refused connection fails at once. The delays between this many attempts add up to 34 s.
-  private static final int MAX_FAILED_EPOCH_COUNT = 7;
+  static final String EVICTION_CAUSE = "other workers cannot exchange frames with it";
+
+  private static final int MAX_TIMEOUT_COUNT = 4;
+  // A refused connection fails at once. The delays between this many attempts add up to 54 s.
+  private static final int MAX_FAILED_EPOCH_COUNT = 9;
   // Long enough for the probe of a dead peer to end the epoch first.
   private static final long MIN_DELAY_MILLIS = 200;
   // A redelivery adds to the congestion that may have caused it, so repeated ones back off.
@@ -20,8 +26,6 @@ final class PeerFaults {
 
   // Collects the other reports of an epoch. During a longer delay, the fault might end.
   private static final long EVICTION_DELAY_MILLIS = 800;
-
-  private record Link(long reporter, long peer) {}
 
   private record FailedEpochs(Set<Long> all, Set<Long> timedOut) {
     boolean isPersistent(long currentEpoch) {
@@ -61,8 +65,12 @@ final class PeerFaults {
   }
 
   /** Returns the worker to evict, if any. Without one, the next redelivery waits longer. */
-  Optional<Long> startRedelivery(LongPredicate isLive) {
-    Optional<Long> faultyWorker = findFaultyWorker(isLive);
+  Optional<Long> startRedelivery(LongPredicate isResponding) {
+    // A silent worker explains the failures of its links, and its heartbeat timeout decides.
+    failedEpochs
+        .keySet()
+        .removeIf(link -> !isResponding.test(link.source()) || !isResponding.test(link.target()));
+    Optional<Long> faultyWorker = findFaultyWorker();
     delayMillis =
         faultyWorker.isPresent()
             ? MIN_DELAY_MILLIS
@@ -70,16 +78,14 @@ final class PeerFaults {
     return faultyWorker;
   }
 
-  /** Returns the live worker that is on the most links that keep failing. */
-  private Optional<Long> findFaultyWorker(LongPredicate isLive) {
+  /** Returns the worker that is on the most links that keep failing. */
+  private Optional<Long> findFaultyWorker() {
     Map<Long, Integer> linkCounts = new LinkedHashMap<>();
     failedEpochs.forEach(
         (link, epochs) -> {
-          if (epochs.isPersistent(lastEpoch)
-              && isLive.test(link.reporter())
-              && isLive.test(link.peer())) {
-            linkCounts.merge(link.peer(), 1, Integer::sum);
-            linkCounts.merge(link.reporter(), 1, Integer::sum);
+          if (epochs.isPersistent(lastEpoch)) {
+            linkCounts.merge(link.target(), 1, Integer::sum);
+            linkCounts.merge(link.source(), 1, Integer::sum);
           }
         });
     return linkCounts.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);

@@ -1,5 +1,6 @@
 package org.lorvik.engine.protocol;
 
+import java.util.function.Consumer;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
@@ -16,6 +17,12 @@ public interface WorkerNetwork extends HostProber {
    * be reordered. If one may have been lost, {@link WorkerEvents#onPeerUnreachable} follows.
    */
   void sendFrame(WorkerInfo peer, Frame frame);
+
+  /**
+   * Sends more bytes than any MTU on a new connection for frames. {@code onResult} runs on the
+   * event thread, with whether that incarnation acknowledged them.
+   */
+  void probeLink(WorkerInfo peer, Consumer<Boolean> onResult);
 
   /** Lets the network drop unsent frames of earlier epochs, without a report. */
   void discardFramesBefore(long epoch);

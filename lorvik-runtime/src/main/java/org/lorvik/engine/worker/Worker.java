@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.NonceGuard;
@@ -12,6 +13,7 @@ import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.IoStall;
+import org.lorvik.engine.proto.LinkProbe;
 import org.lorvik.engine.proto.ObservedCounters;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -118,6 +120,7 @@ public final class Worker implements WorkerEvents {
         }
       }
       case PROBE_HOST -> probeHost(message.getProbeHost());
+      case PROBE_LINK -> probeLink(message.getProbeLink());
       case PROBE_IO -> probeIo(message.getProbeIo());
       case NONCE_LOCATION -> readNonce(message.getNonceLocation());
       case REFUSAL -> LOGGER.warn("the coordinator refused this worker: {}", message.getRefusal());
@@ -351,6 +354,20 @@ public final class Worker implements WorkerEvents {
             network.sendToCoordinator(WorkerMessage.newBuilder().setHostProbed(result).build());
           }
         });
+  }
+
+  private void probeLink(LinkProbe request) {
+    Consumer<Boolean> onResult =
+        isReachable ->
+            network.sendToCoordinator(
+                WorkerMessage.newBuilder()
+                    .setLinkProbed(request.toBuilder().setIsReachable(isReachable))
+                    .build());
+    if (request.hasTarget()) {
+      network.probeLink(request.getTarget(), onResult);
+    } else {
+      onResult.accept(true);
+    }
   }
 
   private void probeIo(IoStall stall) {

@@ -28,12 +28,24 @@ final class PeerFaultsTest {
   }
 
   @Test
+  void keepsTheWorkerThatReportsTwoSilentPeers() {
+    for (long epoch = 1; epoch <= 10; epoch++) {
+      faults.addReport(1, PEER, epoch, 0, /* isTimeout= */ true);
+      faults.addReport(1, PEER + 1, epoch, 0, /* isTimeout= */ true);
+      assertThat(faults.startRedelivery(worker -> worker == 1)).isEmpty();
+    }
+    // The failures during their silence do not count once they respond again.
+    faults.addReport(1, PEER, 11, 0, /* isTimeout= */ true);
+    assertThat(faults.startRedelivery(_ -> true)).isEmpty();
+  }
+
+  @Test
   void evictsTheWorkerOnMostFailingLinksAndResetsTheDelay() {
-    for (long epoch = 1; epoch <= 2; epoch++) {
+    for (long epoch = 1; epoch <= 4; epoch++) {
       faults.addReport(1, PEER, epoch, 0, /* isTimeout= */ true);
       faults.addReport(2, PEER, epoch, 0, /* isTimeout= */ true);
       assertThat(faults.startRedelivery(_ -> true))
-          .isEqualTo(epoch == 1 ? Optional.empty() : Optional.of(PEER));
+          .isEqualTo(epoch < 4 ? Optional.empty() : Optional.of(PEER));
     }
     assertThat(faults.getRedeliveryDelayMillis()).isEqualTo(200);
   }

@@ -52,6 +52,9 @@ class RoutingTest {
     public void discardFramesBefore(long epoch) {}
 
     @Override
+    public void probeLink(WorkerInfo peer, Consumer<Boolean> onResult) {}
+
+    @Override
     public void probeHost(WorkerInfo worker, long timeoutMillis, Consumer<Boolean> onResult) {}
 
     @Override

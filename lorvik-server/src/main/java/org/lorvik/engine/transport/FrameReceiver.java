@@ -113,6 +113,7 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
           continue;
         }
         frame = FrameHeader.readHeader(header, bufferPool);
+        connection.checkReceiver(frame.receiverIncarnation());
         connection.addReceivedBytes(FrameHeader.SIZE_BYTES);
         destination = frame.payload().getSegment().asByteBuffer();
         header.clear();

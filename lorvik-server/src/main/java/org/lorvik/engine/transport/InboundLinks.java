@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.CorruptedFrameException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +22,7 @@ final class InboundLinks {
   private final ReceiveWindow window;
   // Entries are never removed, because a paused sender may retransmit at any later time.
   private final Map<Long, AtomicLong> deliveredOffsetsByLinkId = new ConcurrentHashMap<>();
+  private final Set<Long> incarnations = ConcurrentHashMap.newKeySet();
   private final LongSupplier tickMillis;
 
   InboundLinks(LongSupplier tickMillis, LongSupplier nanoClock) {
@@ -31,6 +34,11 @@ final class InboundLinks {
     Connection connection = new Connection(channel);
     channel.closeFuture().addListener(_ -> window.requestGrant(connection.credit, 0));
     return connection;
+  }
+
+  /** Records an incarnation of this process, before any peer can know it. */
+  void addIncarnation(long incarnation) {
+    incarnations.add(incarnation);
   }
 
   void releaseReservations() {
@@ -70,11 +78,26 @@ final class InboundLinks {
           window.recordReceivedOffset(credit, receivedOffset);
           window.requestGrant(credit, offset);
         }
+        case LinkProtocol.PROBE_COMMAND -> {
+          checkReceiver(header.getLong(Integer.BYTES));
+          if (offset == 0) {
+            sendAcknowledgement();
+          }
+        }
         default -> {
           return false;
         }
       }
       return true;
+    }
+
+    /** Fails the connection if its sender expects another process, so that it reports the link. */
+    void checkReceiver(long incarnation) {
+      if (!incarnations.isEmpty() && !incarnations.contains(incarnation)) {
+        throw new CorruptedFrameException(
+            "the sender expects another worker process at this address; unless this worker has just"
+                + " restarted, check each worker's --host and --port");
+      }
     }
 
     void addReceivedBytes(int byteCount) {

@@ -18,6 +18,12 @@ final class LinkProtocol {
   /** Requests a grant up to the offset, replacing the previous request. */
   static final int REQUEST_COMMAND = 0x52515354;
 
+  /**
+   * Tests a link. It has the receiver's incarnation instead of a link id, and the number of further
+   * such commands as its offset. The receiver acknowledges the last one.
+   */
+  static final int PROBE_COMMAND = 0x50524f42;
+
   static final int ACKNOWLEDGEMENT_BYTES = 2 * Long.BYTES;
 
   /** The received bytes after which an acknowledgement does not wait for the next tick. */

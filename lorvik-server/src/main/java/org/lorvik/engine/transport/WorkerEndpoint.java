@@ -87,6 +87,9 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
 
   @Override
   public void sendToCoordinator(WorkerMessage message) {
+    if (message.hasRegister()) {
+      inboundLinks.addIncarnation(message.getRegister().getInfo().getIncarnation());
+    }
     CoordinatorConnection connection = coordinator;
     if (connection != null) {
       connection.sendMessage(message);
@@ -126,6 +129,14 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
   @Override
   public void probeHost(WorkerInfo worker, long timeoutMillis, Consumer<Boolean> onResult) {
     new TcpHostProber(transport, eventThread).probeHost(worker, timeoutMillis, onResult);
+  }
+
+  @Override
+  public void probeLink(WorkerInfo peer, Consumer<Boolean> onResult) {
+    if (!transport.isClosed()) {
+      LinkProber.startProbe(
+          transport, peer, isReachable -> eventThread.execute(() -> onResult.accept(isReachable)));
+    }
   }
 
   @Override

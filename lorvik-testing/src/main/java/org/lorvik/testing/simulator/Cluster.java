@@ -156,6 +156,8 @@ final class Cluster {
       countEvent(hasBase ? "differential checkpoint" : "full checkpoint");
     } else if (command.hasArchiveEvents()
         || command.hasArchiveRecords()
+        || command.hasStartLinkQuarantine()
+        || command.hasEndLinkQuarantine()
         || command.hasActivateJob()) {
       countEvent(command.getTypeCase().name());
     }

@@ -5,6 +5,8 @@ import org.lorvik.engine.proto.WorkerMessage;
 
 /** An ordered stream in each direction between one worker process and one coordinator process. */
 final class ControlConnection {
+  private static final int LARGE_MESSAGE_BYTES = 200;
+
   final long id;
   private final Cluster cluster;
   private final WorkerNode worker;
@@ -12,6 +14,7 @@ final class ControlConnection {
   private long lastWorkerArrivalTime;
   private long lastCoordinatorArrivalTime;
   private boolean isReset;
+  private boolean isBlockedToWorker;
 
   ControlConnection(Cluster cluster, long id, WorkerNode worker, CoordinatorNode coordinator) {
     this.cluster = cluster;
@@ -30,6 +33,11 @@ final class ControlConnection {
   }
 
   void sendToWorker(CoordinatorMessage message) {
+    isBlockedToWorker |=
+        worker.dropsLargeMessages && message.getSerializedSize() > LARGE_MESSAGE_BYTES;
+    if (isBlockedToWorker) {
+      return;
+    }
     scheduleAtWorker(
         () -> {
           if (!isReset) {

@@ -49,6 +49,9 @@ final class WorkerNode implements WorkerNetwork {
 
   boolean isLeaving;
 
+  /** A large message from a coordinator blocks its connection, as with a wrong MTU. */
+  boolean dropsLargeMessages;
+
   WorkerNode(Cluster cluster, int host) {
     this.cluster = cluster;
     this.host = host;
@@ -256,6 +259,20 @@ final class WorkerNode implements WorkerNetwork {
         timeoutMillis * EventQueue.MILLISECOND,
         process,
         onResult);
+  }
+
+  @Override
+  public void probeLink(WorkerInfo peer, Consumer<Boolean> onResult) {
+    WorkerNode target = cluster.getWorker(peer);
+    boolean isRefused = cluster.links.isRejected(host, target.host) || !target.process.isAlive();
+    boolean isReachable =
+        !isRefused
+            && target.process.isRunning()
+            && cluster.links.canConnect(host, target.host)
+            && !target.dropsLargeMessages;
+    process.scheduleAction(
+        isRefused || isReachable ? cluster.links.drawLatency() : PEER_TIMEOUT,
+        () -> onResult.accept(isReachable));
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.lorvik.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
+import static org.lorvik.testing.simulator.FaultScripts.runOnceJobIsRunning;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lorvik.engine.proto.JobState;
 
 /** Which faults evict a worker before or after the heartbeat timeout of 4 s. */
 @ParameterizedClass
@@ -195,16 +195,5 @@ class DeadHostTest {
       result.queue.runNextEvent();
     }
     return counts.getFirst();
-  }
-
-  private static void runOnceJobIsRunning(Cluster cluster, Consumer<Cluster> script) {
-    CoordinatorNode leader = cluster.log.findLeader();
-    if (leader != null
-        && leader.coordinator.listJobs().stream()
-            .anyMatch(job -> job.getState() == JobState.RUNNING)) {
-      script.accept(cluster);
-    } else {
-      cluster.queue.scheduleEvent(10 * MILLISECOND, () -> runOnceJobIsRunning(cluster, script));
-    }
   }
 }

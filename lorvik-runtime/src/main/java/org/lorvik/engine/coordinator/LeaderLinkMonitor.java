@@ -1,0 +1,113 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.lorvik.engine.coordinator.LinkProbes.Link;
+import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.protocol.CoordinatorNetwork;
+
+/**
+ * Detects workers that register again and again, but whose connections to the leader deliver no
+ * large message, as with a wrong MTU. Each registration restarts their heartbeat timeout.
+ */
+final class LeaderLinkMonitor {
+  // The probe follows the commands that a reconnection causes, so that it cannot block them.
+  private static final long PROBE_DELAY_MILLIS = 200;
+  private static final int MIN_RECONNECTION_COUNT = 4;
+  private static final long GRACE_MILLIS = 30_000;
+
+  /** The reconnections of a worker since it last answered a probe. */
+  private static final class Fault {
+    long startMillis;
+    int reconnectionCount;
+    boolean isPersistent;
+  }
+
+  private final LeaderContext context;
+  private final ClusterState cluster;
+  private final CoordinatorNetwork network;
+  private final Membership membership;
+  private final LinkProbes probes;
+  private final Map<Long, Fault> faults = new LinkedHashMap<>();
+
+  LeaderLinkMonitor(
+      LeaderContext context,
+      ClusterState cluster,
+      CoordinatorNetwork network,
+      Membership membership) {
+    this.context = context;
+    this.cluster = cluster;
+    this.network = network;
+    this.membership = membership;
+    this.probes = new LinkProbes(context, membership);
+  }
+
+  void recordReconnection(long incarnation) {
+    Fault fault = faults.computeIfAbsent(incarnation, _ -> new Fault());
+    if (fault.reconnectionCount++ == 0) {
+      fault.startMillis = context.getNowMillis();
+    }
+    context.scheduleCallback(PROBE_DELAY_MILLIS, () -> checkWorker(incarnation));
+  }
+
+  /** Called when a worker answers a probe, or is no longer a member. */
+  void clearFault(long incarnation) {
+    faults.remove(incarnation);
+  }
+
+  /** Names a worker with a persistent fault that jobs cannot avoid, or returns "". */
+  String getPauseReason() {
+    for (Map.Entry<Long, Fault> entry : faults.entrySet()) {
+      WorkerInfo worker = membership.getWorker(entry.getKey());
+      if (entry.getValue().isPersistent && isInUse(worker)) {
+        return describeFault(worker);
+      }
+    }
+    return "";
+  }
+
+  private void checkWorker(long incarnation) {
+    Fault fault = faults.get(incarnation);
+    if (fault == null) {
+      return;
+    }
+    WorkerInfo worker = membership.getWorker(incarnation);
+    if (membership.getLinkQuarantine().containsWorker(worker.getId()) && !isInUse(worker)) {
+      // The quarantine probes it, less often.
+      clearFault(incarnation);
+      return;
+    }
+    probes.requestProbe(new Link(incarnation, Link.LEADER));
+    if (fault.reconnectionCount >= MIN_RECONNECTION_COUNT
+        && context.getNowMillis() - fault.startMillis >= GRACE_MILLIS) {
+      fault.isPersistent = true;
+      fault.startMillis = context.getNowMillis();
+      handlePersistentFault(worker);
+    }
+  }
+
+  /** If most workers have the fault, the leader's own network is the likelier cause. */
+  private void handlePersistentFault(WorkerInfo worker) {
+    long faultCount =
+        faults.values().stream()
+            .filter(fault -> fault.reconnectionCount >= MIN_RECONNECTION_COUNT)
+            .count();
+    boolean affectsMajority = 2 * faultCount > membership.getLiveCount();
+    if (!affectsMajority || !cluster.ownsShards(worker.getIncarnation())) {
+      membership.getLinkQuarantine().excludeWorker(worker.getIncarnation(), describeFault(worker));
+    }
+    if (affectsMajority && faultCount > 1) {
+      network.yieldLeadership();
+    }
+  }
+
+  private boolean isInUse(WorkerInfo worker) {
+    return cluster.ownsShards(worker.getIncarnation())
+        || membership.getUsableWorkers().contains(worker);
+  }
+
+  private static String describeFault(WorkerInfo worker) {
+    return "the connection between worker %s and the leader delivers no large messages; check the MTU"
+        .formatted(worker.getId());
+  }
+}

@@ -1,0 +1,115 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
+import static org.lorvik.testing.simulator.FaultScripts.runOnceJobIsRunning;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lasting link fault excludes workers once, and only until it is repaired. */
+@ParameterizedClass
+@ValueSource(longs = {0, 1, 2})
+class LinkQuarantineTest {
+  private static final long FAULT_DURATION = 400 * SECOND;
+  private static final String START_EVENT = "START_LINK_QUARANTINE";
+  private static final String END_EVENT = "END_LINK_QUARANTINE";
+
+  @Parameter long seed;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludesOneSideOfPartitionAcrossLeaderChange(boolean rejectsFrames) {
+    Cluster result =
+        runJob(
+            4,
+            cluster -> {
+              runOnceJobIsRunning(cluster, _ -> partitionWorkers(cluster, rejectsFrames));
+              runAfterEvent(
+                  cluster,
+                  START_EVENT,
+                  () ->
+                      cluster.queue.scheduleEvent(
+                          5 * SECOND,
+                          () ->
+                              cluster.log.replaceLeader(
+                                  Objects.requireNonNull(cluster.log.findLeader()))));
+            });
+    checkQuarantineUntilRepair(result, 2);
+  }
+
+  @Test
+  void excludesWorkerThatReceivesNoLargeMessage() {
+    checkQuarantineUntilRepair(runJob(3, LinkQuarantineTest::dropLargeMessages), 1);
+  }
+
+  @Test
+  void pausesJobIfOnlyWorkerReceivesNoLargeMessage() {
+    Cluster result =
+        runJob(
+            1,
+            cluster -> {
+              cluster.workers.getFirst().dropsLargeMessages = true;
+              cluster.queue.scheduleEvent(
+                  90 * SECOND,
+                  () -> {
+                    cluster.checkPause("the connection between worker w5 and the leader");
+                    cluster.workers.getFirst().dropsLargeMessages = false;
+                  });
+            });
+    assertThat(result.eventCounts).containsKey("COMPLETED");
+  }
+
+  private static void partitionWorkers(Cluster cluster, boolean rejectsFrames) {
+    cluster.countEvent(Fault.BLOCK_PEER_LINK.name());
+    for (WorkerNode source : cluster.workers.subList(0, 2)) {
+      for (WorkerNode target : cluster.workers.subList(2, 4)) {
+        if (rejectsFrames) {
+          cluster.links.rejectFrames(source.host, target.host, FAULT_DURATION);
+        } else {
+          cluster.links.blockLink(source.host, target.host, FAULT_DURATION);
+          cluster.links.blockLink(target.host, source.host, FAULT_DURATION);
+        }
+      }
+    }
+  }
+
+  private static void dropLargeMessages(Cluster cluster) {
+    WorkerNode worker = cluster.workers.getFirst();
+    cluster.expectedEvictionCause = "no large messages";
+    worker.dropsLargeMessages = true;
+    cluster.queue.scheduleEvent(FAULT_DURATION, () -> worker.dropsLargeMessages = false);
+  }
+
+  private static void checkQuarantineUntilRepair(Cluster cluster, int expectedCount) {
+    assertThat(cluster.eventCounts).containsKey("COMPLETED");
+    runEventsUntil(cluster, FAULT_DURATION - SECOND);
+    assertThat(cluster.getEventCount(START_EVENT)).isEqualTo(expectedCount);
+    assertThat(cluster.getEventCount(END_EVENT)).isZero();
+    runEventsUntil(cluster, FAULT_DURATION + 60 * SECOND);
+    assertThat(cluster.getEventCount(END_EVENT)).isEqualTo(expectedCount);
+  }
+
+  private static void runEventsUntil(Cluster cluster, long time) {
+    while (cluster.queue.getTime() < time) {
+      cluster.queue.runNextEvent();
+    }
+  }
+
+  private Cluster runJob(int workerCount, Consumer<Cluster> script) {
+    var job =
+        Scenario.JobPlan.createDefault(
+            new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3);
+    Scenario scenario =
+        Scenario.createWithoutFaults(
+                workerCount, /* maxWorkDuration= */ SECOND, Scenario.AMPLE_LOG_BYTES, job)
+            .withCoordinatorCount(3);
+    return Simulation.runScenario(new EventQueue(seed, false), scenario, script);
+  }
+}
