@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -11,12 +12,17 @@ import org.lorvik.engine.protocol.Frame;
 
 /**
  * Runs the exchanges that precede a move's epoch: the new subscriptions before its barrier, and the
- * moved states beside its checkpoint. After a timeout, that epoch does their work.
+ * moved states beside its checkpoint. After a timeout, that epoch does their work, but a
+ * <i>joiner</i>, which is a future owner without shards, needs a complete subscription round.
  */
 final class AdvanceRound {
   private static final long MIN_TIMEOUT_MILLIS = 3000;
   // A busy worker sends its subscriptions between two steps of a superstep.
   private static final int TIMEOUT_SUPERSTEP_COUNT = 2;
+
+  // A lost frame or a slow round should not cost a joiner its preload.
+  private static final int MAX_ATTEMPT_COUNT = 2;
+  private static final int MAX_TIMEOUT_FACTOR = 64;
 
   private sealed interface Phase {}
 
@@ -34,6 +40,10 @@ final class AdvanceRound {
   private List<ShardAssignment> shards = List.of();
   private int number = Frame.OUTPUT_ROUND;
   private double deadlineMillis;
+  // The participants of the last subscription round that has completed, unless a later one failed.
+  private Set<Long> verifiedWorkers = Set.of();
+  private int attemptCount;
+  private int timeoutFactor = 1;
   private Phase phase = new Subscribing();
 
   AdvanceRound(
@@ -53,9 +63,53 @@ final class AdvanceRound {
   void requestRound(List<ShardAssignment> newShards) {
     if (!newShards.equals(shards)) {
       shards = newShards;
+      attemptCount = 1;
       phase = new Subscribing();
       startRound(messages.createConfiguration(shards), shards);
     }
+  }
+
+  /**
+   * Repeats a subscription round that has timed out. Returns its joiners after the last attempt.
+   */
+  Set<Long> checkTimeout() {
+    if (shards.isEmpty() || hasSubscriptions(shards) || isRunning()) {
+      return Set.of();
+    }
+    Set<Long> joiners = findJoiners(shards);
+    if (joiners.isEmpty()) {
+      return joiners;
+    }
+    verifiedWorkers = Set.of();
+    timeoutFactor = Math.min(MAX_TIMEOUT_FACTOR, 2 * timeoutFactor);
+    if (attemptCount++ < MAX_ATTEMPT_COUNT) {
+      startRound(messages.createConfiguration(shards), shards);
+      return Set.of();
+    }
+    shards = List.of();
+    return joiners;
+  }
+
+  /** Forgets a round whose move is no longer planned. */
+  void cancelRound() {
+    shards = List.of();
+  }
+
+  /** Returns whether the joiners of {@code newShards} have exchanged frames with the others. */
+  boolean areJoinersVerified(List<ShardAssignment> newShards) {
+    return verifiedWorkers.containsAll(findJoiners(newShards));
+  }
+
+  Set<Long> findJoiners(List<ShardAssignment> newShards) {
+    Set<Long> joiners = collectOwners(newShards);
+    joiners.removeAll(collectOwners(job.getData().getShardsList()));
+    return joiners;
+  }
+
+  private static Set<Long> collectOwners(List<ShardAssignment> assignments) {
+    return assignments.stream()
+        .map(ShardAssignment::getIncarnation)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Starts the handover of the states if it can, and returns whether the barrier waits for it. */
@@ -76,8 +130,9 @@ final class AdvanceRound {
   private void startRound(Configure.Builder move, List<ShardAssignment> participantShards) {
     deadlineMillis =
         context.getNowMillis()
-            + MIN_TIMEOUT_MILLIS
-            + TIMEOUT_SUPERSTEP_COUNT * workerSpeeds.getSuperstepMillis();
+            + timeoutFactor
+                * (MIN_TIMEOUT_MILLIS
+                    + TIMEOUT_SUPERSTEP_COUNT * workerSpeeds.getSuperstepMillis());
     move.setAdvanceRound(--number);
     CoordinatorMessage message =
         messages.createMessage().setEpoch(job.getData().getEpoch()).setPrepareMove(move).build();
@@ -90,14 +145,21 @@ final class AdvanceRound {
   }
 
   void confirmRound(long incarnation, int roundNumber) {
-    if (roundNumber == number) {
-      awaitedOwners.remove(incarnation);
+    if (roundNumber == number
+        && awaitedOwners.remove(incarnation)
+        && awaitedOwners.isEmpty()
+        && !shards.isEmpty()) {
+      verifiedWorkers = collectOwners(shards);
+      timeoutFactor = 1;
     }
   }
 
-  /** Returns whether the subscription round of {@code plannedShards} has completed or timed out. */
+  /**
+   * Returns whether the round of {@code plannedShards} has completed, or timed out without joiners.
+   */
   boolean hasEnded(List<ShardAssignment> plannedShards) {
-    return plannedShards.equals(shards) && (phase instanceof HandingOver || !isRunning());
+    return hasSubscriptions(plannedShards)
+        || (plannedShards.equals(shards) && !isRunning() && findJoiners(shards).isEmpty());
   }
 
   /** Forgets the round. Returns its number if it has completed for the new epoch's shards, or 0. */

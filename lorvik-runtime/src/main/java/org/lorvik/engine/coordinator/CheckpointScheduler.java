@@ -45,8 +45,9 @@ final class CheckpointScheduler {
   private final EpochOwners owners;
   private final MoveScheduler moves;
   private @Nullable CheckpointUpload pending;
-  private boolean hasPartialLog;
   private int lastStartedSuperstep;
+  // The job's committed superstep time when the last checkpoint started.
+  private double startSuperstepMillis;
   private double logPressure;
   private TimeCategory delayCause = TimeCategory.TIME_NONE;
   private List<ShardAssignment> readyMove = List.of();
@@ -72,7 +73,6 @@ final class CheckpointScheduler {
     this.storageTrigger = storageTrigger;
     this.owners = owners;
     this.moves = moves;
-    this.hasPartialLog = !PeerCheckpoints.listShardsWithPartialLog(job.getReplicated()).isEmpty();
     this.lastStartedSuperstep = job.getReplicated().getCheckpointSuperstep();
     storageTrigger.initializeCost(estimateCostMillis());
     storageTrigger.cancelMeasurement();
@@ -132,15 +132,11 @@ final class CheckpointScheduler {
             job.getRun(), Math.max(0, lastStartedSuperstep), superstep);
     moves.updatePlan(isDue && pending == null);
     readyMove = List.of();
-    if (pending == null && superstep > lastStartedSuperstep && awaitMoveFromPeers(superstep)) {
-      delayCause = TimeCategory.TIME_MOVES;
-      return false;
-    }
     if (pending == null
         && superstep > lastStartedSuperstep
         && (isDue
             || (isAutomatic && isAutomaticCheckpointDue())
-            || hasPartialLog
+            || hasPartialLog()
             || moves.needsCheckpoint()
             || revocations.needsCheckpoint()
             || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
@@ -152,6 +148,9 @@ final class CheckpointScheduler {
         pending != null || lastStartedSuperstep == superstep
             ? TimeCategory.TIME_CHECKPOINTS
             : moves.hasPreloads() ? TimeCategory.TIME_MOVES : TimeCategory.TIME_NONE;
+    if (hasPartialLog()) {
+      return false;
+    }
     if (revocations.needsCheckpoint()) {
       if (pending == null) {
         revocations.confirmCheckpoint();
@@ -192,11 +191,22 @@ final class CheckpointScheduler {
     }
   }
 
-  /** Called before the output, which would otherwise leave a partial log until the job's end. */
-  void leaveLastBarrier(int superstep) {
-    if (hasPartialLog) {
+  /**
+   * Returns whether a shard from a peer checkpoint has no storage checkpoint yet. Further losses
+   * could reset it, so its recovery is incomplete, and neither a superstep nor the output starts.
+   */
+  boolean hasPartialLog() {
+    return !PeerCheckpoints.listShardsWithPartialLog(job.getReplicated()).isEmpty();
+  }
+
+  /**
+   * Called while every shard waits after the last superstep. Returns whether the output may start.
+   */
+  boolean passLastBarrier(int superstep) {
+    if (hasPartialLog() && pending == null) {
       startCheckpoint(superstep, /* shouldPace= */ false);
     }
+    return !hasPartialLog();
   }
 
   /** Disables peer checkpoints if one is in progress, and returns whether it did. */
@@ -226,6 +236,7 @@ final class CheckpointScheduler {
                 CommitCheckpoint.newBuilder()
                     .setEpoch(owners.getEpoch())
                     .setManifest(manifest)
+                    .setSuperstepMs(startSuperstepMillis)
                     .setKeepsPrevious(true)),
         () -> {
           pending = null;
@@ -239,25 +250,13 @@ final class CheckpointScheduler {
         });
   }
 
-  /** Starts the peer checkpoint of a due move, and returns whether the barrier waits for them. */
-  private boolean awaitMoveFromPeers(int superstep) {
-    if (!moves.needsCheckpoint()
-        || revocations.needsCheckpoint()
-        || !peers.requestCheckpoint(superstep)) {
-      return false;
-    }
-    if (!peers.isPending()
-        && job.getReplicated().getRestoreSuperstep() == superstep
-        && PeerCheckpoints.survivesOneLoss(
-            job.getData().getPeerCheckpoint(), moves.getPreparedMove())) {
-      readyMove = moves.getPreparedMove();
-    }
-    return peers.isPending() || !readyMove.isEmpty();
-  }
-
   private boolean isAutomaticCheckpointDue() {
     RedoPredictor.Work work = redo.getWorkSince(lastStartedSuperstep);
-    return work.runMillis() >= MAX_INTERVAL_MILLIS
+    // The predictor only estimates an earlier leader's supersteps, but has the uncommitted ones.
+    double committedMillis =
+        job.getData().getEventTotals().getSuperstepMs()
+            - job.getData().getCheckpointedSuperstepMs();
+    return Math.max(committedMillis, work.runMillis()) >= MAX_INTERVAL_MILLIS
         || (!peers.boundsRedo() && storageTrigger.isDue(work, job.getData().getEventTotals()));
   }
 
@@ -273,6 +272,7 @@ final class CheckpointScheduler {
   /** Returns whether neither a barrier nor the length of a redo depends on the upload's end. */
   private boolean canPaceUpload() {
     return peers.boundsRedo()
+        && !hasPartialLog()
         && !moves.needsCheckpoint()
         && moves.getPreparedMove().isEmpty()
         && !revocations.needsCheckpoint()
@@ -290,14 +290,14 @@ final class CheckpointScheduler {
     String directory = CheckpointRetention.getDirectory(job, owners.getEpoch(), superstep);
     CheckpointManifest.Builder manifest =
         CheckpointManifest.newBuilder().setSuperstep(superstep).setDirectory(directory);
-    hasPartialLog = false;
+    startSuperstepMillis = job.getData().getEventTotals().getSuperstepMs();
     lastStartedSuperstep = superstep;
     redo.markCheckpoint();
     TakeCheckpoint.Builder request =
         TakeCheckpoint.newBuilder().setSuperstep(superstep).setDirectory(directory);
     if (shouldPace) {
       request.setPacingMs((long) computePacingMillis());
-    } else {
+    } else if (!hasPartialLog()) {
       storageTrigger.startMeasurement();
     }
     CheckpointManifest base = CheckpointRetention.selectBase(job.getData());

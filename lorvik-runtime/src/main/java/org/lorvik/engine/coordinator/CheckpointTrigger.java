@@ -36,6 +36,7 @@ final class CheckpointTrigger {
   private double minCostMillis;
   // Of the last measured checkpoint, or 0 once a superstep has run without a checkpoint.
   private double recentUploadMillis;
+  private double lastUploadMillis;
   private boolean isDisabled;
 
   /** Ends this kind of checkpoint for the job's later epochs. */
@@ -62,6 +63,11 @@ final class CheckpointTrigger {
   /** Returns a median, so that one stalled upload does not suppress checkpoints for minutes. */
   double getCostMillis() {
     return getLowerMedian(costSamples);
+  }
+
+  /** Returns how long a barrier would wait for a checkpoint. */
+  double estimateUploadMillis() {
+    return Math.max(getCostMillis(), lastUploadMillis);
   }
 
   /** Returns whether to take a checkpoint, given the {@code work} since the last one. */
@@ -92,6 +98,7 @@ final class CheckpointTrigger {
   void setUploadMillis(double millis) {
     if (measurement != null) {
       measurement.uploadMillis = millis;
+      lastUploadMillis = millis;
     }
   }
 

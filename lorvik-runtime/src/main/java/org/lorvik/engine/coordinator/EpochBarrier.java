@@ -110,7 +110,9 @@ final class EpochBarrier {
           ? "the log budget is spent, and the checkpoint is still being written"
           : records.getPauseReason();
     }
-    return (isBlocked ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
+    return (isBlocked && checkpoints.isLogBudgetSpent() ? "the log budget is spent, and " : "")
+        + "storage is unavailable: "
+        + error;
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
@@ -153,6 +155,7 @@ final class EpochBarrier {
   }
 
   void advanceSupersteps() {
+    owners.releaseFormerOwners();
     switch (phase) {
       case Syncing syncing -> {
         if (syncing.isComplete()) {
@@ -179,13 +182,16 @@ final class EpochBarrier {
     records.checkSuperstepLimit();
     startSupersteps();
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
-      checkpoints.leaveLastBarrier(progress.getMinSuperstep());
-      startOutput();
+      if (checkpoints.passLastBarrier(progress.getMinSuperstep())) {
+        startOutput();
+      } else {
+        phase = Supersteps.BLOCKED;
+      }
     }
   }
 
   private void completeRecoveryIfDone() {
-    if (recovery.canComplete(progress.getMinSuperstep())) {
+    if (recovery.canComplete(progress.getMinSuperstep()) && !checkpoints.hasPartialLog()) {
       RecoveryCompleted.Builder result = recovery.completeRecovery(context.getNowNanos());
       job.proposeCommand(
           Command.newBuilder().setCompleteRecovery(result.setEpoch(owners.getEpoch())), () -> {});

@@ -104,6 +104,10 @@ final class EpochDriver {
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    if (message.hasPreloadFailure()) {
+      moves.failPreload(message.getPreloaded(), message.getPreloadFailure().getMessage());
+      return;
+    }
     if (message.hasPreloaded()) {
       moves.confirmPreload(message.getPreloaded());
       return;

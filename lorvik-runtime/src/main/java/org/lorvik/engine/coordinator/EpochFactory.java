@@ -45,7 +45,7 @@ final class EpochFactory {
   /** Returns a planner for the workers that are live now. */
   ShardPlanner createPlanner() {
     return new ShardPlanner(
-        job, membership, memory, workerSpeeds, revocations, moveCosts, peerTrigger, storageTrigger);
+        job, membership, memory, workerSpeeds, revocations, moveCosts, storageTrigger);
   }
 
   MoveScheduler createMoveScheduler() {

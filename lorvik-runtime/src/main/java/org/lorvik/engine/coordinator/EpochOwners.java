@@ -2,6 +2,7 @@ package org.lorvik.engine.coordinator;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ final class EpochOwners {
   private final Map<Integer, Integer> firstPartitionsByShard = new HashMap<>();
   private final Map<String, Integer> threadCountsByHost = new HashMap<>();
   private long checkedVersion = -1;
+  private long releasedVersion = -1;
+  private final Set<Long> releasedConnectionIds = new HashSet<>();
 
   EpochOwners(
       ActiveJob job,
@@ -100,6 +103,22 @@ final class EpochOwners {
       checkedVersion = membership.getVersion();
     }
     return true;
+  }
+
+  /** Tells each worker without shards, once per connection, to free those of earlier epochs. */
+  void releaseFormerOwners() {
+    if (releasedVersion == membership.getVersion()) {
+      return;
+    }
+    releasedVersion = membership.getVersion();
+    for (WorkerInfo worker : membership.getLiveWorkers()) {
+      long incarnation = worker.getIncarnation();
+      if (!connectionIds.containsKey(incarnation)
+          && releasedConnectionIds.add(membership.getConnectionId(incarnation))) {
+        membership.sendMessage(
+            incarnation, messages.createMessage().setEpoch(epoch).setReleaseShards(true).build());
+      }
+    }
   }
 
   void broadcastMessage(CoordinatorMessage.Builder message) {

@@ -2,7 +2,6 @@ package org.lorvik.engine.coordinator;
 
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.SuperstepRecord;
-import org.lorvik.engine.proto.TimeCategory;
 
 /** How long a move stalls one job, from its checkpoints and earlier moves. */
 final class MoveCosts {
@@ -19,11 +18,6 @@ final class MoveCosts {
   private boolean isMoveUnmeasured;
   private boolean isLastMoveOptional;
   private double cooldownMillis;
-  // The supersteps that ran beside the last move's storage checkpoint.
-  private double uploadSuperstepMillis;
-  private int uploadSuperstepCount;
-  private boolean isUploading;
-  private double uploadDelayMillis;
 
   /**
    * Returns the program's estimate of the supersteps after {@code record}, within the job's limit.
@@ -45,26 +39,13 @@ final class MoveCosts {
     isMoveUnmeasured = true;
   }
 
-  /** Takes every superstep, and measures those that a move and its storage checkpoint delay. */
-  void addSuperstepTime(double millis, TimeCategory delayCause) {
+  /** Takes every superstep, and measures the one that includes the stall of a move. */
+  void addSuperstepTime(double millis) {
     cooldownMillis -= millis;
     if (isMoveUnmeasured) {
       isMoveUnmeasured = false;
       lastMoveMillis = millis;
       cooldownMillis = isLastMoveOptional ? COOLDOWN_FACTOR * millis : cooldownMillis;
-      isUploading = true;
-      uploadSuperstepMillis = 0;
-      uploadSuperstepCount = 0;
-    } else if (isUploading
-        && delayCause == TimeCategory.TIME_CHECKPOINTS
-        && uploadSuperstepCount < MAX_UPLOAD_SUPERSTEP_COUNT) {
-      uploadSuperstepMillis += millis;
-      uploadSuperstepCount++;
-    } else if (isUploading) {
-      isUploading = false;
-      // One superstep is a noisy baseline, so the delay counts for at most as much as the stall.
-      uploadDelayMillis =
-          Math.min(lastMoveMillis, uploadSuperstepMillis - uploadSuperstepCount * millis);
     }
   }
 
@@ -72,15 +53,10 @@ final class MoveCosts {
     return !isMoveUnmeasured && cooldownMillis <= 0;
   }
 
-  /**
-   * Returns the cost that a move's savings must exceed: its stall, at least the last one's, and the
-   * storage checkpoint that it causes.
-   */
-  double estimateCostMillis(
-      double superstepMillis, double peerCheckpointMillis, double storageCheckpointMillis) {
-    double estimate =
-        EPOCH_MILLIS + peerCheckpointMillis + SWITCH_SUPERSTEP_COUNT * superstepMillis;
-    return Math.max(estimate, lastMoveMillis - superstepMillis)
-        + Math.max(storageCheckpointMillis, uploadDelayMillis);
+  /** Returns the cost that a move's savings must exceed: its stall, and at least the last one's. */
+  double estimateCostMillis(double superstepMillis, double uploadMillis) {
+    return Math.max(
+        EPOCH_MILLIS + uploadMillis + SWITCH_SUPERSTEP_COUNT * superstepMillis,
+        lastMoveMillis - superstepMillis);
   }
 }

@@ -12,12 +12,15 @@ import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Plans a job's next move, and has its new shards preloaded while supersteps run. A joining
  * worker's largest shard is <i>reserved</i>: later plans keep it, so its preload outlasts crashes.
  */
 final class MoveScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MoveScheduler.class);
   // A worker should have its share within two checkpoint intervals of joining.
   private static final int AWAITING_CHECKPOINT_COUNT = 2;
   private static final long PRELOAD_TIMEOUT_MILLIS = 2000;
@@ -40,6 +43,9 @@ final class MoveScheduler {
   private final MoveCosts moveCosts;
   private final Supplier<ShardPlanner> plannerFactory;
   private final PreloadTracker preloads;
+  private final MoveBackoff backoff = new MoveBackoff();
+  // The preloads that have failed since the last barrier.
+  private final Set<FutureShard> failedShards = new HashSet<>();
   private long plannedVersion = -1;
   private long plannedEpoch;
   private long plannedMillis;
@@ -94,6 +100,7 @@ final class MoveScheduler {
 
   /** Plans after a change of membership or epoch, and periodically while there is no plan. */
   void updatePlan(boolean isCheckpointDue) {
+    abandonFailedMove();
     boolean isPlanningDue =
         isCheckpointDue || context.getNowMillis() > plannedMillis + PLANNING_INTERVAL_MILLIS;
     if (plannedVersion != membership.getVersion() || (plannedShards.isEmpty() && isPlanningDue)) {
@@ -122,6 +129,16 @@ final class MoveScheduler {
     requestRoundIfPreloaded();
   }
 
+  void failPreload(FutureShard shard, String cause) {
+    if (preloads.isRequested(shard) && failedShards.add(shard)) {
+      LOGGER.warn(
+          "worker {} cannot preload its partitions of {}, so their move is postponed: {}",
+          shard.getAssignment().getWorkerId(),
+          job.getData().getId(),
+          cause);
+    }
+  }
+
   void confirmAdvanceRound(long incarnation, int roundNumber) {
     advanceRound.confirmRound(incarnation, roundNumber);
   }
@@ -146,6 +163,7 @@ final class MoveScheduler {
     overdueShards.addAll(readyShards);
     readyShards = findReadyShards();
     planPartialMove();
+    requestRoundIfPreloaded();
   }
 
   /** Records that the prepared move starts. */
@@ -155,6 +173,7 @@ final class MoveScheduler {
             || getAssignments(futureShards).stream()
                 .anyMatch(
                     shard -> job.getReplicated().getShardsOf(shard.getIncarnation()).isEmpty());
+    backoff.resetPlanningDelay();
     moveCosts.countMove(!isDraining && !utilizesMoreWorkers);
   }
 
@@ -168,13 +187,55 @@ final class MoveScheduler {
 
   /** Returns the shards after the move, or none if there is no move or its preloads still run. */
   List<ShardAssignment> getPreparedMove() {
-    return isPreloaded() && advanceRound.hasEnded(plannedShards) ? plannedShards : partialMove;
+    if (plannedShards.isEmpty() || (isPreloaded() && advanceRound.hasEnded(plannedShards))) {
+      return plannedShards;
+    }
+    return partialMove.isEmpty() || advanceRound.areJoinersVerified(partialMove)
+        ? partialMove
+        : List.of();
   }
 
   /** Returns whether a prepared move should not wait for the next regular checkpoint. */
   boolean needsCheckpoint() {
     return (isDraining || CheckpointIntervals.isAutomatic(job.getRun()))
         && !getPreparedMove().isEmpty();
+  }
+
+  /** Makes the next plan omit the joiners that could not preload or reach the others. */
+  private void abandonFailedMove() {
+    failedShards.removeIf(shard -> !preloads.isRequested(shard));
+    if (!failedShards.isEmpty()) {
+      // A worker repeats a preload only after a request without it.
+      preloads.requestPreloads(
+          futureShards.stream()
+              .filter(shard -> preloads.isRequested(shard) && !failedShards.contains(shard))
+              .toList(),
+          job.getData()::getAdopters);
+      postponeMove(advanceRound.findJoiners(getAssignments(List.copyOf(failedShards))));
+      failedShards.clear();
+    } else if (plannedVersion == membership.getVersion()) {
+      Set<Long> joiners = advanceRound.checkTimeout();
+      if (!joiners.isEmpty()) {
+        List<String> workerIds =
+            joiners.stream().map(joiner -> membership.getWorker(joiner).getId()).sorted().toList();
+        LOGGER.warn(
+            "workers {} get no partitions of {} yet: their exchange with the other workers timed"
+                + " out",
+            workerIds,
+            job.getData().getId());
+        workerIds.forEach(membership.getLinkQuarantine()::addWorker);
+        postponeMove(joiners);
+      }
+    }
+  }
+
+  private void postponeMove(Set<Long> joiners) {
+    backoff.addFailure(joiners, context.getNowMillis());
+    plannedVersion = -1;
+  }
+
+  private boolean isExcluded(long incarnation) {
+    return backoff.isExcluded(incarnation, context.getNowMillis());
   }
 
   private void planMove() {
@@ -205,13 +266,16 @@ final class MoveScheduler {
             && reservedShards.isEmpty()
             && !areShardsSmall(job.getData().getShardsList());
     plannedShards =
-        plannerFactory
-            .get()
-            .planMoves(
-                getAssignments(reservedShards),
-                amortizationSuperstepCount,
-                mustAmortizeJoin ? remainingCount : Double.POSITIVE_INFINITY)
-            .orElse(List.of());
+        backoff.isPlanningDelayed(plannedMillis)
+            ? List.of()
+            : plannerFactory
+                .get()
+                .excludeIdleWorkers(this::isExcluded)
+                .planMoves(
+                    getAssignments(reservedShards),
+                    amortizationSuperstepCount,
+                    mustAmortizeJoin ? remainingCount : Double.POSITIVE_INFINITY)
+                .orElse(List.of());
     Set<ShardAssignment> currentShards = Set.copyOf(job.getData().getShardsList());
     isDraining =
         currentShards.stream().anyMatch(shard -> cluster.isDraining(shard.getIncarnation()));
@@ -242,11 +306,18 @@ final class MoveScheduler {
   }
 
   private void requestRoundIfPreloaded() {
-    if (plannedVersion == membership.getVersion()
-        && plannedEpoch == job.getData().getEpoch()
-        && !plannedShards.isEmpty()
-        && isPreloaded()) {
+    if (plannedVersion != membership.getVersion() || plannedEpoch != job.getData().getEpoch()) {
+      return;
+    }
+    List<ShardAssignment> preloadedShards = getAssignments(findReadyShards());
+    if (!plannedShards.isEmpty() && isPreloaded()) {
       advanceRound.requestRound(plannedShards);
+    } else if ((!readyShards.isEmpty() || !overdueShards.isEmpty())
+        && !advanceRound.areJoinersVerified(preloadedShards)) {
+      // These shards may move at the next checkpoint, before the other preloads have ended.
+      advanceRound.requestRound(plannerFactory.get().overlayShards(preloadedShards));
+    } else {
+      advanceRound.cancelRound();
     }
   }
 
@@ -288,6 +359,7 @@ final class MoveScheduler {
   private boolean canReserveShard(WorkerInfo worker, FutureShard shard) {
     long incarnation = worker.getIncarnation();
     return incarnation == shard.getAssignment().getIncarnation()
+        && !isExcluded(incarnation)
         && 2 * countPartitions(job.getData().getShardsList(), incarnation)
             < shard.getAssignment().getPartitionCount()
         && memory.getMemoryBytes(job.getReplicated().getShardsOf(incarnation))

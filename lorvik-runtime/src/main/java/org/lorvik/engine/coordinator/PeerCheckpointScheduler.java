@@ -7,7 +7,6 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.EndPeerCheckpoint;
 import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.PeerCopy;
-import org.lorvik.engine.proto.PeerSlice;
 
 /**
  * Starts and commits the peer checkpoints of one epoch. No barrier waits for one. See
@@ -31,8 +30,6 @@ final class PeerCheckpointScheduler {
   private PeerCheckpoint.@Nullable Builder pending;
   private long pendingStartMillis;
   private int lastStartedSuperstep;
-  // Of the last started checkpoint.
-  private long lostHolderCount;
   private boolean hasFailed;
 
   PeerCheckpointScheduler(
@@ -55,13 +52,6 @@ final class PeerCheckpointScheduler {
             ? job.getRun().getPeerCheckpointInterval()
             : 0;
     this.lastStartedSuperstep = job.getReplicated().getRestoreSuperstep();
-    this.lostHolderCount =
-        job.getData().getPeerCheckpoint().getCopiesList().stream()
-            .flatMap(copy -> copy.getSlicesList().stream())
-            .map(PeerSlice::getHolder)
-            .filter(holder -> !owners.getIncarnations().contains(holder))
-            .distinct()
-            .count();
     peerTrigger.initializeCost(INITIAL_COST_FACTOR * storageTrigger.getCostMillis());
     peerTrigger.cancelMeasurement();
   }
@@ -84,14 +74,6 @@ final class PeerCheckpointScheduler {
     if (pending == null && superstep > lastStartedSuperstep && isDue(superstep, storageSuperstep)) {
       startCheckpoint(superstep, canExtendChain(storageSuperstep));
     }
-  }
-
-  /** Starts a checkpoint at this barrier if it can, and returns whether the barrier has one. */
-  boolean requestCheckpoint(int superstep) {
-    if (interval != 0 && pending == null && superstep > lastStartedSuperstep) {
-      startCheckpoint(superstep, canExtendChain(job.getReplicated().getCheckpointSuperstep()));
-    }
-    return superstep == lastStartedSuperstep;
   }
 
   void addCopy(PeerCopy copy) {
@@ -134,7 +116,6 @@ final class PeerCheckpointScheduler {
             .setIsIncremental(isIncremental);
     pendingStartMillis = context.getNowMillis();
     lastStartedSuperstep = superstep;
-    lostHolderCount = 0;
     redo.markCheckpoint();
     peerTrigger.startMeasurement();
     owners.broadcastMessage(
@@ -144,10 +125,6 @@ final class PeerCheckpointScheduler {
   private boolean isDue(int superstep, int storageSuperstep) {
     if (interval == 0) {
       return false;
-    }
-    // After one loss the copies still survive two more, so they can wait for a storage checkpoint.
-    if (lostHolderCount > (storageSuperstep >= lastStartedSuperstep ? 1 : 0)) {
-      return true;
     }
     if (interval > 0) {
       return superstep / interval > Math.max(0, lastStartedSuperstep) / interval;

@@ -52,16 +52,6 @@ final class PeerCheckpoints {
   }
 
   /**
-   * Returns whether a move to {@code shards} can restore from {@code checkpoint} even if one more
-   * holder is lost. A holder without a shard serves no blocks.
-   */
-  static boolean survivesOneLoss(PeerCheckpoint checkpoint, List<ShardAssignment> shards) {
-    Set<Long> owners = groupPartitions(shards).keySet();
-    return checkpoint.getCopiesList().stream()
-        .allMatch(copy -> listLostSlices(copy, owners).size() < StripeLayout.getParityCount(copy));
-  }
-
-  /**
    * Returns whether the peer checkpoint survives as many losses as when it was taken: every holder
    * is an owner, but not of a partition that its blocks protect.
    */
@@ -81,7 +71,7 @@ final class PeerCheckpoints {
     return true;
   }
 
-  /** Makes {@code start} restore from storage, which rolls the shards with a partial log back. */
+  /** Makes {@code start} restore from storage, which restarts a recovery from peers. */
   static void discardCheckpoint(ReplicatedJob job, StartEpoch.Builder start) {
     List<ShardAssignment> obsoleteShards = listShardsWithPartialLog(job);
     int nextId = job.getData().getNextShardId();

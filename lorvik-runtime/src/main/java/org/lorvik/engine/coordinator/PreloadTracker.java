@@ -90,7 +90,7 @@ final class PreloadTracker {
     return confirmedShards.contains(shard);
   }
 
-  private boolean isRequested(FutureShard shard) {
+  boolean isRequested(FutureShard shard) {
     Request request = requestsByIncarnation.get(shard.getAssignment().getIncarnation());
     return request != null && request.shards().contains(shard);
   }

@@ -112,7 +112,7 @@ final class RecordSequence {
         .setActiveVertexCount(reports.stream().mapToLong(ShardReport::getComputedVertexCount).sum())
         .setNetworkBytes(reports.stream().mapToLong(ShardReport::getNetworkBytes).sum())
         .setLogBytes(reports.stream().mapToLong(ShardReport::getLogBytes).sum());
-    moveCosts.addSuperstepTime(record.getMetrics().getDurationMs(), delayCause);
+    moveCosts.addSuperstepTime(record.getMetrics().getDurationMs());
     lastRecordNanos = now;
     appendRecord(record.build());
     return true;

@@ -228,6 +228,7 @@ final class ReplicatedJob {
     }
     if (start.getDiscardsCheckpoint()) {
       CheckpointRetention.discardCheckpoint(data);
+      data.clearCheckpointedSuperstepMs();
     }
     Map<Integer, Integer> restoredSupersteps = new TreeMap<>();
     for (ShardAssignment shard : start.getShardsList()) {
@@ -287,6 +288,7 @@ final class ReplicatedJob {
     }
     CheckpointManifest manifest = commit.getManifest();
     CheckpointRetention.addCheckpoint(data, commit);
+    data.setCheckpointedSuperstepMs(commit.getSuperstepMs());
     // An older peer checkpoint loses its logs now. One of this superstep stays only if it is
     // intact.
     if (getRestoreSuperstep() < manifest.getSuperstep()

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.lorvik.engine.job.CheckpointIntervals;
@@ -46,7 +47,6 @@ final class ShardPlanner {
   private final WorkerSpeeds workerSpeeds;
   private final ShardRevocations revocations;
   private final MoveCosts moveCosts;
-  private final CheckpointTrigger peerTrigger;
   private final CheckpointTrigger storageTrigger;
   private final PartitionSizes sizes;
   private final List<WorkerInfo> workers;
@@ -61,14 +61,12 @@ final class ShardPlanner {
       WorkerSpeeds workerSpeeds,
       ShardRevocations revocations,
       MoveCosts moveCosts,
-      CheckpointTrigger peerTrigger,
       CheckpointTrigger storageTrigger) {
     this.job = job;
     this.memory = memory;
     this.workerSpeeds = workerSpeeds;
     this.revocations = revocations;
     this.moveCosts = moveCosts;
-    this.peerTrigger = peerTrigger;
     this.storageTrigger = storageTrigger;
     this.sizes = memory.getPartitionSizes();
     this.workers = membership.getLiveWorkers();
@@ -142,6 +140,22 @@ final class ShardPlanner {
         .map(runs -> assignShards(runs, true));
   }
 
+  /**
+   * Plans nothing for the workers without shards that {@code isExcluded} selects by incarnation.
+   */
+  ShardPlanner excludeIdleWorkers(LongPredicate isExcluded) {
+    workerIndexes.forEach(
+        (incarnation, index) -> {
+          if (isExcluded.test(incarnation)
+              && job.getReplicated().getShardsOf(incarnation).isEmpty()) {
+            capacities.set(
+                index,
+                new WorkerCapacity(capacities.get(index).speed(), 0, /* acceptsWork= */ false));
+          }
+        });
+    return this;
+  }
+
   /** Returns the job's shards after a move of only {@code newShards}. */
   List<ShardAssignment> overlayShards(List<ShardAssignment> newShards) {
     return assignShards(
@@ -157,9 +171,7 @@ final class ShardPlanner {
     MoveModel model =
         new MoveModel(
             moveCosts.estimateCostMillis(
-                    workerSpeeds.getSuperstepMillis(),
-                    peerTrigger.getCostMillis(),
-                    storageTrigger.getCostMillis())
+                    workerSpeeds.getSuperstepMillis(), storageTrigger.estimateUploadMillis())
                 / busyFraction,
             Math.min(MAX_MOVE_LOAD_FACTOR, workerSpeeds.getLoadFactor()),
             amortizationSuperstepCount,

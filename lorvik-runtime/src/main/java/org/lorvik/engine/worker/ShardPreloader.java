@@ -11,6 +11,7 @@ import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.Configure;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.FutureShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Reads the topology and builds the inboxes of this worker's future shards, one shard at a time,
  * while supersteps run and across epochs (journal/moves.md).
  *
- * <p>A preload that fails or does not fit in memory is confirmed too. The move then loads what is
- * missing, with retries and reports.
+ * <p>A failure is reported, and abandons the move. A preload that does not fit beside this worker's
+ * shards is confirmed instead: the move frees those first, and then loads what is missing.
  */
 final class ShardPreloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardPreloader.class);
@@ -34,6 +35,7 @@ final class ShardPreloader {
     final FutureShard shard;
     volatile boolean isCancelled;
     @Nullable ShardLoad load;
+    @Nullable Failure failure;
     boolean hasEnded;
 
     Preload(FutureShard shard) {
@@ -63,15 +65,16 @@ final class ShardPreloader {
     this.isWorkerIdle = isWorkerIdle;
   }
 
-  /** Preloads exactly the future shards of {@code command}, and confirms each once it has ended. */
+  /** Preloads exactly the future shards of {@code command}, and reports each once it has ended. */
   void requestPreloads(Configure command) {
     configuration = command;
     retainPreloads(command.getFutureShardsList());
     for (FutureShard shard : command.getFutureShardsList()) {
-      if (preloads.computeIfAbsent(
-              PartitionRange.of(shard.getAssignment()), _ -> new Preload(shard))
-          .hasEnded) {
-        confirmPreload(shard);
+      Preload preload =
+          preloads.computeIfAbsent(
+              PartitionRange.of(shard.getAssignment()), _ -> new Preload(shard));
+      if (preload.hasEnded) {
+        reportPreload(preload);
       }
     }
     startNextPreload();
@@ -151,11 +154,15 @@ final class ShardPreloader {
 
   private void failPreload(Preload preload, Throwable throwable) {
     if (!preload.isCancelled && !(throwable instanceof CancellationException)) {
+      Failure failure = Failures.classifyFailure(throwable);
+      if (failure.getKind() != Failure.Kind.MEMORY_LIMIT || isWorkerIdle.getAsBoolean()) {
+        preload.failure = failure;
+      }
       LOGGER.warn(
           "{} the preload of {} failed: {}",
           channel.getLogPrefix(),
           PartitionRange.of(preload.shard.getAssignment()),
-          Failures.classifyFailure(throwable).getMessage());
+          failure.getMessage());
     }
     // The running shards may need the memory that a failed preload has filled.
     if (preload.load != null) {
@@ -170,7 +177,7 @@ final class ShardPreloader {
     preload.hasEnded = true;
     freeIfUnused(preload);
     if (!preload.isCancelled) {
-      confirmPreload(preload.shard);
+      reportPreload(preload);
     }
     startNextPreload();
   }
@@ -181,7 +188,11 @@ final class ShardPreloader {
     }
   }
 
-  private void confirmPreload(FutureShard shard) {
-    channel.sendMessage(WorkerMessage.newBuilder().setPreloaded(shard));
+  private void reportPreload(Preload preload) {
+    WorkerMessage.Builder message = WorkerMessage.newBuilder().setPreloaded(preload.shard);
+    if (preload.failure != null) {
+      message.setPreloadFailure(preload.failure);
+    }
+    channel.sendMessage(message);
   }
 }

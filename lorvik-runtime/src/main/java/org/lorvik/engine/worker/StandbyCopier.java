@@ -47,6 +47,7 @@ final class StandbyCopier {
   private boolean hasMissingChunk;
   private boolean isCopying;
   private boolean hasLoggedFailure;
+  private boolean isReleasePending;
 
   StandbyCopier(JobChannel channel, ShardSet shardSet, StandbyCopies copies) {
     this.channel = channel;
@@ -56,12 +57,29 @@ final class StandbyCopier {
 
   void setConfiguration(Configure newConfiguration) {
     configuration = newConfiguration;
+    isReleasePending = false;
     plannedColumnCount = 0;
   }
 
   /** Starts no request until a superstep of all shards has completed. */
   void pauseCopying() {
     fullSuperstepCount = 0;
+  }
+
+  /** Deletes every copy, once the running request has ended. */
+  void releaseCopies() {
+    isReleasePending = isCopying;
+    if (!isCopying) {
+      isCopying = true;
+      channel.submitWork(
+          Scheduler.ExecutorKind.CONCURRENT,
+          () -> {
+            copies.planCopies(List.of(), List.of());
+            return true;
+          },
+          _ -> finishRequest(/* hasMore= */ false, 0),
+          this::handleFailure);
+    }
   }
 
   /** Takes each command of the current epoch. */
@@ -112,6 +130,9 @@ final class StandbyCopier {
   }
 
   private void startRequest() {
+    if (isReleasePending) {
+      releaseCopies();
+    }
     StoredGraph graph = shardSet.getGraph();
     if (isCopying || fullSuperstepCount < 2 || graph == null || !keepsCopies(graph)) {
       return;

@@ -120,6 +120,10 @@ final class WorkerJob {
         dropShards();
       }
       preloader.requestPreloads(message.getPreload());
+    } else if (message.hasReleaseShards()) {
+      if (epoch != null && message.getEpoch() > epoch.getNumber() && !isIdle()) {
+        dropShards();
+      }
     } else if (message.hasPrepareMove()) {
       move.startRound(message.getEpoch(), message.getPrepareMove(), announcedShards);
     } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
@@ -204,12 +208,16 @@ final class WorkerJob {
 
   /** Takes tens of milliseconds, so the job's end does not wait for it. */
   private void releaseFreePages() {
+    runOnLogExecutor(NativeAllocator::releaseFreePages);
+  }
+
+  private void runOnLogExecutor(Runnable action) {
     channel
         .getScheduler()
         .submitWork(
             Scheduler.ExecutorKind.LOG,
             () -> {
-              NativeAllocator.releaseFreePages();
+              action.run();
               return true;
             },
             _ -> {},
@@ -274,10 +282,25 @@ final class WorkerJob {
   /** Frees what an earlier epoch left on a worker that owns no shard in the current one. */
   private void dropShards() {
     closeEpoch();
+    boolean wasOwner = !isIdle();
     retainSubscriptions(new BitSet());
     announceShards(List.of());
     overdrafts.disableOverdraft();
     executor.runCleanup(shards::dropShards);
+    if (wasOwner) {
+      releaseFiles();
+    }
+  }
+
+  /** Only owners serve peer copies, are designated adopters, and reuse log files. */
+  private void releaseFiles() {
+    runOnLogExecutor(() -> peerBlocks.removeCheckpoints(_ -> true));
+    standbyCopier.releaseCopies();
+    // The shards release their segments first, on the compute executor.
+    executor.runOnShards(
+        () -> true,
+        _ -> runOnLogExecutor(resources.logDisk()::deleteUnusedFiles),
+        JobChannel::rethrowFailure);
   }
 
   /** Runs on a compute thread, whose superstep waits for storage. */

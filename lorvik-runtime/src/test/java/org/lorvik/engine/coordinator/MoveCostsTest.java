@@ -5,19 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.SuperstepRecord;
-import org.lorvik.engine.proto.TimeCategory;
 
 class MoveCostsTest {
   @Test
-  void chargesMeasuredDelayOfStorageCheckpoint() {
-    MoveCosts costs = new MoveCosts();
-    costs.countMove(false);
-    costs.addSuperstepTime(3100, TimeCategory.TIME_CHECKPOINTS);
-    costs.addSuperstepTime(600, TimeCategory.TIME_CHECKPOINTS);
-    costs.addSuperstepTime(600, TimeCategory.TIME_CHECKPOINTS);
-    costs.addSuperstepTime(100, TimeCategory.TIME_NONE);
-
-    assertThat(costs.estimateCostMillis(100, 0, 200)).isEqualTo(4000);
+  void chargesUploadOfStorageCheckpoint() {
+    assertThat(new MoveCosts().estimateCostMillis(100, 3500)).isEqualTo(4000);
   }
 
   @Test
@@ -37,11 +29,11 @@ class MoveCostsTest {
   void chargesMeasuredStallAndDelaysNextOptionalMove() {
     MoveCosts costs = new MoveCosts();
     costs.countMove(true);
-    costs.addSuperstepTime(5100, TimeCategory.TIME_NONE);
-    costs.addSuperstepTime(100, TimeCategory.TIME_NONE);
-    assertThat(costs.estimateCostMillis(100, 300, 700)).isEqualTo(5700);
+    costs.addSuperstepTime(5100);
+    costs.addSuperstepTime(100);
+    assertThat(costs.estimateCostMillis(100, 700)).isEqualTo(5000);
     assertThat(costs.allowsOptionalMove()).isFalse();
-    costs.addSuperstepTime(51_000, TimeCategory.TIME_NONE);
+    costs.addSuperstepTime(51_000);
     assertThat(costs.allowsOptionalMove()).isTrue();
   }
 }

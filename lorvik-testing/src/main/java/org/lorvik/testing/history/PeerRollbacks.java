@@ -6,8 +6,8 @@ import java.util.Set;
 import org.lorvik.client.JobEvent;
 
 /**
- * Follows a job's events, and tells which healthy partitions a recovery may roll back: those that
- * were restored from peers after the last storage checkpoint, once losses exceed the parity.
+ * Follows a job's events, and tells which partitions a recovery may reset again: those that it has
+ * restored from peers and not yet completed, once losses exceed the parity.
  */
 final class PeerRollbacks {
   private static final int TOLERATED_LOSS_COUNT = 3;
@@ -18,7 +18,6 @@ final class PeerRollbacks {
   // Both count from the last peer checkpoint.
   private final Set<Integer> lostPartitions = new HashSet<>();
   private int lossCount;
-  private boolean isPeerCheckpointLast;
 
   PeerRollbacks(int partitionCount, boolean hasDamagedDisk) {
     this.partitionCount = partitionCount;
@@ -28,27 +27,16 @@ final class PeerRollbacks {
   /** Takes the next event, and returns the partitions that it may roll back. */
   Set<Integer> addEvent(JobEvent event) {
     switch (event.getType()) {
-      case "checkpoint_committed" -> {
-        restoredPartitions.clear();
-        isPeerCheckpointLast = false;
-      }
+      case "checkpoint_committed", "recovery_completed" -> restoredPartitions.clear();
       case "peer_checkpoint_committed" -> {
         lostPartitions.clear();
         lossCount = 0;
-        isPeerCheckpointLast = true;
       }
       case "worker_lost" -> {
         List<Integer> partitions = event.getPartitions("partitions");
         lostPartitions.addAll(partitions);
         // A worker without partitions holds no blocks.
         lossCount += partitions.isEmpty() ? 0 : 1;
-      }
-      case "partitions_moved" -> {
-        if (isPeerCheckpointLast) {
-          // The old owner no longer has the states.
-          lossCount++;
-          restoredPartitions.addAll(PromiseChecker.listAssignedPartitions(event));
-        }
       }
       case "recovery_started" -> {
         return startRecovery(event);
@@ -69,7 +57,6 @@ final class PeerRollbacks {
             || hasDamagedDisk;
     Set<Integer> partitions = exceedsParity ? Set.copyOf(restoredPartitions) : Set.of();
     restoredPartitions.clear();
-    isPeerCheckpointLast = false;
     return partitions;
   }
 }

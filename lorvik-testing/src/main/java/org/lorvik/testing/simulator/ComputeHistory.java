@@ -214,7 +214,7 @@ final class ComputeHistory {
     resettableShards.forEach(shard -> revocationEpochs.put(shard, cluster.log.getLastEpoch()));
     for (ShardAssignment shard : shards) {
       if (resettableShards.contains(shard)) {
-        cluster.countEvent("rollback of a partial log");
+        cluster.countEvent("restarted recovery");
         markRecovering(shard);
       } else if (adoptedShards.contains(shard)
           && !mayRollBack

@@ -18,7 +18,7 @@ final class PeerCheckpointHistory {
   private static final int TOLERATED_LOSS_COUNT = 3;
 
   private final Cluster cluster;
-  // The shards that were restored from peers since the last storage checkpoint.
+  // The shards that the running recovery has restored from peers.
   private final Set<ShardAssignment> restoredShards = new HashSet<>();
   private Set<Long> holders = Set.of();
   // The workers that partitions have moved to since the peer checkpoint.
@@ -26,8 +26,6 @@ final class PeerCheckpointHistory {
   private int superstep = -1;
   private int storageSuperstep = -1;
   private long epoch;
-  // Whether the last move took all partitions from a holder, as a drain does.
-  private boolean hasMoveRemovedHolder;
 
   PeerCheckpointHistory(Cluster cluster) {
     this.cluster = cluster;
@@ -40,6 +38,9 @@ final class PeerCheckpointHistory {
       superstep = command.getCommitPeerCheckpoint().getSuperstep();
       holders = collectOwners(shards);
       receivers.clear();
+    } else if (command.hasCompleteRecovery()) {
+      cluster.countEvent("completed recovery");
+      restoredShards.clear();
     } else if (command.hasCommitCheckpoint() && command.getCommitCheckpoint().getEpoch() == epoch) {
       restoredShards.clear();
       storageSuperstep = command.getCommitCheckpoint().getManifest().getSuperstep();
@@ -69,15 +70,11 @@ final class PeerCheckpointHistory {
         restoredShards.addAll(newShards);
       } else if (!newShards.isEmpty()) {
         receivers.addAll(collectOwners(newShards));
-        hasMoveRemovedHolder = !collectOwners(start.getShardsList()).containsAll(holders);
-        if (superstep > storageSuperstep) {
-          cluster.countEvent("move from peers");
-          // A rollback of the new shards repeats the calls of the shards that they replace.
-          shards.stream()
-              .filter(shard -> !start.getShardsList().contains(shard))
-              .forEach(restoredShards::add);
-          restoredShards.addAll(newShards);
-        }
+        checkThat(
+            superstep == storageSuperstep,
+            Invariant.CONFINED_RECOVERY,
+            () ->
+                "partitions moved at superstep " + superstep + ", which has no storage checkpoint");
       }
     }
     if (start.getDiscardsCheckpoint()) {
@@ -88,14 +85,11 @@ final class PeerCheckpointHistory {
 
   private void checkLosses(Set<Long> owners) {
     cluster.countEvent("discarded peer checkpoint");
-    // Until its storage checkpoint commits, a move counts as the loss of the old owner.
-    boolean isMoving = superstep > storageSuperstep && !receivers.isEmpty();
     long lossCount =
         Stream.concat(holders.stream(), receivers.stream())
                 .distinct()
                 .filter(worker -> !owners.contains(worker))
                 .count()
-            + (isMoving && !hasMoveRemovedHolder ? 1 : 0)
             + cluster.getEventCount(Fault.DAMAGE_COPIES.name());
     checkThat(
         lossCount > Math.min(TOLERATED_LOSS_COUNT, holders.size() - 1)

@@ -133,18 +133,15 @@ final class PromiseCheckerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3, 0, false, 1, true",
-    "2, 0, false, 1, false",
-    "2, 1, false, 1, false",
-    "3, 0, true, 1, false",
-    "3, 0, false, 0, false"
+    "3, 0, '', 1, true",
+    "2, 0, '', 1, false",
+    "2, 1, '', 1, false",
+    "3, 0, checkpoint_committed, 1, false",
+    "3, 0, recovery_completed, 1, false",
+    "3, 0, '', 0, false"
   })
   void acceptsRollbackOnlyOfPartitionFromPeersAfterLossesBeyondParity(
-      int laterLossCount,
-      int idleLossCount,
-      boolean hasStorageCheckpoint,
-      int partition,
-      boolean isAccepted)
+      int laterLossCount, int idleLossCount, String endEventType, int partition, boolean isAccepted)
       throws IOException {
     String events =
         """
@@ -153,7 +150,9 @@ final class PromiseCheckerTest {
         {"type":"recovery_started","checkpoint_superstep":0,"peer_checkpoint_superstep":1,\
         "assignments":{"w0":[1]}}
         """
-            + (hasStorageCheckpoint ? "{\"type\":\"checkpoint_committed\",\"superstep\":0}\n" : "")
+            + (endEventType.isEmpty()
+                ? ""
+                : "{\"type\":\"%s\",\"superstep\":0}\n".formatted(endEventType))
             + "{\"type\":\"worker_lost\",\"worker\":\"w1\",\"partitions\":[2,3]}\n"
                 .repeat(laterLossCount)
             + "{\"type\":\"worker_lost\",\"worker\":\"w1\",\"partitions\":[]}\n"

@@ -27,6 +27,35 @@ class AutomaticCheckpointTest {
     assertThat(cluster.eventCounts).containsKey("move").doesNotContainKey("recovery");
   }
 
+  @Test
+  void newLeaderKeepsTheAgeOfTheStorageCheckpoint() {
+    Cluster result =
+        runJob(
+            /* workerCount= */ 3,
+            /* minSuperstepMillis= */ 3000,
+            cluster -> {
+              cluster.peerCheckpointInterval = 2;
+              cluster.submitsInOrder = true;
+              cluster.maxSlowWorkDuration = 300 * EventQueue.SECOND;
+              cluster.slowWorkEndTime = cluster.maxSlowWorkDuration;
+              // Four supersteps take 280 s, and the 14 others pass the limit of 300 s.
+              cluster.computeListener =
+                  call -> {
+                    if (call.superstep() < 4) {
+                      cluster.getComputingWorker().process.delayResult(70 * EventQueue.SECOND);
+                    }
+                  };
+              SecondFaultTest.runWhen(
+                  cluster,
+                  status -> status.getSuperstep() >= 5,
+                  () -> {
+                    assertThat(cluster.eventCounts).doesNotContainKey("full checkpoint");
+                    cluster.faults.injectFault(Fault.CHANGE_LEADER);
+                  });
+            });
+    assertThat(result.getEventCount("full checkpoint")).isOne();
+  }
+
   private static void addWorkerOnceRunning(Cluster cluster) {
     if (cluster.getEventCount("RUNNING") == 0) {
       cluster.queue.scheduleEvent(MILLISECOND, () -> addWorkerOnceRunning(cluster));
@@ -35,8 +64,12 @@ class AutomaticCheckpointTest {
     }
   }
 
-  /** Runs 18 supersteps. */
   private static Cluster runJob(int minSuperstepMillis, Consumer<Cluster> script) {
+    return runJob(/* workerCount= */ 1, minSuperstepMillis, script);
+  }
+
+  /** Runs 18 supersteps. */
+  private static Cluster runJob(int workerCount, int minSuperstepMillis, Consumer<Cluster> script) {
     Scenario.JobPlan job =
         new Scenario.JobPlan(
             new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH),
@@ -46,7 +79,8 @@ class AutomaticCheckpointTest {
             minSuperstepMillis,
             RecoveryStrategy.PLANNED,
             Routing.DIRECT);
-    Scenario scenario = Scenario.createWithoutFaults(1, 100, Scenario.AMPLE_LOG_BYTES, job);
+    Scenario scenario =
+        Scenario.createWithoutFaults(workerCount, 100, Scenario.AMPLE_LOG_BYTES, job);
     return Simulation.runScenario(new EventQueue(0, false), scenario, script);
   }
 }

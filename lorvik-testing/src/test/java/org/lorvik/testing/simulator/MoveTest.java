@@ -2,9 +2,11 @@ package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import static org.lorvik.testing.simulator.FaultScripts.killWorkers;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
@@ -21,8 +24,8 @@ import org.lorvik.engine.proto.Routing;
 /** Scripts joins and drains, and the losses that their moves must survive. */
 class MoveTest {
   private static final int WORKER_COUNT = 7;
+  private static final int LONG_SUPERSTEP_MILLIS = 7000;
   private static final String MOVE = "move";
-  private static final String MOVE_FROM_PEERS = "move from peers";
   private static final String FALLBACK = "discarded peer checkpoint";
 
   static LongStream listSeeds() {
@@ -31,9 +34,79 @@ class MoveTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void storageCheckpointFollowsMoveFromPeers(long seed) {
-    assertThat(runJob(seed, WORKER_COUNT, MoveTest::addWorkers))
-        .containsKeys(MOVE_FROM_PEERS, "full checkpoint");
+  void lossOfAllButOneWorkerAfterMoveRollsNothingBack(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          addWorkers(cluster);
+          runAfterEvent(cluster, MOVE, () -> killWorkers(cluster, cluster.workers.size() - 1));
+        };
+    assertThat(runJob(seed, WORKER_COUNT, faults))
+        .containsKeys(MOVE, "full checkpoint", "recovery")
+        .doesNotContainKey("restarted recovery");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void joinersThatCannotReachOwnersGetNoPartitions(long seed) {
+    assertThat(
+            runJob(
+                seed,
+                3,
+                LONG_SUPERSTEP_MILLIS,
+                cluster -> addBlockedWorkers(cluster, 3600 * SECOND)))
+        .containsKey("advance subscription")
+        .doesNotContainKeys(MOVE, "recovery");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void joinersGetPartitionsOnceTheirLinksWork(long seed) {
+    assertThat(
+            runJob(
+                seed, 3, LONG_SUPERSTEP_MILLIS, cluster -> addBlockedWorkers(cluster, 40 * SECOND)))
+        .containsKey(MOVE)
+        .doesNotContainKey("recovery");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moveWaitsForSuccessfulPreload(boolean isRepaired) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          List<Integer> joinerHosts =
+              addWorkers(cluster).stream().map(worker -> worker.host).toList();
+          cluster.storage.isUnmounted = (host, _) -> joinerHosts.contains(host);
+          if (isRepaired) {
+            cluster.queue.scheduleEvent(
+                25 * SECOND, () -> cluster.storage.isUnmounted = (_, _) -> false);
+          }
+        };
+    Map<String, Integer> counts = runJob(0, 3, LONG_SUPERSTEP_MILLIS, faults);
+    assertThat(counts).doesNotContainKey("recovery");
+    assertThat(counts.containsKey(MOVE)).isEqualTo(isRepaired);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainedWorkerDeletesItsLogAndCopies(boolean changesLeader) {
+    List<Integer> fileCounts = new ArrayList<>();
+    Consumer<Cluster> faults =
+        cluster -> {
+          WorkerNode worker = cluster.workers.getFirst();
+          fileCounts.add(worker.disk.getFileCount());
+          var _ =
+              Objects.requireNonNull(cluster.log.findLeader())
+                  .coordinator
+                  .drainWorker(worker.getId());
+          if (changesLeader) {
+            runAfterEvent(cluster, MOVE, () -> cluster.faults.injectFault(Fault.CHANGE_LEADER));
+          }
+          runAfterEvent(
+              cluster, "WRITING_OUTPUT", () -> fileCounts.add(worker.disk.getFileCount()));
+        };
+    runJob(0, WORKER_COUNT, faults);
+    assertThat(fileCounts.getFirst()).isPositive();
+    assertThat(fileCounts.getLast()).isZero();
   }
 
   @ParameterizedTest
@@ -46,7 +119,7 @@ class MoveTest {
         };
 
     assertThat(runJob(seed, WORKER_COUNT, faults))
-        .containsKeys(MOVE_FROM_PEERS, "recovery")
+        .containsKeys(MOVE, "recovery")
         .doesNotContainKey(FALLBACK);
   }
 
@@ -54,7 +127,7 @@ class MoveTest {
   @MethodSource("listSeeds")
   void lossDuringDrainRollsNothingBack(long seed) {
     assertThat(runJob(seed, WORKER_COUNT, cluster -> interruptDrain(cluster, 1)))
-        .containsKey(MOVE_FROM_PEERS)
+        .containsKey(MOVE)
         .doesNotContainKey(FALLBACK);
   }
 
@@ -71,16 +144,16 @@ class MoveTest {
               });
         };
     assertThat(runJob(seed, WORKER_COUNT, faults))
-        .containsKeys(MOVE_FROM_PEERS, "recovery")
+        .containsKeys(MOVE, "recovery")
         .doesNotContainKey(FALLBACK);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void moveWithoutSpareParityUsesStorage(long seed) {
+  void lossDuringDrainOfSmallClusterRollsNothingBack(long seed) {
     assertThat(runJob(seed, 3, cluster -> interruptDrain(cluster, 1)))
         .containsKey(MOVE)
-        .doesNotContainKeys(MOVE_FROM_PEERS, FALLBACK);
+        .doesNotContainKey(FALLBACK);
   }
 
   @ParameterizedTest
@@ -88,7 +161,7 @@ class MoveTest {
   void lossDuringDrainOfThreeWorkersRollsNothingBack(long seed) {
     assertThat(runJob(seed, WORKER_COUNT, cluster -> interruptDrain(cluster, 3)))
         .containsKey(MOVE)
-        .doesNotContainKey("rollback of a partial log");
+        .doesNotContainKey("restarted recovery");
   }
 
   @ParameterizedTest
@@ -148,10 +221,10 @@ class MoveTest {
           List<WorkerNode> owners = List.copyOf(cluster.workers);
           cluster.addWorker();
           WorkerNode joiner = cluster.workers.getLast();
-          // The advance round times out, so the move has no handover.
+          // The handover times out, so the joiner needs the checkpoint.
           runAfterEvent(
               cluster,
-              "advance subscription",
+              "handover",
               () ->
                   owners.forEach(
                       owner ->
@@ -167,19 +240,24 @@ class MoveTest {
 
     // With some thread counts, one more worker causes no move.
     assertThat(listSeeds().mapToObj(seed -> runJob(seed, 3, faults)))
-        .anySatisfy(counts -> assertThat(counts).containsKeys(MOVE_FROM_PEERS, "recovery"))
+        .anySatisfy(counts -> assertThat(counts).containsKeys(MOVE, "recovery"))
         .allSatisfy(counts -> assertThat(counts).doesNotContainKey(FALLBACK));
   }
 
   /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */
   private static Map<String, Integer> runJob(long seed, int workerCount, Consumer<Cluster> faults) {
+    return runJob(seed, workerCount, /* minSuperstepMillis= */ 300, faults);
+  }
+
+  private static Map<String, Integer> runJob(
+      long seed, int workerCount, int minSuperstepMillis, Consumer<Cluster> faults) {
     Scenario.JobPlan job =
         new Scenario.JobPlan(
             new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH),
             Scenario.Defect.NONE,
             CheckpointIntervals.AUTOMATIC,
             /* minWorkers= */ 1,
-            /* minSuperstepMillis= */ 300,
+            minSuperstepMillis,
             RecoveryStrategy.PLANNED,
             seed % 2 == 0 ? Routing.DIRECT : Routing.GRID);
     Cluster result =
@@ -197,9 +275,18 @@ class MoveTest {
   }
 
   /** One more worker may not shorten a superstep of 16 partitions. */
-  private static void addWorkers(Cluster cluster) {
+  private static List<WorkerNode> addWorkers(Cluster cluster) {
+    int firstIndex = cluster.workers.size();
     for (int count = 0; count < 4; count++) {
       cluster.addWorker();
+    }
+    return List.copyOf(cluster.workers.subList(firstIndex, cluster.workers.size()));
+  }
+
+  private static void addBlockedWorkers(Cluster cluster, long duration) {
+    List<WorkerNode> owners = List.copyOf(cluster.workers);
+    for (WorkerNode joiner : addWorkers(cluster)) {
+      owners.forEach(owner -> cluster.links.blockLink(joiner.host, owner.host, duration));
     }
   }
 

@@ -5,8 +5,10 @@ import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.FaultScripts.killWorkers;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -22,7 +24,7 @@ class PeerCheckpointTest {
   private static final String CHECKPOINT = "peer checkpoint";
   private static final String RECOVERY = "recovery from peers";
   private static final String FALLBACK = "discarded peer checkpoint";
-  private static final String ROLLBACK = "rollback of a partial log";
+  private static final String ROLLBACK = "restarted recovery";
 
   static LongStream listSeeds() {
     return LongStream.range(0, 10);
@@ -132,18 +134,44 @@ class PeerCheckpointTest {
         .containsKey(FALLBACK);
   }
 
-  @Test
-  void renewsCopiesAfterOneLossOnlyIfStorageIsUnavailable() {
-    // The job is too short for a second regular checkpoint.
-    assertThat(runJob(0, /* peerInterval= */ 10, cluster -> killWorkers(cluster, 1)))
-        .containsEntry(CHECKPOINT, 1);
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void lossesAfterCompletedRecoveryRollNothingBack(long seed) {
     Consumer<Cluster> faults =
         cluster -> {
           killWorkers(cluster, 1);
+          if (seed % 2 == 0) {
+            runAfterEvent(cluster, RECOVERY, () -> cluster.faults.injectFault(Fault.CHANGE_LEADER));
+          }
           runAfterEvent(
-              cluster, "RUNNING", () -> cluster.storage.startOutage(20 * EventQueue.SECOND, 1));
+              cluster, "completed recovery", () -> killWorkers(cluster, WORKER_COUNT - 2));
         };
-    assertThat(runJob(0, /* peerInterval= */ 10, faults)).containsEntry(CHECKPOINT, 2);
+    assertThat(runJob(seed, faults))
+        .containsKeys(RECOVERY, "completed recovery")
+        .doesNotContainKey(ROLLBACK);
+  }
+
+  @Test
+  void recoveryFromPeersPausesUntilStorageAcceptsItsCheckpoint() {
+    Consumer<Cluster> faults =
+        cluster -> {
+          cluster.storage.errorInjector =
+              location ->
+                  location.contains("/checkpoint")
+                      ? Optional.of(new IOException("injected outage"))
+                      : Optional.empty();
+          killWorkers(cluster, 1);
+          cluster.queue.scheduleEvent(
+              20 * EventQueue.SECOND,
+              () -> {
+                cluster.checkPause("storage is unavailable");
+                // Further supersteps would have taken peer checkpoints.
+                assertThat(cluster.getEventCount(CHECKPOINT)).isOne();
+                assertThat(cluster.eventCounts).doesNotContainKey("completed recovery");
+                cluster.storage.errorInjector = _ -> Optional.empty();
+              });
+        };
+    assertThat(runJob(0, faults)).containsKeys(RECOVERY, "PAUSED", "completed recovery");
   }
 
   @Test
