@@ -1,5 +1,7 @@
 package org.lorvik.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Selects the backend by the location's scheme. Remote backends are loaded on first use. */
 public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
+  private static final int MAX_FILE_NAME_BYTES = 255;
 
   private final MountGuard mounts = new MountGuard(Path.of("/proc/self/mounts"));
   private final Storage fileStorage = new GuardedStorage(new FileStorage(), mounts);
@@ -36,7 +39,17 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
-    return getBackend(location).getStatus(location);
+    try {
+      return getBackend(location).getStatus(location);
+    } catch (IOException exception) {
+      // A glob is first looked up as a name, and ENAMETOOLONG has no exception type.
+      if (Locations.getScheme(location).equals("file")
+          && InputNames.listGlobComponents(location).stream()
+              .anyMatch(name -> name.getBytes(UTF_8).length > MAX_FILE_NAME_BYTES)) {
+        return Optional.empty();
+      }
+      throw exception;
+    }
   }
 
   @Override

@@ -25,6 +25,11 @@ class FileStorageTest extends StorageContract {
   }
 
   @Test
+  void globLongerThanAnyNameIsMissing() throws IOException {
+    assertThat(storage.getStatus(rootDirectory + "/{" + "2026-01-01,".repeat(30) + "a}")).isEmpty();
+  }
+
+  @Test
   void oneReadExceeds2GiB(@TempDir Path root) throws IOException {
     long size = (1L << 31) + 10;
     try (var sparseFile = new RandomAccessFile(root.resolve("sparse").toFile(), "rw");

@@ -20,6 +20,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.EtagSource;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.HarFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
 import org.lorvik.storage.FileStatus;
@@ -37,7 +38,7 @@ public final class ConnectorStorage extends RemoteStorage {
   private static final int MAX_READ_BYTES = 1 << 20;
 
   private final Configuration configuration;
-  private final Map<URI, FileSystem> fileSystemsByRoot = new HashMap<>();
+  private final Map<FileSystemKey, FileSystem> fileSystemsByRoot = new HashMap<>();
 
   public ConnectorStorage() throws IOException {
     configuration = HadoopConfiguration.loadConfiguration();
@@ -175,9 +176,13 @@ public final class ConnectorStorage extends RemoteStorage {
   private synchronized FileSystem getFileSystem(String location) throws IOException {
     String scheme = Locations.getScheme(location);
     URI root = new Path(scheme, Locations.getAuthority(location), "/").toUri();
-    FileSystem fileSystem = fileSystemsByRoot.get(root);
+    FileSystemKey key = FileSystemKey.createKey(location);
+    FileSystem fileSystem = fileSystemsByRoot.get(key);
     if (fileSystem == null) {
       try {
+        if (scheme.equals("har")) {
+          return openArchive(new Path(new Path(root), HdfsStorage.toPath(location)));
+        }
         fileSystem = FileSystem.newInstance(root, configuration);
       } catch (UnsupportedFileSystemException | LinkageError failure) {
         throw createConnectorException(scheme, failure);
@@ -190,9 +195,20 @@ public final class ConnectorStorage extends RemoteStorage {
         }
         throw exception;
       }
-      fileSystemsByRoot.put(root, fileSystem);
+      fileSystemsByRoot.put(key, fileSystem);
     }
     return fileSystem;
+  }
+
+  /**
+   * An instance serves one version of one archive, so it is not cached. Hadoop caches its index and
+   * its underlying file system.
+   */
+  private FileSystem openArchive(Path path) throws IOException {
+    FileSystem archive = new HarFileSystem();
+    archive.initialize(path.toUri(), configuration);
+    archive.setConf(configuration);
+    return archive;
   }
 
   private static IOException createConnectorException(String scheme, Throwable cause) {

@@ -65,8 +65,8 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
   private static final int MAX_STRIPED_READ_BYTES = 1 << 20;
 
   private final Configuration configuration;
-  private final Map<String, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
-  private final Map<String, FilteredClient> filteredClientsByAuthority = new HashMap<>();
+  private final Map<FileSystemKey, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
+  private final Map<FileSystemKey, FilteredClient> filteredClientsByAuthority = new HashMap<>();
 
   private volatile OpenFileCache openFiles = new OpenFileCache(this::openFile);
   private volatile Set<String> unreachableHosts = Set.of();
@@ -343,20 +343,21 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
         || configuration.getBoolean("ipc.client.fallback-to-simple-auth-allowed", false)) {
       return null;
     }
-    String authority = Locations.getAuthority(location);
-    FilteredClient client = filteredClientsByAuthority.get(authority);
+    FileSystemKey key = FileSystemKey.createKey(location);
+    FilteredClient client = filteredClientsByAuthority.get(key);
     if (client == null) {
       client =
           new FilteredClient(
               getFileSystem(location), () -> DataNodeFilter.matchHosts(unreachableHosts));
-      filteredClientsByAuthority.put(authority, client);
+      filteredClientsByAuthority.put(key, client);
     }
     return client;
   }
 
   private synchronized DistributedFileSystem getFileSystem(String location) throws IOException {
     String authority = Locations.getAuthority(location);
-    DistributedFileSystem fileSystem = fileSystemsByAuthority.get(authority);
+    FileSystemKey key = FileSystemKey.createKey(location);
+    DistributedFileSystem fileSystem = fileSystemsByAuthority.get(key);
     if (fileSystem == null) {
       URI uri =
           authority.isEmpty()
@@ -372,7 +373,7 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       } catch (IOException exception) {
         throw translateInitializationFailure(exception);
       }
-      fileSystemsByAuthority.put(authority, fileSystem);
+      fileSystemsByAuthority.put(key, fileSystem);
     }
     return fileSystem;
   }

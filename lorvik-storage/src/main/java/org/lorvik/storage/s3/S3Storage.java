@@ -1,5 +1,6 @@
 package org.lorvik.storage.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.lorvik.storage.StorageExceptions.runBackend;
 
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RejectedRequestException;
@@ -39,6 +41,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** S3, configured by the AWS SDK's standard settings. A directory is a common key prefix. */
 public final class S3Storage extends RemoteStorage {
   /** S3 copies at most 5 GB per request; smaller requests are cheaper to retry. */
+  private static final int MAX_KEY_BYTES = 1024;
+
   private static final long DEFAULT_COPY_PART_SIZE = 1 << 30;
 
   private static final int READ_BUFFER_SIZE = 128 << 10;
@@ -80,6 +84,10 @@ public final class S3Storage extends RemoteStorage {
 
   @Override
   protected Optional<FileStatus> fetchStatus(String location) throws IOException {
+    // A glob is first looked up as a key, and may be longer than any.
+    if (Locations.getRelativePath(location).getBytes(UTF_8).length > MAX_KEY_BYTES) {
+      return Optional.empty();
+    }
     try {
       return findObjectOrPrefix(location);
     } catch (NoSuchBucketException exception) {

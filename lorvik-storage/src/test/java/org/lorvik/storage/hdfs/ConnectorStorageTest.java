@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +37,23 @@ final class ConnectorStorageTest {
     path = Files.write(root.resolve("a %20#b"), content);
     directory = "viewfs://test/local" + root;
     file = directory + "/" + path.getFileName();
+  }
+
+  @Test
+  void readsCurrentVersionOfArchive(@TempDir Path root) throws IOException {
+    Path archive = Files.createDirectory(root.resolve("a.har"));
+    for (String text : List.of("1 2", "10 20")) {
+      String index =
+          "%2F dir 1+493+u+g 0 0 edges \n%2Fedges file part-0 0 " + text.length() + " 1+420+u+g \n";
+      Files.writeString(archive.resolve("part-0"), text);
+      Files.writeString(
+          archive.resolve("_masterindex"), "3 \n0 2147483647 0 " + index.length() + " \n");
+      Files.setLastModifiedTime(
+          Files.writeString(archive.resolve("_index"), index),
+          FileTime.fromMillis(1000L * text.length()));
+
+      assertThat(storage.readFile("har://" + archive + "/edges")).asString().isEqualTo(text);
+    }
   }
 
   @Test
