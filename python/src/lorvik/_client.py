@@ -18,6 +18,7 @@ from lorvik._job import Job
 Location: TypeAlias = str | os.PathLike[str]
 
 _MAX_JAR_BYTES = 256 << 20
+_UPLOAD_WAIT_SECONDS = 20
 _ALGORITHM_CLASSES = {
     "bfs": "org.lorvik.algorithms.BreadthFirstSearch",
     "cdlp": "org.lorvik.algorithms.LabelPropagation",
@@ -109,7 +110,12 @@ class Client:
             raise ValueError(f"jar {path} exceeds the limit of {_MAX_JAR_BYTES} bytes")
         content = path.read_bytes()
         digest = hashlib.sha256(content).hexdigest()
-        return str(self._connection.send_request("PUT", f"jars/{digest}", content)["location"])
+        # Finds the leader with the shorter timeout, so that followers do not receive the jar.
+        self._connection.send_request("GET", "leader")
+        document = self._connection.send_request(
+            "PUT", f"jars/{digest}", content, server_wait_seconds=_UPLOAD_WAIT_SECONDS
+        )
+        return str(document["location"])
 
     def get_job(self, job_id: str) -> Job:
         """Returns a handle without checking that the job exists."""

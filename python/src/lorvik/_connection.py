@@ -41,7 +41,7 @@ class LeaderConnection:
             # Timeouts grow with the elapsed time, so that a slow leader is eventually awaited.
             extension = (time.monotonic() - start_time) / 2
             connect_seconds = _INITIAL_TIMEOUT_SECONDS + extension
-            timeout = httpx.Timeout(connect_seconds, read=connect_seconds + server_wait_seconds)
+            timeout = httpx.Timeout(connect_seconds + server_wait_seconds, connect=connect_seconds)
             errors: dict[Coordinator, Exception] = {}
             for coordinator in dict.fromkeys([self._leader, *self._cluster.coordinators]):
                 try:

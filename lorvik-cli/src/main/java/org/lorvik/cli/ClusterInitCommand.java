@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.lorvik.cli.cluster.ClusterFiles;
@@ -78,6 +79,8 @@ final class ClusterInitCommand implements Callable<Integer> {
     List<ClusterFile.Coordinator> coordinators = new ArrayList<>();
     for (int index = 0; index < hosts.size(); index++) {
       String host = hosts.get(index);
+      Optional<String> hostError = ClusterFile.findTlsHostError(host);
+      checkUsage(hostError.isEmpty(), "--hosts: " + hostError.orElse(""));
       int maxBasePort =
           ClusterFile.MAX_PORT + 1 - PORTS_PER_COORDINATOR * Collections.frequency(hosts, host);
       checkUsage(

@@ -57,7 +57,16 @@ final class JobMonitor {
     try {
       EventPage page = new EventPage(List.of(), 0, false);
       while (!page.ended()) {
-        page = client.getEventPage(jobId, page.nextIndex(), POLL_WAIT);
+        try {
+          page = client.getEventPage(jobId, page.nextIndex(), POLL_WAIT);
+        } catch (LorvikException exception) {
+          if (exception instanceof ClusterUnavailableException outage && !outage.hasLeader()) {
+            throw exception;
+          }
+          printNotice("Waiting without showing progress: " + exception.getMessage());
+          client.waitForJob(jobId);
+          break;
+        }
         for (JsonObject json : page.events()) {
           JobEvent event = new JobEvent(json);
           progress.applyEvent(event).ifPresent(JobMonitor::printNotice);

@@ -76,19 +76,37 @@ final class JobSubmitter {
     if (jar != null) {
       request.setJarLocation(client.uploadJar(jar));
     }
-    String jobId = client.submitJob(request);
     if (isDetached) {
-      System.out.println(jobId);
+      System.out.println(client.submitJob(request));
       return;
     }
+    String jobId = submitForegroundJob(client, request);
     System.err.println("Submitted job " + jobId);
     try {
       JobMonitor.reportOutcome(
           JobMonitor.followJob(client, jobId, event -> {}, checkFactory.apply(jobId)));
     } catch (InterruptedException exception) {
-      System.err.println("Cancelling job " + jobId);
-      client.cancelJob(jobId);
+      cancelJob(client, jobId);
       throw exception;
     }
+  }
+
+  /** Cancels the job after an interrupt, because the leader completes an abandoned request. */
+  static String submitForegroundJob(LorvikClient client, JobRequest request)
+      throws InterruptedException {
+    // An interrupt while no leader answers leaves no job to cancel.
+    client.getClusterStatus();
+    try {
+      return client.submitJob(request);
+    } catch (InterruptedException exception) {
+      System.err.println("Waiting for the submission, to cancel its job");
+      cancelJob(client, client.submitJob(request));
+      throw exception;
+    }
+  }
+
+  private static void cancelJob(LorvikClient client, String jobId) throws InterruptedException {
+    System.err.println("Cancelling job " + jobId);
+    client.cancelJob(jobId);
   }
 }

@@ -103,6 +103,8 @@ final class CommandLineTest {
           http://a  | 7400  | 'http://a' is not a host name
           a,,c      | 7400  | '' is not a host name
           ::1,a_b.c | 7400  | 1, 3 or 5 hosts
+          a_b       | 7400  | TLS cannot use the host name 'a_b'
+          a.b.      | 7400  | TLS cannot use the host name 'a.b.'
           a,a,a     | 65530 | --base-port must be at most 65527
           """)
   void initRefusesBadAddresses(

@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import javax.net.ssl.SNIHostName;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.tls.HttpTls;
 
@@ -72,6 +74,14 @@ public record ClusterFile(
     if (Objects.requireNonNull(secret, "secret is missing").isBlank() || coordinators.isEmpty()) {
       throw new IllegalArgumentException("secret and coordinators must not be empty");
     }
+    if (tls) {
+      for (Coordinator coordinator : coordinators) {
+        Optional<String> error = findTlsHostError(coordinator.host());
+        if (error.isPresent()) {
+          throw new IllegalArgumentException(error.get());
+        }
+      }
+    }
   }
 
   /** Creates a cluster file without an id, in which {@code tls} applies to every connection. */
@@ -82,6 +92,20 @@ public record ClusterFile(
       List<Coordinator> coordinators,
       boolean tls) {
     this(formatVersion, null, secret, storage, coordinators, tls, false);
+  }
+
+  /** The JDK's server rejects such a name in SNI, and its client in a certificate. */
+  public static Optional<String> findTlsHostError(String host) {
+    try {
+      if (!host.contains(":")) {
+        var _ = new SNIHostName(host);
+      }
+      return Optional.empty();
+    } catch (IllegalArgumentException exception) {
+      return Optional.of(
+          "TLS cannot use the host name '%s'; use an IP address, or a name of letters, digits and inner hyphens without a trailing dot"
+              .formatted(host));
+    }
   }
 
   public ClusterFile withCoordinators(List<Coordinator> newCoordinators) {

@@ -4,7 +4,15 @@ package org.lorvik.client;
 public final class ClusterUnavailableException extends LorvikException {
   private static final long serialVersionUID = 1;
 
-  ClusterUnavailableException(String message) {
+  private final boolean hasLeader;
+
+  ClusterUnavailableException(String message, boolean hasLeader) {
     super(message);
+    this.hasLeader = hasLeader;
+  }
+
+  /** Returns whether a leader answered other requests, but could not serve this one. */
+  public boolean hasLeader() {
+    return hasLeader;
   }
 }

@@ -155,7 +155,9 @@ final class LeaderConnection {
               .map(Response::describeFailure)
               .sorted()
               .collect(Collectors.joining("; ", summary + " (", ")"));
-      throw isRejected ? new LorvikException(message) : new ClusterUnavailableException(message);
+      throw isRejected
+          ? new LorvikException(message)
+          : new ClusterUnavailableException(message, hasLeader);
     }
   }
 

@@ -22,6 +22,7 @@ public final class LorvikClient {
 
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration LONG_POLL_WAIT = Duration.ofSeconds(1);
+  private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Following a job tolerates a longer outage than other calls, such as a cluster restart. */
   private static final int FOLLOW_TIMEOUT_FACTOR = 6;
@@ -80,8 +81,7 @@ public final class LorvikClient {
 
   /** Returns the job's status without its partitions, which is cheaper for a large job. */
   public JobStatus getJobOverview(String jobId) throws InterruptedException {
-    return sendRequest(
-        Request.withoutBody("GET", getJobPath(jobId) + "?partitions=false"), JobStatus.class);
+    return sendRequest(createOverviewRequest(jobId), JobStatus.class);
   }
 
   /** Returns events from {@code firstIndex}, waiting up to {@code wait} if there is none yet. */
@@ -117,7 +117,15 @@ public final class LorvikClient {
 
   /** Waits until the job ends, and returns its final status. */
   public JobStatus waitForJob(String jobId) throws InterruptedException {
-    followEvents(jobId, event -> {});
+    // Unlike old events, the status does not depend on storage.
+    Request request = createOverviewRequest(jobId);
+    Duration followTimeout = timeout.multipliedBy(FOLLOW_TIMEOUT_FACTOR);
+    while (!Json.GSON
+        .fromJson(connection.sendRequest(request, followTimeout), JobStatus.class)
+        .state()
+        .isTerminal()) {
+      Thread.sleep(STATUS_POLL_INTERVAL);
+    }
     return getJobStatus(jobId);
   }
 
@@ -138,6 +146,10 @@ public final class LorvikClient {
 
   private <T> T sendRequest(Request request, Class<T> type) throws InterruptedException {
     return Json.GSON.fromJson(connection.sendRequest(request, timeout), type);
+  }
+
+  private static Request createOverviewRequest(String jobId) {
+    return Request.withoutBody("GET", getJobPath(jobId) + "?partitions=false");
   }
 
   private static String getJobPath(String jobId) {

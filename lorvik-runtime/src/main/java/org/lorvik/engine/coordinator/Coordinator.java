@@ -6,9 +6,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.NonceGuard;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -137,13 +139,23 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   /** Runs after the command is applied, so the log's order decides between concurrent requests. */
   private void respondToSubmission(JobSpec submitted, CompletableFuture<String> request) {
     var job = Objects.requireNonNull(state.findSubmission(submitted.getSubmissionKey())).getData();
-    if (job.getSpec().equals(submitted)) {
+    if (isRepeatedSubmission(job, submitted)) {
       completeRequest(request, job.getId());
     } else {
       request.completeExceptionally(
           new SubmissionConflictException(job.getId(), job.getSpec(), submitted));
       openRequests.removeIf(CompletableFuture::isDone);
     }
+  }
+
+  private static boolean isRepeatedSubmission(JobDataOrBuilder job, JobSpec submitted) {
+    JobSpec.Builder oldSpec = submitted.toBuilder();
+    // Only earlier releases have no mount records, and 0.1.0 stored its own default intervals.
+    if (!job.getHasMountRecords()
+        && submitted.getRun().getPeerCheckpointInterval() == CheckpointIntervals.AUTOMATIC) {
+      oldSpec.getRunBuilder().setCheckpointInterval(10).clearPeerCheckpointInterval();
+    }
+    return job.getSpec().equals(submitted) || job.getSpec().equals(oldSpec.build());
   }
 
   @Override

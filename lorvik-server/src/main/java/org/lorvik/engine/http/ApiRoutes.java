@@ -1,7 +1,6 @@
 package org.lorvik.engine.http;
 
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
-import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLDecoder;
@@ -34,6 +34,7 @@ import org.lorvik.engine.coordinator.CoordinatorService;
 import org.lorvik.engine.coordinator.EventRange;
 import org.lorvik.engine.coordinator.SubmissionConflictException;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
@@ -64,6 +65,9 @@ final class ApiRoutes {
   private final ClusterFile cluster;
   private final ProgramAdmission programAdmission;
   private final StorageExecutor storageExecutor = new StorageExecutor("http-storage");
+
+  /** An upload holds its thread while it waits for the client too. */
+  private final StorageExecutor uploadExecutor = new StorageExecutor("jar-upload");
 
   /** The parser reads the file system for a local path with a {@code ..} component. */
   private final StorageExecutor parserExecutor = new StorageExecutor("spec-parser");
@@ -181,12 +185,13 @@ final class ApiRoutes {
 
   private Object storeJar(HttpExchange exchange, String hash)
       throws IOException, InterruptedException {
-    byte[] content = readBody(exchange, (int) LorvikClient.MAX_JAR_BYTES);
-    long term = readLeader(ClientRequests::getTerm);
-    List<String> usedJars = listUsedJars();
-    return Map.of(
-        "location",
-        storageExecutor.callStorage(() -> jarStore.storeJar(hash, content, term, usedJars)));
+    try (InputStream content = new RequestBody(exchange, LorvikClient.MAX_JAR_BYTES)) {
+      long term = readLeader(ClientRequests::getTerm);
+      List<String> usedJars = listUsedJars();
+      return Map.of(
+          "location",
+          uploadExecutor.callStorage(() -> jarStore.storeJar(hash, content, term, usedJars)));
+    }
   }
 
   private List<String> listUsedJars() throws InterruptedException {
@@ -200,12 +205,16 @@ final class ApiRoutes {
   }
 
   private Object submitJob(HttpExchange exchange) throws IOException, InterruptedException {
-    String body = new String(readBody(exchange, MAX_SPEC_BYTES), UTF_8);
+    String body = new String(new RequestBody(exchange, MAX_SPEC_BYTES).readAllBytes(), UTF_8);
     JobSpec spec = parserExecutor.callStorage(() -> JobSpecParser.parseSpec(body));
     Optional<String> conflict = jobAdmission.findOutputConflict(spec.getOutputLocation());
     // A repeated submission finds its own job's files, so the jobs are read after the output.
-    if (readLeader(ClientRequests::listJobs).stream()
-        .noneMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()))) {
+    Optional<JobSpec> existingSpec =
+        readLeader(ClientRequests::listJobs).stream()
+            .map(JobStatus::getSpec)
+            .filter(other -> other.getSubmissionKey().equals(spec.getSubmissionKey()))
+            .findAny();
+    if (existingSpec.isEmpty()) {
       if (conflict.isPresent()) {
         throw new HttpStatusException(HTTP_CONFLICT, conflict.get());
       }
@@ -216,11 +225,21 @@ final class ApiRoutes {
         }
       }
     }
+    JobSpec submittedSpec = existingSpec.map(other -> reuseJarLocation(spec, other)).orElse(spec);
     try {
-      return Map.of("id", writeLeader(requests -> requests.submitJob(spec)));
+      return Map.of("id", writeLeader(requests -> requests.submitJob(submittedSpec)));
     } catch (SubmissionConflictException exception) {
       throw new HttpStatusException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
     }
+  }
+
+  private JobSpec reuseJarLocation(JobSpec spec, JobSpec existingSpec) {
+    String location = existingSpec.getRun().getProgram().getJarLocation();
+    JobSpec.Builder builder = spec.toBuilder();
+    if (jarStore.isSameJar(location, spec.getRun().getProgram().getJarLocation())) {
+      builder.getRunBuilder().getProgramBuilder().setJarLocation(location);
+    }
+    return builder.build();
   }
 
   private JobStatus getJobStatus(String jobId, boolean includesPartitions)
@@ -291,10 +310,11 @@ final class ApiRoutes {
       BackendCall<List<JobEvent>> read = () -> events.readEvents(MAX_PAGE_EVENT_COUNT + 1);
       return events.readsStorage() ? storageExecutor.callStorage(read) : read.call();
     } catch (IOException exception) {
-      throw new UncheckedIOException(
-          "cannot read the job's archived events: "
-              + Failures.classifyFailure(exception).getMessage(),
-          exception);
+      Failure failure = Failures.classifyFailure(exception);
+      String message = "cannot read the job's archived events: " + failure.getMessage();
+      throw failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE
+          ? new HttpStatusException(HTTP_UNAVAILABLE, message)
+          : new UncheckedIOException(message, exception);
     }
   }
 
@@ -356,18 +376,6 @@ final class ApiRoutes {
     return exception.getCause() instanceof RuntimeException cause
         ? cause
         : new IllegalStateException(exception.getCause());
-  }
-
-  private static byte[] readBody(HttpExchange exchange, int maxBytes) throws IOException {
-    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
-    if (declaredLength == null || Long.parseLong(declaredLength) <= maxBytes) {
-      byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
-      if (body.length <= maxBytes) {
-        return body;
-      }
-    }
-    throw new HttpStatusException(
-        HTTP_ENTITY_TOO_LARGE, "the request body exceeds the limit of " + maxBytes + " bytes");
   }
 
   private static int getQueryInteger(URI uri, String name) {

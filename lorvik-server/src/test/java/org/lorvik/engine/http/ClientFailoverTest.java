@@ -44,6 +44,34 @@ final class ClientFailoverTest {
   ClientFailoverTest() throws IOException {}
 
   @Test
+  void repeatedSubmissionMayNameAnotherUploadOfItsJar(@TempDir Path directory) throws Exception {
+    String location = client.uploadJar(Files.writeString(directory.resolve("a.jar"), "abc"));
+    request.setJarLocation(location.replace("/1-", "/2-"));
+    String jobId = client.submitJob(request);
+    request.setJarLocation(location);
+
+    assertThat(client.submitJob(request)).isEqualTo(jobId);
+  }
+
+  @Test
+  void waitsForJobWhoseEventsAreUnreadable() throws Exception {
+    String jobId = client.submitJob(request);
+    client.cancelJob(jobId);
+    coordinators.eventFailureCount.set(Integer.MAX_VALUE);
+
+    assertThat(client.waitForJob(jobId).state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void retriesEventsDuringStorageOutage() throws Exception {
+    String jobId = client.submitJob(request);
+    appendEvent(0, "RUNNING");
+    coordinators.eventFailureCount.set(3);
+
+    assertThat(client.getEvents(jobId)).hasSize(1);
+  }
+
+  @Test
   void retriedSubmissionCreatesOneJob() throws Exception {
     coordinators.dropsNextResponse = true;
     String jobId = client.submitJob(request);

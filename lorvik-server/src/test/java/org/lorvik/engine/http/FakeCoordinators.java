@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.lorvik.algorithms.ConnectedComponents;
 import org.lorvik.client.ClusterFile;
@@ -56,6 +57,9 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
   /** Runs before each of the servers' storage calls and event reads. */
   volatile Runnable onStorageCall = () -> {};
+
+  /** This many further event reads fail, as in a storage outage. */
+  final AtomicInteger eventFailureCount = new AtomicInteger();
 
   private final Map<String, JobStatus> jobs = new LinkedHashMap<>();
   volatile Optional<String> commitFailure = Optional.empty();
@@ -229,6 +233,9 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
     List<JobEvent> range = events.stream().skip(firstIndex).toList();
     return maxCount -> {
       onStorageCall.run();
+      if (eventFailureCount.getAndDecrement() > 0) {
+        throw new IOException("connection refused");
+      }
       return range.stream().limit(maxCount).toList();
     };
   }

@@ -1,8 +1,11 @@
 package org.lorvik.engine.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +27,47 @@ final class JarStoreTest {
   JarStoreTest(@TempDir Path root) {
     this.root = root;
     store = createStore("secret");
+  }
+
+  @Test
+  void recognizesUploadsOfOneJarInDifferentTerms() throws IOException {
+    String jar = uploadJar(store, 1);
+
+    assertThat(store.isSameJar(jar, uploadJar(store, 1, /* term= */ 2, List.of()))).isTrue();
+    assertThat(store.isSameJar(jar, uploadJar(store, 2))).isFalse();
+    assertThat(store.isSameJar("file:/a.jar", "file:/b.jar")).isFalse();
+  }
+
+  @Test
+  void sweepKeepsActiveUpload() throws IOException {
+    InputStream content =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            store.deleteUnusedJars(Set.of());
+            return -1;
+          }
+
+          @Override
+          public int read(byte[] bytes, int offset, int length) throws IOException {
+            return read();
+          }
+        };
+
+    String jar = store.storeJar(Sha256.computeHex(new byte[0]), content, 1, List.of());
+
+    assertThat(storage.getStatus(jar)).isPresent();
+  }
+
+  @Test
+  void damagedUploadDoesNotReplaceStoredJar() throws IOException {
+    String jar = uploadJar(store, 2);
+    String hash = Sha256.computeHex(new byte[2]);
+
+    assertThatThrownBy(
+            () -> store.storeJar(hash, new ByteArrayInputStream(new byte[1]), 1, List.of(jar)))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(storage.readFile(jar)).hasSize(2);
   }
 
   @Test
@@ -96,6 +140,10 @@ final class JarStoreTest {
 
   private static String uploadJar(JarStore store, int size, long term, List<String> usedLocations)
       throws IOException {
-    return store.storeJar(Sha256.computeHex(new byte[size]), new byte[size], term, usedLocations);
+    return store.storeJar(
+        Sha256.computeHex(new byte[size]),
+        new ByteArrayInputStream(new byte[size]),
+        term,
+        usedLocations);
   }
 }
