@@ -11,7 +11,7 @@ Models found these by reading the code, or saw them once. [open-bugs.md](open-bu
 - A power loss can undo a recent `graph delete`.
 - The mark of an accepted job is not awaited during a storage outage, so a majority's rollback then loses that job.
 - The check of an adjacency list's delimiter counts only the first 16,384 lines of a split. A malformed line such as `foo bar`, alone in its file, is a valid edge.
-- A vertex-id value of -1 prints as 9223372036854775807 on an unsigned graph. A program's summary entry `id_type` is overwritten.
+- A program's summary entry `id_type` is overwritten.
 - A move's handover states have no length checks.
 
 ## Failed jobs and dead processes

@@ -8,7 +8,10 @@ package org.lorvik.api;
  * hold scratch buffers, but no state that outlives a call. All methods must be deterministic.
  */
 public interface VertexProgram {
-  /** Runs once per superstep for each vertex that has not halted or that has a message. */
+  /**
+   * Runs once per superstep for each vertex that has not halted or that has a message. A message of
+   * {@link Vertex#sendToNeighborsEagerly} can make it run again.
+   */
   void computeVertex(Vertex vertex);
 
   /** Runs before the vertices of a partition, in each superstep in which one of them runs. */
