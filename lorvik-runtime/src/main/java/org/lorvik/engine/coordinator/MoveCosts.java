@@ -9,7 +9,6 @@ final class MoveCosts {
   // (journal/move-barrier.md).
   private static final double SWITCH_SUPERSTEP_COUNT = 3;
   private static final double EPOCH_MILLIS = 200;
-  private static final int MAX_UPLOAD_SUPERSTEP_COUNT = 20;
   // After an optional move, the job runs this many times its stall before the next one. That bounds
   // the loss if the speeds do not predict the gain.
   private static final double COOLDOWN_FACTOR = 10;
