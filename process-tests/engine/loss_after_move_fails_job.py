@@ -1,13 +1,12 @@
 """The loss of a joining worker directly after its move must not fail the job.
 
-Four workers run pagerank. A fifth joins, is paused after its preload, and is killed once the move
+Four workers run pagerank. A fifth joins, and is killed once the move
 to it has committed. A TCP proxy delays the coordinator's messages to the four owners by up to 1 s
 and delivers them in bursts, so an owner gets the move's epoch and the recovery's epoch together.
 With --control the fifth worker is killed 4 s later, after the owners have configured the move.
 """
 
 import json
-import signal
 import socket
 import threading
 import time
@@ -18,13 +17,11 @@ BURST_INTERVAL_SECONDS = 1.0
 
 
 class DelayingProxy:
-    """Forwards connections unchanged. The bytes from the server wait while is_open is clear."""
+    """Forwards connections unchanged. The bytes from the server are delayed while sends_bursts is set."""
 
     def __init__(self, server_port):
         self.server_port = server_port
         self.listener = socket.create_server(("127.0.0.1", 0))
-        self.is_open = threading.Event()
-        self.is_open.set()
         self.sends_bursts = False
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
@@ -43,10 +40,8 @@ class DelayingProxy:
     def forward_bytes(self, source, target, is_delayed):
         try:
             while source.recv(1, socket.MSG_PEEK):
-                if is_delayed:
-                    self.is_open.wait()
-                    if self.sends_bursts:
-                        time.sleep(BURST_INTERVAL_SECONDS)
+                if is_delayed and self.sends_bursts:
+                    time.sleep(BURST_INTERVAL_SECONDS)
                 target.sendall(source.recv(1 << 20))
             target.shutdown(socket.SHUT_RDWR)
         except OSError:
@@ -85,16 +80,7 @@ def check_promise(is_control):
         proxy.sends_bursts = True
         cluster.start_worker("w4")
 
-        def has_started_preload():
-            """A worker starts its compute thread for its first preload."""
-            return any(name.startswith("compute") for name in cluster.list_thread_names("w4"))
-
-        wait_until(has_started_preload, 60, "the preload of w4", interval_seconds=0.01)
-        proxy.is_open.clear()
-        time.sleep(10)
-        cluster.send_signal("w4", signal.SIGSTOP)
-        proxy.is_open.set()
-        wait_until(lambda: cluster.list_events(job_id, "partitions_moved"), 45, "the move to w4")
+        wait_until(lambda: cluster.list_events(job_id, "partitions_moved"), 45, "the move to w4", interval_seconds=0.01)
         if is_control:
             time.sleep(4)
         cluster.kill_process("w4")

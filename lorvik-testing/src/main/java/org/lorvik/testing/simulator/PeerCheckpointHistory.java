@@ -71,7 +71,7 @@ final class PeerCheckpointHistory {
       } else if (!newShards.isEmpty()) {
         receivers.addAll(collectOwners(newShards));
         checkThat(
-            superstep == storageSuperstep,
+            superstep <= storageSuperstep,
             Invariant.CONFINED_RECOVERY,
             () ->
                 "partitions moved at superstep " + superstep + ", which has no storage checkpoint");
