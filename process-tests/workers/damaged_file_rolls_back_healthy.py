@@ -3,6 +3,9 @@
 Cases (name one on the command line to run only that):
   checkpoint  One byte is inverted in each file of the last storage checkpoint, and w0 is killed.
   log         One byte per 512 is inverted in the message log of w1, and w0 is killed.
+  replicas    The replicas of both are damaged instead.
+  truncated   The files of that checkpoint and that log are truncated.
+  deleted     They are deleted.
 Only the partitions of w0 may be computed again. With --control, no file is damaged.
 """
 
@@ -21,21 +24,39 @@ def invert_bytes(path, offsets):
             file.write(bytes([value ^ 0xFF]))
 
 
-def damage_checkpoint(cluster):
-    paths = list((cluster.directory / "storage").glob(f"**/checkpoint-*-{CHECKPOINT_INTERVAL:010d}/*"))
+def list_checkpoint_files(cluster, suffix=""):
+    return list((cluster.directory / "storage").glob(f"**/checkpoint-*-{CHECKPOINT_INTERVAL:010d}{suffix}/*"))
+
+
+def list_log_files(cluster, suffix=""):
+    return list((cluster.directory / f"data/w1/log{suffix}").iterdir())
+
+
+def damage_checkpoint(cluster, suffix=""):
+    paths = list_checkpoint_files(cluster, suffix)
     for path in paths:
         invert_bytes(path, [path.stat().st_size // 2])
     return paths
 
 
-def damage_log(cluster):
-    paths = list((cluster.directory / "data/w1/log").iterdir())
+def damage_log(cluster, suffix=""):
+    paths = list_log_files(cluster, suffix)
     for path in paths:
         invert_bytes(path, range(100, path.stat().st_size, 512))
     return paths
 
 
-CASES = {"checkpoint": damage_checkpoint, "log": damage_log}
+def damage_both(cluster, damage_file):
+    return [damage_file(path) for path in list_checkpoint_files(cluster) + list_log_files(cluster)]
+
+
+CASES = {
+    "checkpoint": damage_checkpoint,
+    "log": damage_log,
+    "replicas": lambda cluster: damage_checkpoint(cluster, "-replica") and damage_log(cluster, "-replica"),
+    "truncated": lambda cluster: damage_both(cluster, lambda path: path.write_bytes(b"")),
+    "deleted": lambda cluster: damage_both(cluster, lambda path: path.unlink()),
+}
 
 
 def check_promise(is_control):

@@ -12,13 +12,19 @@ import org.lorvik.engine.proto.CheckpointBlock;
  * names (the job and the attempt), superstep, first partition and partition count. The index has
  * the offset in the block (int64), size (int64) and CRC32C (int32) of each partition's state. The
  * version is that of the {@code PartitionCodec} that packed the states.
+ *
+ * <p>Each file has an identical <i>replica</i> in a sibling of the checkpoint's directory.
  */
-final class CheckpointFormat {
+public final class CheckpointFormat {
   static final int HEADER_BYTES = 24;
   static final int INDEX_ENTRY_BYTES = 20;
   private static final int MAGIC = 0x434B564C;
 
   private CheckpointFormat() {}
+
+  public static String getReplicaDirectory(String directory) {
+    return directory + "-replica";
+  }
 
   static String getLocation(String directory, int fileNumber) {
     return directory + "/partitions-" + fileNumber;

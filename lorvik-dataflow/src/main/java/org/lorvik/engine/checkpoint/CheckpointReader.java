@@ -3,9 +3,14 @@ package org.lorvik.engine.checkpoint;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.PartitionCodec;
@@ -18,19 +23,29 @@ import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Restores partitions from a committed checkpoint with ranged reads. Thread-safe. */
+/**
+ * Restores partitions from a committed checkpoint with ranged reads. A state that cannot be read
+ * from a file is read from its replica. Thread-safe.
+ */
 public final class CheckpointReader implements StateSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointReader.class);
   private static final long MAX_PREFETCHED_BYTES = 8 << 20;
 
-  /** A partition's entry in the index of {@code block}. */
-  private record StoredState(
-      String location, CheckpointBlock block, long offset, long size, int checksum) {}
+  /** A block in a checkpoint file or in its replica. */
+  private record BlockCopy(String location, CheckpointBlock block) {}
+
+  /** A partition's entry in the index of a block. */
+  private record StoredState(long offset, long size, int checksum) {}
 
   private final Storage storage;
   private final CheckpointManifest manifest;
   private final @Nullable CheckpointReader base;
-  private final Map<CheckpointBlock, ByteBuffer> prefixes = new HashMap<>();
+  private final Map<BlockCopy, List<StoredState>> indexes = new HashMap<>();
+  // These are read last, since a failing read may be slow.
+  private final Set<String> failedLocations = ConcurrentHashMap.newKeySet();
   private final Map<Integer, NativeBuffer> prefetchedStates = new HashMap<>();
 
   public CheckpointReader(Storage storage, CheckpointManifest manifest) {
@@ -44,17 +59,17 @@ public final class CheckpointReader implements StateSource {
     return manifest.getSuperstep();
   }
 
-  /** A damaged file gives a failure of the kind DAMAGED_CHECKPOINT. */
+  /** A state without an intact copy gives a failure of the kind DAMAGED_CHECKPOINT. */
   @Override
   public void restorePartition(Partition partition) throws IOException {
-    try {
-      readState(partition);
-    } catch (IOException exception) {
-      Failure failure = Failures.classifyFailure(exception);
-      if (failure.getKind() == Failure.Kind.DAMAGED_FILE) {
-        throw Failures.reclassifyFailure(failure, Failure.Kind.DAMAGED_CHECKPOINT);
+    int id = partition.getTopology().getPartition();
+    CheckpointBlock block = findBlock(id);
+    PartitionCodec codec = partition.createCodec();
+    try (NativeBuffer state = readVerifiedBytes(id, block)) {
+      if (block.getNeedsBase() && PartitionCodec.isDifferential(state)) {
+        Objects.requireNonNull(base).readProperties(id, codec);
       }
-      throw exception;
+      codec.decodeState(state, CheckpointFormat.getVersion(block));
     }
   }
 
@@ -62,27 +77,23 @@ public final class CheckpointReader implements StateSource {
    * Reads the first states of {@code range} with one request per block. Every adopter needs the
    * same file, whose few servers are slow to answer a request per partition.
    */
-  public synchronized void prefetchStates(PartitionRange range) throws IOException {
+  public synchronized void prefetchStates(PartitionRange range) {
     if (base != null) {
       base.prefetchStates(range);
     }
     long remainingBytes = MAX_PREFETCHED_BYTES;
-    for (int first = range.first(); first < range.end(); ) {
-      StoredState start = findState(first);
+    for (int first = range.first(); first < range.end() && remainingBytes >= 0; ) {
+      BlockCopy copy = listCopies(findBlock(first)).getFirst();
       int end =
-          Math.min(range.end(), start.block.getFirstPartition() + start.block.getPartitionCount());
-      StoredState last = findState(end - 1);
-      long size = last.offset + last.size - start.offset;
-      remainingBytes -= size;
-      if (size <= 0 || remainingBytes < 0) {
+          Math.min(range.end(), copy.block.getFirstPartition() + copy.block.getPartitionCount());
+      try {
+        remainingBytes -= prefetchBlock(copy, first, end, remainingBytes);
+      } catch (IOException exception) {
+        // restorePartition tries every copy, and reports the failure.
+        recordFailure(copy, exception);
         return;
       }
-      try (NativeBuffer states = readBytes(start, size)) {
-        for (; first < end; first++) {
-          StoredState state = findState(first);
-          prefetchedStates.put(first, states.createSlice(state.offset - start.offset, state.size));
-        }
-      }
+      first = end;
     }
   }
 
@@ -99,76 +110,145 @@ public final class CheckpointReader implements StateSource {
     return prefetchedStates.remove(id);
   }
 
-  private void readState(Partition partition) throws IOException {
-    int id = partition.getTopology().getPartition();
-    StoredState stored = findState(id);
-    PartitionCodec codec = partition.createCodec();
-    try (NativeBuffer state = readVerifiedBytes(id, stored)) {
-      if (stored.block.getNeedsBase() && PartitionCodec.isDifferential(state)) {
-        Objects.requireNonNull(base).readProperties(id, codec);
+  /** Returns the size of the states, and reads them unless that exceeds {@code maxBytes}. */
+  private long prefetchBlock(BlockCopy copy, int first, int end, long maxBytes) throws IOException {
+    long offset = findState(copy, first).offset;
+    StoredState last = findState(copy, end - 1);
+    long size = last.offset + last.size - offset;
+    if (size <= maxBytes) {
+      try (NativeBuffer states = readBytes(copy, offset, size)) {
+        for (int id = first; id < end; id++) {
+          StoredState state = findState(copy, id);
+          prefetchedStates.put(
+              id, verifyState(copy, id, states.createSlice(state.offset - offset, state.size)));
+        }
       }
-      codec.decodeState(state, CheckpointFormat.getVersion(stored.block));
     }
+    return size;
   }
 
   private void readProperties(int id, PartitionCodec codec) throws IOException {
-    StoredState stored = findState(id);
-    try (NativeBuffer state = readVerifiedBytes(id, stored)) {
-      codec.decodeProperties(state, CheckpointFormat.getVersion(stored.block));
+    CheckpointBlock block = findBlock(id);
+    try (NativeBuffer state = readVerifiedBytes(id, block)) {
+      codec.decodeProperties(state, CheckpointFormat.getVersion(block));
     }
   }
 
-  private NativeBuffer readVerifiedBytes(int id, StoredState stored) throws IOException {
+  private NativeBuffer readVerifiedBytes(int id, CheckpointBlock block) throws IOException {
     NativeBuffer prefetched = takePrefetchedState(id);
-    NativeBuffer state = prefetched != null ? prefetched : readBytes(stored, stored.size);
-    if (NativeMemory.computeChecksum(state.getSegment()) != stored.checksum) {
+    if (prefetched != null) {
+      return prefetched;
+    }
+    List<IOException> exceptions = new ArrayList<>();
+    for (BlockCopy copy : listCopies(block)) {
+      try {
+        StoredState state = findState(copy, id);
+        return verifyState(copy, id, readBytes(copy, state.offset, state.size));
+      } catch (IOException exception) {
+        recordFailure(copy, exception);
+        exceptions.add(exception);
+      }
+    }
+    List<Failure> failures = new ArrayList<>();
+    for (IOException exception : exceptions) {
+      failures.add(Failures.classifyFailure(exception));
+      if (failures.getLast().getKind() != Failure.Kind.DAMAGED_FILE) {
+        // That copy may be intact, so the caller retries.
+        throw exception;
+      }
+    }
+    throw Failures.reclassifyFailure(
+        failures.stream().reduce(CheckpointReader::mergeFailures).orElseThrow(),
+        Failure.Kind.DAMAGED_CHECKPOINT);
+  }
+
+  /** Keeps the locations of all missing copies, which the leader looks for. */
+  private static Failure mergeFailures(Failure first, Failure second) {
+    return first.toBuilder()
+        .mergeFrom(second)
+        .setMessage(first.getMessage() + "; " + second.getMessage())
+        .build();
+  }
+
+  private void recordFailure(BlockCopy copy, IOException exception) {
+    if (failedLocations.add(copy.location)) {
+      LOGGER.warn(
+          "cannot read one copy of a checkpoint: {}",
+          Failures.classifyFailure(exception).getMessage());
+    }
+  }
+
+  /** Returns {@code state}, or closes it and throws if its checksum is wrong. */
+  private NativeBuffer verifyState(BlockCopy copy, int id, NativeBuffer state) throws IOException {
+    if (NativeMemory.computeChecksum(state.getSegment()) != findState(copy, id).checksum) {
       state.close();
-      throw new CorruptFileException(stored.location, "wrong checksum of partition " + id);
+      throw new CorruptFileException(copy.location, "wrong checksum of partition " + id);
     }
     return state;
   }
 
-  private NativeBuffer readBytes(StoredState start, long size) throws IOException {
+  private NativeBuffer readBytes(BlockCopy copy, long offset, long size) throws IOException {
     try (NativeBuffer bytes = NativeBuffer.allocate(size)) {
       storage.readImmutableRange(
-          start.location, start.block.getOffset() + start.offset, bytes.getSegment());
+          copy.location, copy.block.getOffset() + offset, bytes.getSegment());
       return bytes.createSlice(0, size);
     }
   }
 
-  private StoredState findState(int id) throws IOException {
-    CheckpointBlock block =
-        manifest.getBlocksList().stream()
-            .filter(entry -> id >= entry.getFirstPartition())
-            .filter(entry -> id < entry.getFirstPartition() + entry.getPartitionCount())
-            .findFirst()
-            .orElseThrow();
-    String location = CheckpointFormat.getLocation(manifest.getDirectory(), block.getFileNumber());
-    ByteBuffer prefix = readPrefix(location, block);
-    int entry =
-        CheckpointFormat.HEADER_BYTES
-            + (id - block.getFirstPartition()) * CheckpointFormat.INDEX_ENTRY_BYTES;
-    long offset = prefix.getLong(entry);
-    long size = prefix.getLong(entry + Long.BYTES);
-    if (offset < 0 || size <= 0 || size > block.getSize() - offset) {
-      throw new CorruptFileException(location, "wrong index entry of partition " + id);
-    }
-    return new StoredState(location, block, offset, size, prefix.getInt(entry + 2 * Long.BYTES));
+  private CheckpointBlock findBlock(int id) {
+    return manifest.getBlocksList().stream()
+        .filter(entry -> id >= entry.getFirstPartition())
+        .filter(entry -> id < entry.getFirstPartition() + entry.getPartitionCount())
+        .findFirst()
+        .orElseThrow();
   }
 
-  private synchronized ByteBuffer readPrefix(String location, CheckpointBlock block)
-      throws IOException {
-    ByteBuffer prefix = prefixes.get(block);
-    if (prefix == null) {
-      ByteBuffer expected =
-          CheckpointFormat.createPrefix(manifest.getDirectory(), manifest.getSuperstep(), block);
-      prefix = ByteBuffer.allocate(expected.capacity()).order(expected.order());
-      storage.readImmutableRange(location, block.getOffset(), MemorySegment.ofBuffer(prefix));
-      if (!expected.flip().equals(prefix.slice(0, CheckpointFormat.HEADER_BYTES))) {
-        throw new CorruptFileException(location, "wrong magic number, version or identity");
-      }
-      prefixes.put(block, prefix);
+  /** Returns the copies of {@code block} in the order in which they are tried. */
+  private List<BlockCopy> listCopies(CheckpointBlock block) {
+    String directory = manifest.getDirectory();
+    List<BlockCopy> copies =
+        Stream.of(directory, CheckpointFormat.getReplicaDirectory(directory))
+            .limit(block.getHasReplica() ? 2 : 1)
+            .map(
+                each ->
+                    new BlockCopy(CheckpointFormat.getLocation(each, block.getFileNumber()), block))
+            .toList();
+    return failedLocations.contains(copies.getFirst().location) ? copies.reversed() : copies;
+  }
+
+  private synchronized StoredState findState(BlockCopy copy, int id) throws IOException {
+    List<StoredState> index = indexes.get(copy);
+    if (index == null) {
+      index = readIndex(copy.location, copy.block);
+      indexes.put(copy, index);
     }
-    return prefix;
+    return index.get(id - copy.block.getFirstPartition());
+  }
+
+  /** The index has no checksum, so its entries must cover the block without gaps. */
+  private List<StoredState> readIndex(String location, CheckpointBlock block) throws IOException {
+    ByteBuffer expected =
+        CheckpointFormat.createPrefix(manifest.getDirectory(), manifest.getSuperstep(), block);
+    ByteBuffer prefix = ByteBuffer.allocate(expected.capacity()).order(expected.order());
+    storage.readImmutableRange(location, block.getOffset(), MemorySegment.ofBuffer(prefix));
+    if (!expected.flip().equals(prefix.slice(0, CheckpointFormat.HEADER_BYTES))) {
+      throw new CorruptFileException(location, "wrong magic number, version or identity");
+    }
+    prefix.position(CheckpointFormat.HEADER_BYTES);
+    List<StoredState> index = new ArrayList<>();
+    long offset = prefix.capacity();
+    while (prefix.hasRemaining()) {
+      StoredState state = new StoredState(prefix.getLong(), prefix.getLong(), prefix.getInt());
+      long maxSize = block.getSize() - offset;
+      long minSize = prefix.hasRemaining() ? 1 : maxSize;
+      if (state.offset != offset || state.size < minSize || state.size > maxSize) {
+        throw new CorruptFileException(
+            location,
+            "wrong index entry of partition " + (block.getFirstPartition() + index.size()));
+      }
+      index.add(state);
+      offset += state.size;
+    }
+    return index;
   }
 }

@@ -42,7 +42,7 @@ public final class ShardSnapshot implements AutoCloseable {
     }
   }
 
-  /** Writes one durable file for all {@code snapshots}, and returns their manifest entries. */
+  /** Writes all {@code snapshots} to a durable file and its replica, and returns their blocks. */
   public static List<CheckpointBlock> writeFile(
       List<ShardSnapshot> snapshots, Storage storage, TakeCheckpoint request) throws IOException {
     return writeFile(snapshots, storage, request, _ -> {});
@@ -55,13 +55,30 @@ public final class ShardSnapshot implements AutoCloseable {
       TakeCheckpoint request,
       DoubleConsumer onProgress)
       throws IOException {
+    String directory = request.getDirectory();
+    writeCopy(snapshots, storage, request, directory, fraction -> onProgress.accept(fraction / 2));
+    return writeCopy(
+        snapshots,
+        storage,
+        request,
+        CheckpointFormat.getReplicaDirectory(directory),
+        fraction -> onProgress.accept((1 + fraction) / 2));
+  }
+
+  private static List<CheckpointBlock> writeCopy(
+      List<ShardSnapshot> snapshots,
+      Storage storage,
+      TakeCheckpoint request,
+      String directory,
+      DoubleConsumer onProgress)
+      throws IOException {
     double totalBytes =
         snapshots.stream()
             .flatMap(snapshot -> Stream.of(snapshot.states))
             .mapToDouble(state -> (double) state.getSize())
             .sum();
     int fileNumber = snapshots.getFirst().firstPartition;
-    String location = CheckpointFormat.getLocation(request.getDirectory(), fileNumber);
+    String location = CheckpointFormat.getLocation(directory, fileNumber);
     List<CheckpointBlock> blocks = new ArrayList<>();
     try (StorageOutput output = storage.createFile(location, Durability.DURABLE)) {
       long offset = 0;
@@ -87,6 +104,7 @@ public final class ShardSnapshot implements AutoCloseable {
             .setFirstPartition(firstPartition)
             .setPartitionCount(states.length)
             .setVersion(PartitionCodec.VERSION)
+            .setHasReplica(true)
             .setNeedsBase(Stream.of(states).anyMatch(PartitionCodec::isDifferential));
     ByteBuffer prefix =
         CheckpointFormat.createPrefix(

@@ -8,20 +8,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.storage.CorruptFileException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One shard's outboxes of one superstep, as independently readable entries. Thread-safe.
  *
  * <p>An entry stays in memory until it is on disk, so a failed write loses nothing. Its extent has
  * a header (magic number, version, shard, superstep) and then the entries. Their offsets and CRC32C
- * values stay in memory, because only the process that wrote a log reads it.
+ * values stay in memory, because only the process that wrote a log reads it. Each {@link LogSpace}
+ * gets an identical extent, and a read uses the first intact one.
  */
 public final class LogSegment {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogSegment.class);
   private static final int MAGIC = 0x4C564B4C;
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 16;
@@ -32,7 +37,8 @@ public final class LogSegment {
   private final int shard;
   private final int superstep;
   private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
-  private volatile LogSpace.@Nullable Extent extent;
+  private final List<LogSpace.Extent> extents = new CopyOnWriteArrayList<>();
+  private volatile boolean hasLoggedDamage;
 
   LogSegment(int shard, int superstep) {
     this.shard = shard;
@@ -59,14 +65,20 @@ public final class LogSegment {
         return address;
       }
     }
-    LogSpace.Extent source = Objects.requireNonNull(extent);
-    source.readBytes(entry.offset, destination);
-    if (NativeMemory.computeChecksum(destination) != entry.checksum) {
-      throw new CorruptFileException(
-          source.getFileNames(entry.offset, entry.size),
-          "wrong checksum in the log of superstep " + superstep);
+    for (int index = 0; ; index++) {
+      try {
+        readVerifiedBytes(extents.get(index), entry, destination);
+        return address;
+      } catch (IOException exception) {
+        if (index == extents.size() - 1) {
+          throw exception;
+        }
+        if (!hasLoggedDamage) {
+          hasLoggedDamage = true;
+          LOGGER.warn("reading the replica of a log segment: {}", exception.getMessage());
+        }
+      }
     }
-    return address;
   }
 
   /** Returns the number of bytes in the entries. */
@@ -75,32 +87,30 @@ public final class LogSegment {
   }
 
   /** Writes the entries and frees their memory. Called once, after the last entry was added. */
-  public void writeToDisk(LogSpace space) throws IOException {
+  public void writeToDisk(LogSpace... spaces) throws IOException {
     if (entries.isEmpty()) {
       return;
     }
     long size = HEADER_BYTES + getSize();
-    LogSpace.Extent target = space.allocateExtent(superstep, size);
-    extent = target;
+    for (LogSpace space : spaces) {
+      extents.add(space.allocateExtent(superstep, size));
+    }
     try (Arena arena = Arena.ofConfined()) {
 
       MemorySegment block = arena.allocate(Math.min(BLOCK_BYTES, size));
       block.asByteBuffer().putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
-      writeEntries(target, block);
+      writeEntries(block);
     }
   }
 
   /** Frees the memory and the file, after the last read and the write have returned. */
   public void releaseSegment() {
     entries.values().forEach(Entry::freeContent);
-    LogSpace.Extent usedExtent = extent;
-    if (usedExtent != null) {
-      usedExtent.releaseExtent();
-    }
+    extents.forEach(LogSpace.Extent::releaseExtent);
   }
 
   /** Writes the header, which {@code block} starts with, and the entries. */
-  private void writeEntries(LogSpace.Extent target, MemorySegment block) throws IOException {
+  private void writeEntries(MemorySegment block) throws IOException {
     List<Entry> copiedEntries = new ArrayList<>();
     long writtenOffset = 0;
     long offset = HEADER_BYTES;
@@ -112,7 +122,7 @@ public final class LogSegment {
         MemorySegment.copy(content, offset - entry.offset, block, offset - writtenOffset, size);
         offset += size;
         if (offset % BLOCK_BYTES == 0) {
-          target.writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
+          writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
           writtenOffset = offset;
           copiedEntries.forEach(Entry::freeContent);
           copiedEntries.clear();
@@ -121,8 +131,24 @@ public final class LogSegment {
       entry.checksum = NativeMemory.computeChecksum(content);
       copiedEntries.add(entry);
     }
-    target.writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
+    writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
     copiedEntries.forEach(Entry::freeContent);
+  }
+
+  private void writeBytes(long offset, MemorySegment source) throws IOException {
+    for (LogSpace.Extent extent : extents) {
+      extent.writeBytes(offset, source);
+    }
+  }
+
+  private void readVerifiedBytes(LogSpace.Extent source, Entry entry, MemorySegment destination)
+      throws IOException {
+    source.readBytes(entry.offset, destination);
+    if (NativeMemory.computeChecksum(destination) != entry.checksum) {
+      throw new CorruptFileException(
+          source.getFileNames(entry.offset, entry.size),
+          "wrong checksum in the log of superstep " + superstep);
+    }
   }
 
   private static final class Entry {

@@ -29,6 +29,8 @@ import org.lorvik.storage.InMemoryStorage;
 class CheckpointFileTest {
   private static final String DIRECTORY = "mem:/job/checkpoint-1";
   private static final String LOCATION = CheckpointFormat.getLocation(DIRECTORY, 0);
+  private static final String REPLICA_LOCATION =
+      CheckpointFormat.getLocation(CheckpointFormat.getReplicaDirectory(DIRECTORY), 0);
 
   private final InMemoryStorage storage = new InMemoryStorage();
   private final BufferPool pool = new BufferPool();
@@ -66,19 +68,34 @@ class CheckpointFileTest {
     CheckpointManifest manifest = builder.build();
     CheckpointReader reader = new CheckpointReader(storage, manifest);
     reader.prefetchStates(new PartitionRange(random.nextInt(saved.length + 1), saved.length));
-    assertThat(restoreValues(reader)).isDeepEqualTo(takeValues(saved));
+    long[][] expected = takeValues(saved);
+    assertThat(restoreValues(reader)).isDeepEqualTo(expected);
     checkRejection(manifest.toBuilder().setSuperstep(5).build());
 
     byte[] content = storage.readFile(LOCATION);
     int offset = random.nextInt(random.nextBoolean() ? 100 : content.length);
-    storage.replaceContent(LOCATION, Arrays.copyOf(content, offset));
-    checkRejection(manifest);
-    content[offset] ^= (byte) (1 << random.nextInt(8));
-    storage.replaceContent(LOCATION, content);
-    checkRejection(manifest);
-    storage.deleteRecursively(LOCATION);
+    byte[] flipped = content.clone();
+    flipped[offset] ^= (byte) (1 << random.nextInt(8));
+    List<String> copies = List.of(LOCATION, REPLICA_LOCATION);
+    copies = random.nextBoolean() ? copies : copies.reversed();
+    for (byte[] damaged : List.of(Arrays.copyOf(content, offset), flipped)) {
+      storage.replaceContent(copies.getFirst(), damaged);
+      checkRestoration(manifest, expected);
+      storage.replaceContent(copies.getLast(), damaged);
+      checkRejection(manifest);
+      storage.replaceContent(copies.getLast(), content);
+    }
+    storage.deleteRecursively(copies.getFirst());
+    checkRestoration(manifest, expected);
+    storage.deleteRecursively(copies.getLast());
     checkRejection(manifest);
     pool.freeUnusedBuffers();
+  }
+
+  private void checkRestoration(CheckpointManifest manifest, long[][] expected) throws IOException {
+    CheckpointReader reader = new CheckpointReader(storage, manifest);
+    reader.prefetchStates(new PartitionRange(0, expected.length));
+    assertThat(restoreValues(reader)).isDeepEqualTo(expected);
   }
 
   private void checkRejection(CheckpointManifest manifest) {

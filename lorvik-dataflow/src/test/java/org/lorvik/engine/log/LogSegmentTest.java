@@ -112,16 +112,31 @@ class LogSegmentTest {
       List<byte[]> entries = addEntries(segment, random, 500);
       segment.writeToDisk(new LogSpace(disk, Long.MAX_VALUE));
       Path file = directory.resolve("segment-0");
-      byte[] content = Files.readAllBytes(file);
-      int offset = random.nextInt(HEADER_BYTES, content.length);
-      content[offset] ^= 1;
-      Files.write(file, random.nextBoolean() ? content : Arrays.copyOf(content, offset));
-
+      damageFile(file, random);
       assertThatThrownBy(() -> checkEntries(segment, entries))
           .isInstanceOf(IOException.class)
           .hasMessageContaining(file.toString());
       segment.releaseSegment();
       disk.deleteUnusedFiles();
+    }
+  }
+
+  @Test
+  void readsIntactCopyOfDamagedFile() throws IOException {
+    Random random = new Random(6);
+    for (int round = 0; round < 40; round++) {
+      Path root = directory.resolve("round-" + round);
+      LogSegment segment = new LogSegment(0, round);
+      List<byte[]> entries = addEntries(segment, random, 2 << round % 20);
+      List<LogDisk> disks =
+          List.of(new FileLogDisk(root.resolve("0")), new FileLogDisk(root.resolve("1")));
+      segment.writeToDisk(
+          disks.stream().map(disk -> new LogSpace(disk, 0)).toArray(LogSpace[]::new));
+      Path file = root.resolve(random.nextInt(2) + "/segment-0");
+      damageFile(file, random);
+      checkEntries(segment, entries);
+      segment.releaseSegment();
+      disks.forEach(LogDisk::deleteUnusedFiles);
     }
   }
 
@@ -143,6 +158,13 @@ class LogSegmentTest {
   private int readFirstSuperstep() throws IOException {
     return ByteBuffer.wrap(Files.readAllBytes(directory.resolve("segment-0")))
         .getInt(HEADER_BYTES - Integer.BYTES);
+  }
+
+  private static void damageFile(Path file, Random random) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    int offset = random.nextInt(HEADER_BYTES, content.length);
+    content[offset] ^= 1;
+    Files.write(file, random.nextBoolean() ? content : Arrays.copyOf(content, offset));
   }
 
   private static void writeWholeFile(LogSpace space, int superstep) throws IOException {

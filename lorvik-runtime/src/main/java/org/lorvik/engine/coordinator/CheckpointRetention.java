@@ -2,7 +2,9 @@ package org.lorvik.engine.coordinator;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.checkpoint.CheckpointFormat;
 import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.CommitCheckpoint;
@@ -12,8 +14,9 @@ import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /**
- * Keeps a job's last two checkpoints. The previous one has no logs, so it is read only if the last
- * one is damaged, and then by every partition. See journal/previous-checkpoint.md.
+ * Keeps a job's last two checkpoints. The previous one has no logs, so it is read only if a file of
+ * the last one and its replica are damaged, and then by every partition. See
+ * journal/previous-checkpoint.md.
  *
  * <p>A differential checkpoint also needs its <i>base</i>, which is a full one. Consecutive
  * checkpoints have different bases, so no damaged file affects both.
@@ -39,11 +42,12 @@ final class CheckpointRetention {
       return null;
     }
     CheckpointManifest previous = data.getPreviousCheckpoint();
-    if (!previous.hasBase()) {
-      return previous;
-    }
-    CheckpointManifest base = previous.getBase();
-    return getSize(previous) <= MAX_DIFFERENTIAL_FRACTION * getSize(base) ? base : null;
+    CheckpointManifest base = previous.hasBase() ? previous.getBase() : previous;
+    boolean isOutdated =
+        previous.hasBase() && getSize(previous) > MAX_DIFFERENTIAL_FRACTION * getSize(base);
+    // The checkpoints of earlier releases have no replicas.
+    boolean hasReplicas = base.getBlocksList().stream().allMatch(CheckpointBlock::getHasReplica);
+    return hasReplicas && !isOutdated ? base : null;
   }
 
   /** Returns the bytes of a checkpoint without those of its base. */
@@ -81,10 +85,13 @@ final class CheckpointRetention {
     String jobDirectory = job.getLocations().jobDirectory();
     String lastDirectory = job.getData().getCheckpoint().getDirectory();
     List<String> keptDirectories =
-        List.of(
-            job.getData().getCheckpoint().getBase().getDirectory(),
-            job.getData().getPreviousCheckpoint().getDirectory(),
-            job.getData().getPreviousCheckpoint().getBase().getDirectory());
+        Stream.of(
+                job.getData().getCheckpoint().getBase().getDirectory(),
+                job.getData().getPreviousCheckpoint().getDirectory(),
+                job.getData().getPreviousCheckpoint().getBase().getDirectory())
+            .flatMap(
+                directory -> Stream.of(directory, CheckpointFormat.getReplicaDirectory(directory)))
+            .toList();
     context.runCleanup(
         () -> {
           for (FileStatus child : storage.listDirectory(jobDirectory)) {

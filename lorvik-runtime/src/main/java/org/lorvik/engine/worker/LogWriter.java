@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.LogSpace;
@@ -31,7 +32,8 @@ final class LogWriter implements LogSink {
   private record Request(LogSegment segment, boolean isRelease) {}
 
   private final JobChannel channel;
-  private final LogSpace space;
+  // Each holds a copy of every segment.
+  private final LogSpace[] spaces;
   private final LongSupplier budgetBytes;
   private final Runnable onBatchDone;
   // Filled by the compute executor.
@@ -45,9 +47,18 @@ final class LogWriter implements LogSink {
   private volatile int restoreSuperstep = -1;
 
   /** {@code budgetBytes} gives the positive number of bytes that the log may use now. */
-  LogWriter(JobChannel channel, LogDisk disk, LongSupplier budgetBytes, Runnable onBatchDone) {
+  LogWriter(
+      JobChannel channel,
+      LogDisk disk,
+      LogDisk replicaDisk,
+      LongSupplier budgetBytes,
+      Runnable onBatchDone) {
     this.channel = channel;
-    this.space = new LogSpace(disk, NativeAllocator.getLimitBytes() / MEMORY_PER_CACHED_BYTE);
+    long cacheBytes = NativeAllocator.getLimitBytes() / MEMORY_PER_CACHED_BYTE / 2;
+    this.spaces =
+        Stream.of(disk, replicaDisk)
+            .map(each -> new LogSpace(each, cacheBytes))
+            .toArray(LogSpace[]::new);
     this.budgetBytes = budgetBytes;
     this.onBatchDone = onBatchDone;
   }
@@ -67,13 +78,14 @@ final class LogWriter implements LogSink {
     restoreSuperstep = superstep;
   }
 
+  /** Returns the size of all copies. */
   long getUsedBytes() {
-    return usedBytes;
+    return usedBytes * spaces.length;
   }
 
   /** Returns the used fraction of the budget. Segments that the disk refused count as all of it. */
   double getPressure() {
-    return unwrittenSegments.isEmpty() ? (double) usedBytes / budgetBytes.getAsLong() : 1;
+    return unwrittenSegments.isEmpty() ? (double) getUsedBytes() / budgetBytes.getAsLong() : 1;
   }
 
   /** Returns whether the disk is so far behind that the next superstep must wait. */
@@ -132,7 +144,9 @@ final class LogWriter implements LogSink {
 
   /** Returns the segments that stay in memory because the disk refused them. */
   private List<LogSegment> runBatch(List<Request> batch) {
-    space.setRestoreSuperstep(restoreSuperstep);
+    for (LogSpace space : spaces) {
+      space.setRestoreSuperstep(restoreSuperstep);
+    }
     List<LogSegment> failedSegments = new ArrayList<>();
     for (Request request : batch) {
       if (request.isRelease()) {
@@ -140,7 +154,7 @@ final class LogWriter implements LogSink {
         continue;
       }
       try {
-        request.segment().writeToDisk(space);
+        request.segment().writeToDisk(spaces);
       } catch (IOException exception) {
         LOGGER.warn(
             "{} keeps a log segment in memory: {}", channel.getLogPrefix(), exception.getMessage());

@@ -64,7 +64,11 @@ final class WorkerJob {
             resources.storage(), resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
     this.logWriter =
         new LogWriter(
-            channel, resources.logDisk(), () -> budgetBytes - getCopyBytes(), this::advanceEpoch);
+            channel,
+            resources.logDisk(),
+            resources.replicaLogDisk(),
+            () -> budgetBytes - getCopyBytes(),
+            this::advanceEpoch);
     this.executor = new ShardExecutor(channel, logWriter);
     this.shards =
         new ShardSet(
@@ -179,6 +183,7 @@ final class WorkerJob {
                       peerBlocks.close();
                       taskExecutor.deleteAllFiles();
                       resources.logDisk().deleteUnusedFiles();
+                      resources.replicaLogDisk().deleteUnusedFiles();
                       resources.pool().freeUnusedBuffers();
                       return true;
                     },

@@ -13,6 +13,7 @@ import org.lorvik.storage.Storage;
 public record WorkerResources(
     Storage storage,
     LogDisk logDisk,
+    LogDisk replicaLogDisk,
     ShuffleDisk shuffleDisk,
     IoMonitor ioMonitor,
     StageRunner stageRunner,
@@ -24,6 +25,7 @@ public record WorkerResources(
     return new WorkerResources(
         newStorage,
         logDisk,
+        replicaLogDisk,
         shuffleDisk,
         ioMonitor,
         stageRunner,

@@ -66,7 +66,8 @@ class IoWatchdogTest {
     Scheduler scheduler =
         createProxy(Scheduler.class, (_, _, arguments) -> ((Callable<?>) arguments[1]).call());
     new IoWatchdog(
-            scheduler, new WorkerResources(storage, null, null, null, null, null, null, null, null))
+            scheduler,
+            new WorkerResources(storage, null, null, null, null, null, null, null, null, null))
         .probeLocation(stall.build(), () -> {});
   }
 

@@ -28,6 +28,7 @@ class WorkerTest {
               null,
               null,
               null,
+              null,
               new IoMonitor(List::of, List.of()),
               null,
               new BufferPool(),

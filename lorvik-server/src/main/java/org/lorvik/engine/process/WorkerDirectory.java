@@ -15,6 +15,10 @@ record WorkerDirectory(Path root) {
     return root.resolve("log");
   }
 
+  Path getReplicaLogDirectory() {
+    return root.resolve("log-replica");
+  }
+
   Path getShuffleDirectory() {
     return root.resolve("shuffle");
   }
@@ -25,7 +29,8 @@ record WorkerDirectory(Path root) {
 
   /** Returns the locations of the worker's own files. Storage may be mounted beside them. */
   List<String> listLocations() {
-    return Stream.of(getLogDirectory(), getShuffleDirectory(), getSpillPath())
+    return Stream.of(
+            getLogDirectory(), getReplicaLogDirectory(), getShuffleDirectory(), getSpillPath())
         .map(path -> "file:" + path)
         .toList();
   }
@@ -49,7 +54,10 @@ record WorkerDirectory(Path root) {
   }
 
   private List<Path> listWorkerFiles() throws IOException {
-    List<Path> files = new ArrayList<>(listChildren(getLogDirectory(), "segment-[0-9]+"));
+    List<Path> files = new ArrayList<>();
+    for (Path directory : List.of(getLogDirectory(), getReplicaLogDirectory())) {
+      files.addAll(listChildren(directory, "segment-[0-9]+"));
+    }
     // A job's directory is named after the worker's random incarnation and the job's number.
     files.addAll(listChildren(getShuffleDirectory(), "[0-9a-f]{11,16}-[0-9]+"));
     return files;

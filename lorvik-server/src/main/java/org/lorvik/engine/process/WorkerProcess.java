@@ -133,6 +133,7 @@ public final class WorkerProcess implements AutoCloseable {
             new WorkerResources(
                 storage,
                 new FileLogDisk(workerDirectory.getLogDirectory()),
+                new FileLogDisk(workerDirectory.getReplicaLogDirectory()),
                 new ShuffleService(transport, info, workerDirectory.getShuffleDirectory(), storage),
                 new IoMonitor(BlockingCall::listPendingCalls, workerDirectory.listLocations()),
                 new GraphPreparation(),

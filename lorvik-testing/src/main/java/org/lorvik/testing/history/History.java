@@ -53,7 +53,7 @@ public final class History {
     public static final String ANY_TARGET = "*";
 
     /** The one fault after which healthy partitions may restart. */
-    public static final String DAMAGE_CHECKPOINT = "DAMAGE_CHECKPOINT";
+    public static final String DAMAGE_CHECKPOINT_AND_REPLICA = "DAMAGE_CHECKPOINT_AND_REPLICA";
   }
 
   private final List<Entry> entries = new ArrayList<>();

@@ -24,7 +24,7 @@ public final class PromiseChecker {
   private final List<OutputSnapshot> outputs;
   private final JobStatus lastStatus;
   private final boolean isCompleted;
-  private final boolean hasDamagedCheckpoint;
+  private final boolean hasLostCheckpoint;
   private final Map<Integer, Integer> lossCounts = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
 
@@ -39,7 +39,7 @@ public final class PromiseChecker {
     this.outputs = history.getValues(History.Kind.OUTPUT, OutputSnapshot.class);
     this.lastStatus = statuses.getLast();
     this.isCompleted = statuses.stream().anyMatch(status -> status.state() == JobState.COMPLETED);
-    this.hasDamagedCheckpoint = hasFault(History.Fault.DAMAGE_CHECKPOINT);
+    this.hasLostCheckpoint = hasFault(History.Fault.DAMAGE_CHECKPOINT_AND_REPLICA);
     for (JobEvent event : history.getEvents("worker_lost")) {
       event.getPartitions("partitions").forEach(id -> lossCounts.merge(id, 1, Integer::sum));
     }
@@ -81,13 +81,14 @@ public final class PromiseChecker {
 
   private void checkConfinedRecovery() {
     var claim = Violation.Claim.CONFINED_RECOVERY;
-    if (hasDamagedCheckpoint) {
+    if (hasLostCheckpoint) {
       return;
     }
     Set<Integer> lostPartitions = new HashSet<>();
     Set<Integer> recoveringPartitions = new HashSet<>();
     boolean hasMemoryShortage = false;
-    var rollbacks = new PeerRollbacks(expected.computeCounts().size(), hasFault("DAMAGE_LOG"));
+    var rollbacks =
+        new PeerRollbacks(expected.computeCounts().size(), hasFault("DAMAGE_LOG_AND_REPLICA"));
     long checkpoint = -1;
     for (JobEvent event : history.getEvents()) {
       for (int id : rollbacks.addEvent(event)) {
@@ -237,7 +238,7 @@ public final class PromiseChecker {
    * that, because a redo's progress is not replicated and so is absent after a failover or abort.
    */
   private void checkPartitionProgress() {
-    if (hasDamagedCheckpoint) {
+    if (hasLostCheckpoint) {
       return;
     }
     Map<Integer, Integer> highestSupersteps = new HashMap<>();

@@ -209,7 +209,7 @@ final class Cluster {
     } else if (cause.startsWith("not enough memory") && getEventCount("exhausted overdraft") > 0) {
       return;
     } else {
-      explanations = cause.contains("segment-") ? List.of(Fault.DAMAGE_LOG) : List.of();
+      explanations = List.of();
     }
     checkThat(
         explanations.stream().anyMatch(fault -> getEventCount(fault.name()) > 0),

@@ -192,8 +192,7 @@ final class ComputeHistory {
   private void observeEpoch(StartEpoch start) {
     boolean mayRollBack =
         plan.checkpointInterval() == 0
-            || (start.getDiscardsCheckpoint()
-                && cluster.getEventCount(Fault.DAMAGE_CHECKPOINT.name()) > 0)
+            || (start.getDiscardsCheckpoint() && cluster.storage.hasDamagedFileAndReplica())
             || (plan.strategy() == RecoveryStrategy.GLOBAL_ROLLBACK
                 && shards.stream().anyMatch(this::isLost));
     if (mayRollBack) {

@@ -122,8 +122,14 @@ final class FaultInjector {
       case CHANGE_LEADER -> cluster.log.electLeader();
       case STORAGE_OUTAGE -> cluster.storage.startOutage(duration, directions == 1 ? 0.1 : 1);
       case DAMAGE_CHECKPOINT -> {
+        boolean damagesReplicas = queue.drawBoolean(0.5);
         cluster.storage.files.listAllFiles().stream()
-            .filter(location -> location.contains("/checkpoint-") && queue.drawBoolean(0.5))
+            .filter(location -> location.contains("/checkpoint-"))
+            .filter(
+                location ->
+                    location.contains(FaultyStorage.REPLICA_SUFFIX)
+                        ? damagesReplicas
+                        : queue.drawBoolean(0.5))
             .forEach(cluster.storage::damageFile);
         // Only a recovery reads a checkpoint.
         if (directions == 1) {

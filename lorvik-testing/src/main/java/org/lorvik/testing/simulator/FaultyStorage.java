@@ -8,6 +8,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +26,8 @@ import org.lorvik.storage.StorageOutput;
 
 /** Storage with outages, operations that fail after taking effect, damage and power loss. */
 final class FaultyStorage implements Storage {
+  static final String REPLICA_SUFFIX = "-replica/";
+
   final InMemoryStorage files = new InMemoryStorage();
   final DelayedRequests delayedRequests = new DelayedRequests();
 
@@ -40,6 +43,7 @@ final class FaultyStorage implements Storage {
   final InMemoryStorage mountPointFiles = new InMemoryStorage();
   private final EventQueue queue;
   private final Set<String> temporaryLocations = new TreeSet<>();
+  private final Set<String> damagedLocations = new HashSet<>();
   private long outageEndTime;
   private double failureProbability;
   private boolean isAccessible = true;
@@ -97,6 +101,7 @@ final class FaultyStorage implements Storage {
 
   /** Deletes, truncates or corrupts an existing file. */
   void damageFile(String location) {
+    damagedLocations.add(location);
     version++;
     try {
       if (queue.drawBoolean(0.3)) {
@@ -107,6 +112,18 @@ final class FaultyStorage implements Storage {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  void loseFile(String location) {
+    damagedLocations.add(location);
+    files.deleteRecursively(location);
+  }
+
+  /** Returns whether both copies of some checkpoint file were damaged. */
+  boolean hasDamagedFileAndReplica() {
+    return damagedLocations.stream()
+        .filter(location -> location.contains(REPLICA_SUFFIX))
+        .anyMatch(location -> damagedLocations.contains(location.replace(REPLICA_SUFFIX, "/")));
   }
 
   void damageTemporaryFiles() {

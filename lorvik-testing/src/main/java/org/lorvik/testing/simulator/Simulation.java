@@ -146,8 +146,9 @@ final class Simulation {
       if (!worker.shuffleDisk.files.listAllFiles().isEmpty()) {
         return worker.getId() + " has shuffle files";
       }
-      if (worker.disk.getFileCount() > 0) {
-        return worker.getId() + " has " + worker.disk.getFileCount() + " log files";
+      int fileCount = worker.disk.getFileCount() + worker.replicaDisk.getFileCount();
+      if (fileCount > 0) {
+        return worker.getId() + " has " + fileCount + " log files";
       }
       worker.pool.freeUnusedBuffers();
     }

@@ -32,6 +32,7 @@ final class WorkerNode implements WorkerNetwork {
   final int host;
   final SimulatedProcess process;
   final SimulatedLogDisk disk = new SimulatedLogDisk();
+  final SimulatedLogDisk replicaDisk = new SimulatedLogDisk();
   final SimulatedShuffleDisk shuffleDisk;
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
@@ -72,6 +73,7 @@ final class WorkerNode implements WorkerNetwork {
             new WorkerResources(
                 cluster.storage.createView(host),
                 disk,
+                replicaDisk,
                 shuffleDisk,
                 new IoMonitor(process::listPendingCalls, List.of(DISK_LOCATION)),
                 new SimulatedStageRunner(cluster),

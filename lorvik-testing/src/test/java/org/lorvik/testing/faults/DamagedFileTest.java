@@ -25,15 +25,31 @@ final class DamagedFileTest extends FaultTestBase {
     DELETE
   }
 
+  @ParameterizedTest
+  @CsvSource({"pagerank, CORRUPT", "bfs, TRUNCATE", "sssp, CORRUPT", "cdlp, DELETE"})
+  void recoversFromReplicasOfCheckpointAndLog(String algorithm, Damage damage) throws Exception {
+    runUntil(algorithm, FAULT_SUPERSTEP);
+    List<String> owners = awaitBlockedWorkers(FAULT_SUPERSTEP, 2);
+    List<Path> files = new ArrayList<>(listFiles(cluster.getStorageDirectory(), "/checkpoint-"));
+    files.addAll(listFiles(cluster.getDataDirectory(owners.getFirst()), "segment-"));
+    files.removeIf(file -> file.toString().contains("-replica/"));
+    damageFiles(files, damage);
+    cluster.destroyProcess(job, owners.getLast());
+    gate.releaseSuperstep(FAULT_SUPERSTEP);
+    checkCompletion();
+    assertThat(getEvents("worker_lost")).hasSize(1);
+    assertThat(listRestoredCheckpoints()).containsExactly(CHECKPOINT_SUPERSTEP);
+  }
+
   /** A deleted log is absent here, because its worker keeps reading the open file. */
   @ParameterizedTest
   @CsvSource({"pagerank, CORRUPT", "pagerank, TRUNCATE", "bfs, CORRUPT", "bfs, TRUNCATE"})
-  void treatsDamagedLogAsSecondFailure(String algorithm, Damage damage) throws Exception {
+  void treatsDamagedLogAndReplicaAsSecondFailure(String algorithm, Damage damage) throws Exception {
     runUntil(algorithm, FAULT_SUPERSTEP);
     List<String> owners = awaitBlockedWorkers(FAULT_SUPERSTEP, 2);
     String survivor = owners.getFirst();
     Path logDirectory = cluster.getDataDirectory(survivor);
-    job.recordFault("DAMAGE_LOG", survivor);
+    job.recordFault("DAMAGE_LOG_AND_REPLICA", survivor);
     damageFiles(listFiles(logDirectory, "segment-"), damage);
     cluster.destroyProcess(job, owners.getLast());
     gate.releaseSuperstep(FAULT_SUPERSTEP);
@@ -48,10 +64,11 @@ final class DamagedFileTest extends FaultTestBase {
 
   @ParameterizedTest
   @CsvSource({"pagerank, CORRUPT", "bfs, TRUNCATE", "sssp, CORRUPT", "cdlp, DELETE"})
-  void recomputesEverythingAfterDamagedCheckpoint(String algorithm, Damage damage)
+  void recomputesEverythingAfterDamagedCheckpointAndReplica(String algorithm, Damage damage)
       throws Exception {
     String worker = runUntil(algorithm, FAULT_SUPERSTEP);
-    job.recordFault(History.Fault.DAMAGE_CHECKPOINT, cluster.getStorageDirectory().toString());
+    job.recordFault(
+        History.Fault.DAMAGE_CHECKPOINT_AND_REPLICA, cluster.getStorageDirectory().toString());
     damageFiles(listFiles(cluster.getStorageDirectory(), "/checkpoint-"), damage);
     cluster.destroyProcess(job, worker);
     gate.releaseSuperstep(FAULT_SUPERSTEP);

@@ -51,9 +51,9 @@ class SecondFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 6 4", "[46], 6 4 -1"})
-  void damagedCheckpointIsReplacedByPreviousOne(String damagedPattern, String expectedCheckpoints)
-      throws IOException {
+  @CsvSource({"6, 6", "6-replica, 6", "[246], 6", "6(-replica)?, 6 4", "[46](-replica)?, 6 4 -1"})
+  void damagedCheckpointIsReplacedByReplicaOrPreviousOne(
+      String damagedPattern, String expectedCheckpoints) throws IOException {
     Cluster result =
         runWithCrash(
             0,
@@ -63,7 +63,7 @@ class SecondFaultTest {
               cluster.storage.files.listAllFiles().stream()
                   .filter(
                       location -> location.matches(".*/checkpoint-.*-0+" + damagedPattern + "/.*"))
-                  .forEach(cluster.storage.files::deleteRecursively);
+                  .forEach(cluster.storage::loseFile);
             });
     assertThat(listRestoredCheckpoints(result))
         .map(String::valueOf)
