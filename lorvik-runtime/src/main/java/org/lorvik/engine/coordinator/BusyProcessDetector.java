@@ -2,12 +2,14 @@ package org.lorvik.engine.coordinator;
 
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
+import org.lorvik.engine.protocol.ProcessState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Distinguishes one silent worker that waits for the CPU or the disk from a stopped or deadlocked
- * one, by the states of its threads. The leader can read those only on its own host.
+ * one, by the states of its threads. The leader can read those only on its own host. Elsewhere, a
+ * process counts as busy while its connection is open and its kernel answers.
  */
 final class BusyProcessDetector {
   /** A process in an infinite loop is busy too, so its silence may last only this many timeouts. */
@@ -31,7 +33,7 @@ final class BusyProcessDetector {
   }
 
   /** Starts a probe if one is due, and {@code silenceMillis} exceeds half the heartbeat timeout. */
-  void probeIfSilent(long silenceMillis) {
+  void probeIfSilent(long silenceMillis, boolean isConnected) {
     long timeoutMillis = context.getConfig().heartbeatTimeoutMillis();
     if (!context.getConfig().probesProcesses()
         || silenceMillis <= timeoutMillis / 2
@@ -42,13 +44,21 @@ final class BusyProcessDetector {
     isProbePending = true;
     network.probeProcess(
         worker,
-        isBusy -> {
+        state -> {
           isProbePending = false;
           nextProbeMillis = context.getNowMillis() + timeoutMillis / PROBES_PER_TIMEOUT;
-          if (isBusy) {
-            lastBusyMillis = context.getNowMillis();
+          if (state == ProcessState.UNKNOWN && isConnected) {
+            network.probeHost(worker, timeoutMillis / 2, this::recordResult);
+          } else {
+            recordResult(state == ProcessState.BUSY);
           }
         });
+  }
+
+  private void recordResult(boolean isBusy) {
+    if (isBusy) {
+      lastBusyMillis = context.getNowMillis();
+    }
   }
 
   /** Returns whether the worker stays a member although {@code silenceMillis} is past its limit. */
@@ -62,7 +72,8 @@ final class BusyProcessDetector {
     if (wasBusy && lastWarningMillis < nowMillis - silenceMillis) {
       lastWarningMillis = nowMillis;
       LOGGER.warn(
-          "worker {} sent no heartbeat for {} ms, but its process is busy; the host is overloaded",
+          "worker {} sent no heartbeat for {} ms, but its process is busy, or paused on another"
+              + " host",
           worker.getId(),
           silenceMillis);
     }

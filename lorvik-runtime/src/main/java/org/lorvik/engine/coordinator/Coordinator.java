@@ -115,9 +115,9 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   }
 
   @Override
-  public void onConnectionClosed(long connectionId) {
+  public void onConnectionClosed(long connectionId, boolean isReset) {
     if (leader != null) {
-      leader.handleClosedConnection(connectionId);
+      leader.handleClosedConnection(connectionId, isReset);
     }
   }
 

@@ -134,7 +134,7 @@ final class HostFailureDetector {
     boolean hasSuspicion = targets.values().stream().anyMatch(target -> target.suspicion != null);
     List<Target> overdueTargets =
         targets.values().stream().filter(target -> isOverdue(target, hasSuspicion)).toList();
-    boolean isNetworkFault = overdueTargets.size() > MAX_SILENT_HOST_COUNT && areManyHostsSilent();
+    boolean isNetworkFault = !overdueTargets.isEmpty() && areManyHostsSilent();
     overdueTargets.forEach(target -> advanceSuspicion(target, isNetworkFault));
     if (!overdueTargets.isEmpty() && !areManyHostsSilent()) {
       suspects =
@@ -237,14 +237,18 @@ final class HostFailureDetector {
   private boolean areManyHostsSilent() {
     Set<String> hosts = new HashSet<>();
     Set<String> silentHosts = new HashSet<>();
+    int silentWorkerCount = 0;
     for (Target target : targets.values()) {
       hosts.add(target.worker.getHost());
       if (isSilent(target)) {
         silentHosts.add(target.worker.getHost());
+        silentWorkerCount++;
       }
     }
-    return silentHosts.size()
-        > Math.max(MAX_SILENT_HOST_COUNT, MAX_SILENT_HOST_SHARE * hosts.size());
+    // The witnesses of a silent majority may be cut off together with the leader.
+    return 2 * silentWorkerCount > targets.size()
+        || silentHosts.size()
+            > Math.max(MAX_SILENT_HOST_COUNT, MAX_SILENT_HOST_SHARE * hosts.size());
   }
 
   /** Returns whether a probe has been unanswered for at least one tick. */

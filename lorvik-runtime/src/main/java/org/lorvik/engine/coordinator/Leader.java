@@ -117,9 +117,9 @@ final class Leader {
     advanceJobs();
   }
 
-  void handleClosedConnection(long connectionId) {
+  void handleClosedConnection(long connectionId, boolean isReset) {
     registrar.removeConnection(connectionId);
-    membership.detachConnection(connectionId);
+    membership.detachConnection(connectionId, isReset);
     advanceJobs();
   }
 

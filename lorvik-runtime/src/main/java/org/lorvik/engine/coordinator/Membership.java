@@ -33,6 +33,8 @@ final class Membership {
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
   private static final long QUARANTINE_MILLIS = 30_000;
   private static final int LONG_PAUSE_DIVISOR = 8;
+  // One per tick, so that a firewall may reject packets for as long as it may drop them.
+  private static final int REFUSAL_COUNT_AFTER_RESET = 8;
 
   private static final class Member {
     final WorkerInfo info;
@@ -99,7 +101,7 @@ final class Membership {
               lastTickMillis + context.getConfig().heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
-      probeMember(member);
+      probeMember(member, /* requiredRefusalCount= */ 1);
     }
     context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
   }
@@ -280,12 +282,12 @@ final class Membership {
     return hostDetector.getSuspects();
   }
 
-  void detachConnection(long connectionId) {
+  void detachConnection(long connectionId, boolean isReset) {
     Member member = membersByConnection.remove(connectionId);
     if (member != null) {
       member.connectionId = NO_CONNECTION;
       version++;
-      probeMember(member);
+      probeMember(member, isReset ? REFUSAL_COUNT_AFTER_RESET : 1);
     }
   }
 
@@ -417,17 +419,30 @@ final class Membership {
     }
   }
 
-  /** Tells an exited process from a lost connection, which only costs a new epoch. */
-  private void probeMember(Member member) {
+  /**
+   * Tells an exited process from a lost connection, which only costs a new epoch. A firewall can
+   * reset a connection and refuse the probes, but it cannot close the connection in order.
+   */
+  private void probeMember(Member member, int requiredRefusalCount) {
     network.probeWorker(
-        member.info,
-        context.guardCallback(
-            () -> {
-              if (member.connectionId == NO_CONNECTION) {
-                evictWorker(
-                    member.info.getIncarnation(), "the process has exited", /* hasExited= */ true);
-              }
-            }));
+        member.info, context.guardCallback(() -> handleRefusal(member, requiredRefusalCount - 1)));
+  }
+
+  private void handleRefusal(Member member, int remainingCount) {
+    long incarnation = member.info.getIncarnation();
+    if (member.connectionId != NO_CONNECTION || !isLive(incarnation)) {
+      return;
+    }
+    if (remainingCount == 0) {
+      evictWorker(incarnation, "the process has exited", /* hasExited= */ true);
+      return;
+    }
+    int disconnectedCount = members.size() - membersByConnection.size();
+    boolean suspectsOwnFirewall = disconnectedCount > Math.max(1, members.size() / 2);
+    context.scheduleCallback(
+        TICK_MILLIS,
+        () ->
+            probeMember(member, suspectsOwnFirewall ? REFUSAL_COUNT_AFTER_RESET : remainingCount));
   }
 
   /** Gives a silent member a whole timeout to reconnect once its link works again. */
@@ -469,7 +484,7 @@ final class Membership {
       long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
       long silenceMillis = now - member.lastMessageMillis;
       if (silenceMillis <= memberLimit || member.busyDetector.shouldDelayEviction(silenceMillis)) {
-        member.busyDetector.probeIfSilent(silenceMillis);
+        member.busyDetector.probeIfSilent(silenceMillis, member.connectionId != NO_CONNECTION);
       } else {
         backoff.recordEviction(member.info, now);
         evictWorker(

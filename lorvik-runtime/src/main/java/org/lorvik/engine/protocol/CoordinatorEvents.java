@@ -22,5 +22,6 @@ public interface CoordinatorEvents {
   /** Delivers a message. Connection ids are never reused. */
   void onWorkerMessage(long connectionId, WorkerMessage message);
 
-  void onConnectionClosed(long connectionId);
+  /** {@code isReset} is false if the worker closed the connection in order, or is on this host. */
+  void onConnectionClosed(long connectionId, boolean isReset);
 }

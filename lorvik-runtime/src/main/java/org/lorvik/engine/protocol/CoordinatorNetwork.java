@@ -29,9 +29,6 @@ public interface CoordinatorNetwork extends HostProber {
    */
   void probeWorker(WorkerInfo worker, Runnable onRefused);
 
-  /**
-   * Runs {@code onResult} on the event thread, with true if the worker's process is on this host,
-   * is not stopped, and has a thread that runs or waits for a core or the disk.
-   */
-  void probeProcess(WorkerInfo worker, Consumer<Boolean> onResult);
+  /** Reads the states of the worker's threads, and runs {@code onResult} on the event thread. */
+  void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult);
 }

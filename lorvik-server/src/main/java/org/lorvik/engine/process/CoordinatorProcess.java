@@ -31,6 +31,7 @@ import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.MemberStatus;
+import org.lorvik.engine.protocol.ProcessState;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.engine.transport.WorkerConnections;
@@ -185,16 +186,15 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
 
     @Override
-    public void probeProcess(WorkerInfo worker, Consumer<Boolean> onResult) {
+    public void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult) {
       probeThread.execute(
           () -> {
-            boolean isBusy =
+            ProcessState state =
                 ProcessIdentity.findProcess(worker.getPid())
-                    .filter(
-                        process ->
-                            process.startTicks() == worker.getStartTicks() && process.isBusy())
-                    .isPresent();
-            eventThread.execute(() -> onResult.accept(isBusy));
+                    .filter(process -> process.startTicks() == worker.getStartTicks())
+                    .map(process -> process.isBusy() ? ProcessState.BUSY : ProcessState.IDLE)
+                    .orElse(ProcessState.UNKNOWN);
+            eventThread.execute(() -> onResult.accept(state));
           });
     }
 

@@ -120,12 +120,19 @@ public final class WorkerConnections implements HostProber {
                 }
               });
         });
-    channel.closeFuture().addListener(_ -> eventThread.execute(() -> onClosed(connectionId)));
+    ResetDetector resetDetector = ResetDetector.observeChannel(channel);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              boolean isReset = resetDetector.isReset();
+              eventThread.execute(() -> onClosed(connectionId, isReset));
+            });
   }
 
-  private void onClosed(long connectionId) {
+  private void onClosed(long connectionId, boolean isReset) {
     if (channelsById.remove(connectionId) != null && leader != null) {
-      leader.onConnectionClosed(connectionId);
+      leader.onConnectionClosed(connectionId, isReset);
     }
   }
 }

@@ -69,7 +69,7 @@ public final class RecordingCoordinator implements CoordinatorEvents {
   }
 
   @Override
-  public void onConnectionClosed(long connectionId) {
+  public void onConnectionClosed(long connectionId, boolean isReset) {
     connectionEvents.add(new ConnectionEvent(connectionId, "closed"));
   }
 }

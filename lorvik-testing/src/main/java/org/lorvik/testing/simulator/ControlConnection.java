@@ -48,7 +48,9 @@ final class ControlConnection {
 
   /** Tells both ends of the close, after the messages already sent. */
   void closeConnection() {
-    scheduleAtCoordinator(() -> coordinator.handleClosedConnection(id));
+    // The kernel closes the socket of an exited process in order.
+    boolean isResetByNetwork = isReset && worker.process.isAlive();
+    scheduleAtCoordinator(() -> coordinator.handleClosedConnection(id, isResetByNetwork));
     scheduleAtWorker(() -> worker.handleClosedConnection(id));
   }
 

@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
+import org.lorvik.engine.protocol.ProcessState;
 
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {
@@ -56,10 +57,10 @@ final class CoordinatorNode implements CoordinatorNetwork {
     }
   }
 
-  void handleClosedConnection(long connectionId) {
+  void handleClosedConnection(long connectionId, boolean isReset) {
     if (connections.remove(connectionId) != null) {
       cluster.queue.printTrace(() -> "c" + host + " lost connection " + connectionId);
-      coordinator.onConnectionClosed(connectionId);
+      coordinator.onConnectionClosed(connectionId, isReset);
     }
   }
 
@@ -111,9 +112,13 @@ final class CoordinatorNode implements CoordinatorNetwork {
   }
 
   @Override
-  public void probeProcess(WorkerInfo worker, Consumer<Boolean> onResult) {
-    boolean isBusy = cluster.getWorker(worker).process.isStarved();
-    process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(isBusy));
+  public void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult) {
+    WorkerNode target = cluster.getWorker(worker);
+    ProcessState state =
+        target.isProcessHidden
+            ? ProcessState.UNKNOWN
+            : target.process.isStarved() ? ProcessState.BUSY : ProcessState.IDLE;
+    process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(state));
   }
 
   @Override
@@ -122,7 +127,8 @@ final class CoordinatorNode implements CoordinatorNetwork {
         cluster.links.drawLatency(),
         () -> {
           WorkerNode target = cluster.getWorker(worker);
-          if (!target.process.isAlive() && cluster.links.canConnect(host, target.host)) {
+          if ((!target.process.isAlive() || cluster.links.isRejected(host, target.host))
+              && cluster.links.canConnect(host, target.host)) {
             process.scheduleAction(cluster.links.drawLatency(), onRefused);
           }
         });

@@ -52,6 +52,9 @@ final class WorkerNode implements WorkerNetwork {
   /** A large message from a coordinator blocks its connection, as with a wrong MTU. */
   boolean dropsLargeMessages;
 
+  /** No coordinator can read the states of its threads. */
+  boolean isProcessHidden;
+
   WorkerNode(Cluster cluster, int host) {
     this.cluster = cluster;
     this.host = host;
@@ -331,7 +334,9 @@ final class WorkerNode implements WorkerNetwork {
     memberIndex = (memberIndex + 1) % cluster.coordinators.size();
     CoordinatorNode member = cluster.coordinators.get(memberIndex);
     boolean isReachable = cluster.links.canConnect(host, member.host);
-    if (isReachable && member.process.isRunning()) {
+    if (cluster.links.isRejected(member.host, host)) {
+      scheduleConnection();
+    } else if (isReachable && member.process.isRunning()) {
       connection = new ControlConnection(cluster, cluster.createConnectionId(), this, member);
       member.acceptConnection(connection);
       worker.onCoordinatorConnected();

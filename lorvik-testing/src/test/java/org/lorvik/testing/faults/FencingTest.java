@@ -61,6 +61,32 @@ final class FencingTest extends FaultTestBase {
     assertThat(getEvents("worker_lost")).hasSize(1);
   }
 
+  /** PageRank sends frames while it computes, and SSSP may attach its batches to its report. */
+  @ParameterizedTest
+  @ValueSource(strings = {"pagerank", "sssp"})
+  void ignoresStaleSenderWithDefaultDelivery(String algorithm) throws Exception {
+    gate.holdSuperstep(REDO_SUPERSTEP + 1);
+    String staleWorker = runUntil(algorithm, super.createRequest(algorithm), REDO_SUPERSTEP);
+    cluster.sendSignal(job, staleWorker, Signal.STOP);
+    gate.releaseSuperstep(REDO_SUPERSTEP);
+    waitUntil("the recovery is reported", () -> !getEvents("recovery_completed").isEmpty());
+    awaitBlockedWorkers(REDO_SUPERSTEP + 1, 1);
+    long rejectedCount = sumRejectedFrames(staleWorker);
+
+    // Without a coordinator to fence it, the worker completes its superstep and sends its outbox.
+    cluster.sendSignal(job, "c0", Signal.STOP);
+    cluster.sendSignal(job, staleWorker, Signal.CONT);
+    awaitIdleWorker(staleWorker, REDO_SUPERSTEP);
+    cluster.sendSignal(job, "c0", Signal.CONT);
+    if (algorithm.equals("pagerank")) {
+      waitUntil("stale frames are rejected", () -> sumRejectedFrames(staleWorker) > rejectedCount);
+    }
+    gate.releaseSuperstep(REDO_SUPERSTEP + 1);
+
+    checkCompletion();
+    assertThat(getEvents("worker_lost")).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"cdlp", "bfs"})
   void ignoresOutputOfWorkerThatWakesAfterCompletion(String algorithm) throws Exception {
@@ -86,6 +112,15 @@ final class FencingTest extends FaultTestBase {
     assertThat(job.getStatus().partitions())
         .extracting(JobStatus.Partition::worker)
         .contains(worker);
+  }
+
+  /** One sample of the threads' states could miss work that passes from one thread to another. */
+  private void awaitIdleWorker(String worker, int superstep) throws Exception {
+    var process = cluster.getProcesses().findLiveProcesses().get(worker);
+    Polling.waitUntil(worker + " has resumed", () -> gate.hasResumed(superstep, process.pid()));
+    for (int sample = 0; sample < 20; sample++) {
+      Polling.waitUntil(worker + " is idle", () -> !process.isBusy());
+    }
   }
 
   private long sumRejectedFrames(String excludedWorker) throws InterruptedException {

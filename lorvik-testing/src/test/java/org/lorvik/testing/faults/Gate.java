@@ -58,6 +58,11 @@ final class Gate {
     return Files.exists(getFile("arrived-" + pid, superstep));
   }
 
+  /** Returns whether the worker has continued after it was blocked. */
+  boolean hasResumed(int superstep, long pid) {
+    return Files.exists(getFile("resumed-" + pid, superstep));
+  }
+
   /** Runs in the worker. */
   void passGate(int superstep) {
     if (Files.exists(getFile("throw", superstep))) {
@@ -68,12 +73,11 @@ final class Gate {
     while (Files.exists(getFile("hold", superstep))
         && !Files.exists(getFile("pass-" + pid, superstep))
         && !Files.exists(getFile("open", 0))) {
-      try {
-        Files.write(getFile("arrived-" + pid, superstep), new byte[0]);
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
+      writeMarker("arrived-" + pid, superstep);
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+    if (hasArrived(superstep, pid)) {
+      writeMarker("resumed-" + pid, superstep);
     }
     if (Files.exists(getFile("stall-" + pid, superstep))) {
       new SafepointStall(getFile("stall-" + pid, superstep)).stallJvm();
@@ -82,6 +86,14 @@ final class Gate {
 
   boolean skipsVertices() {
     return skipsVertices;
+  }
+
+  private void writeMarker(String name, int superstep) {
+    try {
+      Files.write(getFile(name, superstep), new byte[0]);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private Path getFile(String name, int superstep) {

@@ -77,6 +77,48 @@ class DeadHostTest {
     assertThat(countEvictions(observedSeconds * SECOND, fault)).isEqualTo(expectedEvictionCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"25, 27, 0", "40, 33, 1"})
+  void extendsTimeoutOfRemoteProcessWhoseHostAnswers(
+      int silentSeconds, int observedSeconds, int expectedEvictionCount) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.countEvent(Fault.PAUSE_WORKER.name());
+          cluster.workers.getFirst().isProcessHidden = true;
+          cluster.workers.getFirst().process.pauseProcess(silentSeconds * SECOND);
+        };
+    assertThat(countEvictions(/* workerCount= */ 3, observedSeconds * SECOND, fault))
+        .isEqualTo(expectedEvictionCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 500, 0", "4, 5000, 0", "1, 2000, 1"})
+  void takesOnlyLastingRefusalsOfMinorityForExits(
+      int rejectedCount, int faultMillis, int expectedEvictionCount) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.expectedEvictionCause = "the process has exited";
+          for (WorkerNode worker : cluster.workers.subList(0, rejectedCount)) {
+            cluster.links.rejectFrames(0, worker.host, faultMillis * MILLISECOND);
+            worker.resetConnection();
+          }
+        };
+    assertThat(countEvictions(/* workerCount= */ 4, 15 * SECOND, fault))
+        .isEqualTo(expectedEvictionCount);
+  }
+
+  @Test
+  void keepsMajorityThatLeaderAndOnlyWitnessCannotReach() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          for (WorkerNode worker : cluster.workers.subList(0, 3)) {
+            cluster.links.blockLink(worker.host, 0, 3 * SECOND);
+            cluster.links.blockLink(worker.host, cluster.workers.getLast().host, 3 * SECOND);
+          }
+        };
+    assertThat(countEvictions(/* workerCount= */ 4, 10 * SECOND, fault)).isZero();
+  }
+
   @Test
   void keepsHostThatOnlyLeaderAndOneWitnessCannotReach() {
     Consumer<Cluster> fault =
