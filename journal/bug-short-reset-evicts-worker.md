@@ -6,7 +6,7 @@ A model tester found it with `workers/short_reset_evicts_worker`. A firewall rel
 
 **Fix.** A report now says whether the link timed out. An eviction needs two timeouts or seven failures of any kind, whose delays add up to 34 s, and the last one in the current epoch.
 
-Not fixed: a firewall that resets both the leader's connection to a worker and its probe still evicts that worker at once, because an exited process gives the same answers.
+Resets of the leader's connection to a worker were [another bug](bug-firewall-reload-counts-as-exit.md).
 
 **Test.** `DeadHostTest.evictsOnlyForPersistentResets`.
 

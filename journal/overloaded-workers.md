@@ -46,4 +46,4 @@ Change 2 does not reach them, and the kernel accepts connections for a stopped p
 | A longer timeout whenever the kernel answers | Every stopped process would stall the job for that long. A recovery costs about as much as the 4 s already spent. |
 | A monitor process beside each worker, as in Falcon | A second JVM on every machine |
 
-Such a worker relies on change 1, and on the doubled timeout after an eviction.
+The first option [was built later](bug-starved-remote-worker.md).

@@ -9,6 +9,7 @@ import org.lorvik.engine.program.JobMaster;
  * @param heartbeatTimeoutMillis the silence after which a worker is evicted
  * @param probesHosts whether a worker is evicted sooner if its host does not answer
  * @param probesProcesses whether a silent worker is evicted later if its process is busy
+ * @param encryptsFrames whether the connections between workers must use TLS
  * @param masterFactory decides where a job's program runs
  * @param historySegmentLength the events or records per archived file
  */
@@ -17,6 +18,7 @@ public record CoordinatorConfig(
     long heartbeatTimeoutMillis,
     boolean probesHosts,
     boolean probesProcesses,
+    boolean encryptsFrames,
     JobMaster.Factory masterFactory,
     int historySegmentLength) {
   /** Part of the stored format. Only simulations use another length. */

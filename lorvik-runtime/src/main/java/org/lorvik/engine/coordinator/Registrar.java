@@ -74,6 +74,14 @@ final class Registrar {
     Set<Long> waitingConnections = connectionsByProposedId.get(worker.getId());
     if (!worker.getVersion().equals(ProductVersion.CURRENT)) {
       reply.setRefusal(refuseVersion(worker));
+    } else if (worker.hasEncryptsFrames()
+        && worker.getEncryptsFrames() != context.getConfig().encryptsFrames()
+        && !register.getIsMember()) {
+      reply.setRefusal(
+          recordRefusal(
+              worker,
+              "plain_frames differs between the cluster files of worker %s and the coordinator"
+                  .formatted(worker.getId())));
     } else if (clusterName.isEmpty() || waitingConnections != null) {
       pendingByConnection.put(connectionId, register);
       if (waitingConnections != null) {
@@ -156,7 +164,6 @@ final class Registrar {
     return refusedById;
   }
 
-  /** Records the refusal for the cluster's status, and returns its cause. */
   private String refuseVersion(WorkerInfo worker) {
     String cause =
         ProductVersion.describeMismatch(
@@ -164,6 +171,13 @@ final class Registrar {
             worker.getVersion(),
             "the coordinator",
             ProductVersion.CURRENT);
+    // It is a member if it kept running while the coordinators were upgraded.
+    membership.evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
+    return recordRefusal(worker, cause);
+  }
+
+  /** Records the refusal for the cluster's status, and returns its cause. */
+  private String recordRefusal(WorkerInfo worker, String cause) {
     WorkerStatus status = WorkerStatus.newBuilder().setInfo(worker).setRefusal(cause).build();
     if (!status.equals(refusedById.put(worker.getId(), status))) {
       LOGGER.error("refusing a worker on {}: {}", worker.getHost(), cause);
@@ -171,8 +185,6 @@ final class Registrar {
     if (refusedById.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
       refusedById.pollFirstEntry();
     }
-    // It is a member if it kept running while the coordinators were upgraded.
-    membership.evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
     return cause;
   }
 

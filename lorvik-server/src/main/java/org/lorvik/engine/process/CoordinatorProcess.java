@@ -92,6 +92,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                   options.heartbeatTimeoutMillis(),
                   options.probesHosts(),
                   options.probesProcesses(),
+                  options.addresses().usesTls() && !options.addresses().usesPlainFrames(),
                   createMasterFactory(options),
                   CoordinatorConfig.HISTORY_SEGMENT_LENGTH),
               eventThread,

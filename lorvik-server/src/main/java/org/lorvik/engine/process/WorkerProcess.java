@@ -117,6 +117,7 @@ public final class WorkerProcess implements AutoCloseable {
             .setId(options.id())
             .setHost(options.advertisedHost())
             .setPort(network.getPort())
+            .setEncryptsFrames(transport.usesTls())
             .setPid(pid)
             .setStartTicks(
                 ProcessIdentity.findProcess(pid).map(ProcessIdentity::startTicks).orElse(0L))

@@ -200,7 +200,7 @@ public final class Transport implements AutoCloseable {
   }
 
   /** Returns whether frames are encrypted. */
-  boolean usesTls() {
+  public boolean usesTls() {
     return secret.getTls(Protocol.FRAMES) != null;
   }
 

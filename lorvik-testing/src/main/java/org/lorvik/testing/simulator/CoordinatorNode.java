@@ -22,6 +22,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
           4000,
           /* probesHosts= */ true,
           /* probesProcesses= */ true,
+          /* encryptsFrames= */ true,
           InProcessMaster::new,
           /* historySegmentLength= */ 3);
 

@@ -70,6 +70,21 @@ class RegistrationTest {
   }
 
   @Test
+  void refusesWorkerWithAnotherFrameEncryption() {
+    runEventsUntil(SECOND);
+    registerWorker(
+        WorkerInfo.newBuilder()
+            .setId("w")
+            .setIncarnation(1)
+            .setVersion(ProductVersion.CURRENT)
+            .setEncryptsFrames(false));
+    runEventsUntil(2 * SECOND);
+
+    assertThat(cluster.members).isEmpty();
+    assertThat(coordinator.listWorkers().getFirst().getRefusal()).contains("plain_frames");
+  }
+
+  @Test
   void evictsDisconnectedMemberIfNewWorkersHaveItsIdAndAddress() {
     cluster.expectedEvictionCause = "the worker has restarted";
     cluster.addWorker();
