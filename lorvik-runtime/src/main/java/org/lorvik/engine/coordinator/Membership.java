@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.LinkProbes.Link;
@@ -33,8 +34,8 @@ final class Membership {
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
   private static final long QUARANTINE_MILLIS = 30_000;
   private static final int LONG_PAUSE_DIVISOR = 8;
-  // One per tick, so that a firewall may reject packets for as long as it may drop them.
-  private static final int REFUSAL_COUNT_AFTER_RESET = 8;
+  // A firewall may reject packets for as long as it may drop them.
+  private static final long RESET_GRACE_MILLIS = 700;
 
   private static final class Member {
     final WorkerInfo info;
@@ -101,7 +102,7 @@ final class Membership {
               lastTickMillis + context.getConfig().heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
-      probeMember(member, /* requiredRefusalCount= */ 1);
+      probeMember(member, () -> true);
     }
     context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
   }
@@ -287,7 +288,8 @@ final class Membership {
     if (member != null) {
       member.connectionId = NO_CONNECTION;
       version++;
-      probeMember(member, isReset ? REFUSAL_COUNT_AFTER_RESET : 1);
+      long closeMillis = context.getNowMillis();
+      probeMember(member, () -> !isReset || hasResetGraceEnded(closeMillis));
     }
   }
 
@@ -423,26 +425,34 @@ final class Membership {
    * Tells an exited process from a lost connection, which only costs a new epoch. A firewall can
    * reset a connection and refuse the probes, but it cannot close the connection in order.
    */
-  private void probeMember(Member member, int requiredRefusalCount) {
+  private void probeMember(Member member, BooleanSupplier isRefusalConclusive) {
+    long incarnation = member.info.getIncarnation();
     network.probeWorker(
-        member.info, context.guardCallback(() -> handleRefusal(member, requiredRefusalCount - 1)));
+        member.info,
+        context.guardCallback(
+            () -> {
+              if (member.connectionId != NO_CONNECTION || !isLive(incarnation)) {
+                return;
+              }
+              if (isRefusalConclusive.getAsBoolean()) {
+                evictWorker(incarnation, "the process has exited", /* hasExited= */ true);
+              } else {
+                context.scheduleCallback(
+                    TICK_MILLIS, () -> probeMember(member, isRefusalConclusive));
+              }
+            }));
   }
 
-  private void handleRefusal(Member member, int remainingCount) {
-    long incarnation = member.info.getIncarnation();
-    if (member.connectionId != NO_CONNECTION || !isLive(incarnation)) {
-      return;
-    }
-    if (remainingCount == 0) {
-      evictWorker(incarnation, "the process has exited", /* hasExited= */ true);
-      return;
-    }
-    int disconnectedCount = members.size() - membersByConnection.size();
-    boolean suspectsOwnFirewall = disconnectedCount > Math.max(1, members.size() / 2);
-    context.scheduleCallback(
-        TICK_MILLIS,
-        () ->
-            probeMember(member, suspectsOwnFirewall ? REFUSAL_COUNT_AFTER_RESET : remainingCount));
+  /** While most workers have been silent since a reset, the leader suspects its own firewall. */
+  private boolean hasResetGraceEnded(long resetMillis) {
+    return context.getNowMillis() - resetMillis >= RESET_GRACE_MILLIS
+        && members.values().stream()
+                .filter(
+                    member ->
+                        member.connectionId == NO_CONNECTION
+                            || member.lastMessageMillis <= resetMillis + TICK_MILLIS)
+                .count()
+            <= Math.max(1, members.size() / 2);
   }
 
   /** Gives a silent member a whole timeout to reconnect once its link works again. */

@@ -27,6 +27,10 @@ final class ResetDetector extends ChannelInboundHandlerAdapter {
     return detector;
   }
 
+  boolean isPeerRemote() {
+    return isPeerRemote;
+  }
+
   boolean isReset() {
     return isPeerRemote && !isClosedByPeer;
   }

@@ -109,10 +109,18 @@ public final class WorkerConnections implements HostProber {
             channelsById.put(connectionId, channel);
           }
         });
+    var closeClassifier =
+        new CloseClassifier(
+            transport,
+            channel,
+            isReset -> eventThread.execute(() -> onClosed(connectionId, isReset)));
     MessageCodec.receiveMessages(
         channel,
         bytes -> {
           WorkerMessage message = WorkerMessage.parseFrom(bytes);
+          if (message.hasRegister()) {
+            closeClassifier.openIdleConnection(message.getRegister().getInfo());
+          }
           eventThread.execute(
               () -> {
                 if (leader != null && channelsById.containsKey(connectionId)) {
@@ -120,14 +128,6 @@ public final class WorkerConnections implements HostProber {
                 }
               });
         });
-    ResetDetector resetDetector = ResetDetector.observeChannel(channel);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              boolean isReset = resetDetector.isReset();
-              eventThread.execute(() -> onClosed(connectionId, isReset));
-            });
   }
 
   private void onClosed(long connectionId, boolean isReset) {

@@ -108,6 +108,19 @@ class DeadHostTest {
   }
 
   @Test
+  void keepsRefusingWorkerWhileAllOthersAreSilent() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.links.rejectFrames(0, cluster.workers.getFirst().host, 2 * SECOND);
+          cluster.workers.getFirst().resetConnection();
+          for (WorkerNode worker : cluster.workers.subList(1, 3)) {
+            cluster.links.blockLink(worker.host, 0, 2 * SECOND);
+          }
+        };
+    assertThat(countEvictions(/* workerCount= */ 3, 10 * SECOND, fault)).isZero();
+  }
+
+  @Test
   void keepsMajorityThatLeaderAndOnlyWitnessCannotReach() {
     Consumer<Cluster> fault =
         cluster -> {
