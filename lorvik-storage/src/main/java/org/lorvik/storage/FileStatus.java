@@ -19,6 +19,14 @@ public record FileStatus(
     this(location, size, isDirectory, "");
   }
 
+  /**
+   * Returns the part of the version that survives a rename and differs between files with equal
+   * content, or "".
+   */
+  public String getIdentity() {
+    return version.contains("mtime ") ? version.replaceFirst(", ctime .*", "") : "";
+  }
+
   /** Returns the last path component. */
   public String getName() {
     return location.substring(location.lastIndexOf('/') + 1);

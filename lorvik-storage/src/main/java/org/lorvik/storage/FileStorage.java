@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -217,9 +218,17 @@ public final class FileStorage implements Storage {
   }
 
   @Override
-  public void deleteEmptyDirectory(String location) {
-    if (isDirectory(toPath(location))) {
-      var _ = toPath(location).toFile().delete();
+  public void deleteEmptyDirectory(String location) throws IOException {
+    Path path = toPath(location);
+    if (isDirectory(path)) {
+      try (var _ = BlockingCall.startCall(SYNC, location, 0)) {
+        DirectorySync.syncPath(
+            path.toFile().delete() ? Objects.requireNonNull(path.getParent()) : path);
+      } catch (NoSuchFileException | AccessDeniedException _) {
+        // Another process has deleted the parent, or this one may not open it.
+      } catch (IOException exception) {
+        throw wrapException("delete", location, exception);
+      }
     }
   }
 

@@ -89,6 +89,7 @@ public final class GuardedStorage implements ReplicatedStorage {
 
       @Override
       public void commit() throws IOException {
+        guard.checkChange();
         output.commit();
         checkFileSystem(location);
       }
@@ -205,6 +206,7 @@ public final class GuardedStorage implements ReplicatedStorage {
 
   private void runChange(String location, BackendAction change) throws IOException {
     checkFileSystem(location);
+    guard.checkChange();
     change.run();
     checkFileSystem(location);
   }

@@ -1,13 +1,7 @@
 package org.lorvik.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.File;
-import java.io.FileInputStream;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -15,12 +9,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lorvik.storage.MountTable.Mount;
 
 /**
  * Remembers mount points, and finds a {@code file:} location absent while its mount is gone. A
- * mount point that only another process has seen may be a local directory on this machine. It
+ * mount point that only another process or fstab names may be a local directory on this machine. It
  * counts as one only with {@link Storage#LOCAL_MARKER_NAME}, since a bare mount point can have
  * files.
  */
@@ -29,23 +25,28 @@ final class MountGuard implements StorageGuard {
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Path mountTable;
-  private final Set<String> observedMountPoints = ConcurrentHashMap.newKeySet();
-  private final Set<String> reportedMountPoints = ConcurrentHashMap.newKeySet();
+  private final Set<MountPoint> observedMountPoints = ConcurrentHashMap.newKeySet();
+  private final Set<MountPoint> reportedMountPoints = ConcurrentHashMap.newKeySet();
   private volatile long lastReadNanos;
 
-  /** {@code mountTable} has the format of {@code /proc/self/mounts}. */
-  MountGuard(Path mountTable) {
+  /** {@code mountTable} has the format of {@code /proc/self/mountinfo}. */
+  MountGuard(Path mountTable, Path fstab) {
     this.mountTable = mountTable;
     observeMounts();
+    try {
+      reportedMountPoints.addAll(MountTable.readConfiguredShares(fstab));
+    } catch (IOException _) {
+      // A process needs no permission to read fstab.
+    }
   }
 
   List<String> listMountPoints(String location) {
     observeMounts();
-    return streamMountPoints(location).distinct().toList();
+    return streamMountPoints(location).map(MountPoint::encodeText).distinct().toList();
   }
 
   void addMountPoints(List<String> mountPoints) {
-    reportedMountPoints.addAll(mountPoints);
+    mountPoints.stream().map(MountPoint::parseText).forEach(reportedMountPoints::add);
   }
 
   @Override
@@ -59,13 +60,16 @@ final class MountGuard implements StorageGuard {
 
   @Override
   public void checkPresence(String location) throws IOException {
-    Set<String> mounts = readMounts();
+    Set<MountPoint> mounts =
+        readMounts().mounts().stream().map(Mount::getMountPoint).collect(Collectors.toSet());
     if (mounts.containsAll(observedMountPoints) && mounts.containsAll(reportedMountPoints)) {
       return;
     }
     Path path = SymbolicLinks.resolvePath(Path.of(location.substring(PREFIX.length())));
     Optional<String> mountPoint =
-        streamMountPoints(PREFIX + path).max(Comparator.comparingInt(String::length));
+        streamMountPoints(PREFIX + path)
+            .map(MountPoint::location)
+            .max(Comparator.comparingInt(String::length));
     if (mountPoint.isPresent()) {
       checkMountPoint(mountPoint.get());
     }
@@ -75,9 +79,12 @@ final class MountGuard implements StorageGuard {
     String directory = mountPoint.substring(PREFIX.length());
     // The listing precedes the table, because it makes an automounter mount the directory again.
     String[] names = new File(directory).list();
-    boolean isObserved = observedMountPoints.contains(mountPoint);
+    MountTable table = readMounts();
+    Predicate<MountPoint> hasLocation = known -> known.location().equals(mountPoint);
+    boolean isObserved = observedMountPoints.stream().anyMatch(hasLocation);
     boolean isLocal = names != null && List.of(names).contains(Storage.LOCAL_MARKER_NAME);
-    if ((isObserved || !isLocal) && !readMounts().contains(mountPoint)) {
+    if ((isObserved || !isLocal)
+        && streamMountPoints(mountPoint).filter(hasLocation).noneMatch(table::providesMountPoint)) {
       throw new AbsentStorageException(
           mountPoint,
           "%s is not mounted; mount it, or, if it is now a local directory, %s"
@@ -89,11 +96,11 @@ final class MountGuard implements StorageGuard {
     }
   }
 
-  private Stream<String> streamMountPoints(String location) {
+  private Stream<MountPoint> streamMountPoints(String location) {
     return Stream.concat(observedMountPoints.stream(), reportedMountPoints.stream())
         .filter(
-            mountPoint ->
-                !mountPoint.equals(PREFIX + "/") && Locations.isWithin(location, mountPoint));
+            known ->
+                !known.location().equals(PREFIX) && Locations.isWithin(location, known.location()));
   }
 
   private void observeMounts() {
@@ -104,26 +111,10 @@ final class MountGuard implements StorageGuard {
     }
   }
 
-  private Set<String> readMounts() throws IOException {
+  private MountTable readMounts() throws IOException {
     lastReadNanos = System.nanoTime();
-    Set<String> mounts =
-        readTable(mountTable).stream()
-            .flatMap(line -> Stream.of(line.split(" ", 3)).skip(1).limit(1))
-            .map(directory -> PREFIX + directory.translateEscapes())
-            .collect(Collectors.toSet());
-    observedMountPoints.addAll(mounts);
-    return mounts;
-  }
-
-  static List<String> readTable(Path mountTable) throws IOException {
-    try (InputStream input = new FileInputStream(mountTable.toFile())) {
-      return new String(input.readAllBytes(), UTF_8).lines().toList();
-    } catch (FileNotFoundException exception) {
-      if (Files.exists(mountTable)) {
-        throw exception;
-      }
-      // Only Linux has the table.
-      return List.of();
-    }
+    MountTable table = MountTable.readTable(mountTable);
+    table.mounts().forEach(mount -> observedMountPoints.add(mount.getMountPoint()));
+    return table;
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Selects the backend by the location's scheme. Remote backends are loaded on first use. */
 public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
-  private final MountGuard mounts = new MountGuard(Path.of("/proc/self/mounts"));
+  private final MountGuard mounts =
+      new MountGuard(Path.of("/proc/self/mountinfo"), Path.of("/etc/fstab"));
   private final Storage fileStorage = new GuardedStorage(new FileStorage(), mounts);
   private final Map<String, Storage> remoteBackends = new ConcurrentHashMap<>();
   private boolean isClosed;
@@ -96,7 +98,18 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
   @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
-    return getBackend(location).createFile(location, durability);
+    try {
+      return getBackend(location).createFile(location, durability);
+    } catch (IOException exception) {
+      Optional<String> fence = FencedDirectories.findFence(location);
+      if (location.startsWith("file:")
+          && fence.isPresent()
+          && exception.getCause() instanceof NoSuchFileException cause) {
+        throw new MissingClaimException(
+            fence.get(), listMountPoints(followLinks(fence.get())), cause);
+      }
+      throw exception;
+    }
   }
 
   @Override

@@ -112,7 +112,10 @@ public interface Storage {
   default void abortMoves(String fence, String targetDirectory, List<PreparedMove> moves)
       throws IOException {}
 
-  /** Deletes {@code location} if it is an empty directory, which an object store never has. */
+  /**
+   * Deletes {@code location} if it is an empty directory, which an object store never has. Earlier
+   * deletions of its children are then durable.
+   */
   default void deleteEmptyDirectory(String location) throws IOException {}
 
   /** Deletes a file or a directory tree. A missing location is not an error. */
@@ -144,7 +147,9 @@ public interface Storage {
     return Map.of();
   }
 
-  /** Returns the known mount points among the ancestors of {@code location}. Never blocks. */
+  /**
+   * Returns the text of each known {@link MountPoint} at or above {@code location}. Never blocks.
+   */
   default List<String> listMountPoints(String location) {
     return List.of();
   }

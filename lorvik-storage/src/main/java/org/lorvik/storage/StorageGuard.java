@@ -9,4 +9,7 @@ public interface StorageGuard {
 
   /** Throws {@link AbsentStorageException} if the storage of {@code location} is absent. */
   void checkPresence(String location) throws IOException;
+
+  /** Throws if this process may change no file. Precedes each change, on every backend. */
+  default void checkChange() throws IOException {}
 }

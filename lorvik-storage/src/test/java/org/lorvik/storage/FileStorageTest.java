@@ -16,6 +16,8 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileStorageTest extends StorageContract {
   @BeforeAll
@@ -57,6 +59,23 @@ class FileStorageTest extends StorageContract {
     assertThat(RecordingFile.readAllEvents(root.resolve("events.jfr")))
         .map(event -> event.getString("path"))
         .contains(root + "/output");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionOfEmptyDirectoryIsSynced(boolean isEmpty, @TempDir Path root) throws IOException {
+    Path graph = root.resolve("graph");
+    Files.createDirectories(isEmpty ? graph : graph.resolve("child"));
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      storage.deleteEmptyDirectory("file:" + graph);
+      recording.stop();
+      recording.dump(root.resolve("events.jfr"));
+    }
+    assertThat(RecordingFile.readAllEvents(root.resolve("events.jfr")))
+        .map(event -> event.getString("path"))
+        .contains((isEmpty ? root : graph).toString());
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MountGuardTest {
@@ -68,7 +69,9 @@ class MountGuardTest {
   void mountPointOfAnotherProcessIsAbsentUnlessDeclaredLocal() throws IOException {
     String output = "file:" + share + "/output";
     List<String> mountPoints = guard.listMountPoints(output);
-    assertThat(mountPoints).containsExactly("file:" + share);
+    assertThat(mountPoints)
+        .map(MountPoint::parseText)
+        .containsExactly(new MountPoint("file:" + share, "server:/export/a share"));
     setMounted(false);
     startProcess();
     guard.addMountPoints(mountPoints);
@@ -81,19 +84,69 @@ class MountGuardTest {
     assertThat(storage.getStatus(output)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"server:/export, true", "server:/other, false", "other:/export, false"})
+  void enclosingMountReplacesMountPointWithSameSource(String source, boolean isPresent)
+      throws IOException {
+    String output = "file:" + share + "/output";
+    List<String> mountPoints = guard.listMountPoints(output);
+    writeTable(formatEntry(directory, source));
+    startProcess();
+    guard.addMountPoints(mountPoints);
+
+    if (isPresent) {
+      assertThat(storage.getStatus(output)).isEmpty();
+      setMounted(false);
+    }
+    assertThatThrownBy(() -> storage.getStatus(output)).isInstanceOf(AbsentStorageException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "server:/ %s nfs4, true",
+    "'bucket\t%s/  fuse.s3fs rw,_netdev 0 0', true",
+    "'server:/ %s nfs4 rw,noauto 0 0', false",
+    "'#server:/ %s nfs4 rw', false",
+    "server:/ %s\\q nfs4 rw, false",
+    "/dev/sdb %s ext4 nofail, false"
+  })
+  void shareInFstabIsAbsentBeforeItsFirstMount(String line, boolean isAbsent) throws IOException {
+    String output = "file:" + share + "/output";
+    Files.writeString(directory.resolve("fstab"), "\n" + line.formatted(escapePath(share)));
+    setMounted(false);
+    startProcess();
+
+    if (isAbsent) {
+      assertThatThrownBy(() -> storage.getStatus(output))
+          .isInstanceOf(AbsentStorageException.class);
+      setMounted(true);
+    }
+    assertThat(storage.getStatus(output)).isEmpty();
+  }
+
   @Test
   void guardedStorageForwardsEveryMethod() {
     assertThat(GuardedStorage.class.getMethods()).noneMatch(Method::isDefault);
   }
 
   private void startProcess() {
-    guard = new MountGuard(directory.resolve("mounts"));
+    guard = new MountGuard(directory.resolve("mounts"), directory.resolve("fstab"));
     storage = new GuardedStorage(new FileStorage(), guard);
   }
 
   private void setMounted(boolean isMounted) throws IOException {
-    String entry = "server:/ " + share.toString().replace(" ", "\\040") + " nfs4 rw 0 0\n";
-    Files.writeString(
-        directory.resolve("mounts"), "/dev/sda1 / ext4 rw 0 0\n" + (isMounted ? entry : ""));
+    writeTable(isMounted ? formatEntry(share, "server:/export/a\\040share") : "");
+  }
+
+  private void writeTable(String entry) throws IOException {
+    Files.writeString(directory.resolve("mounts"), "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n" + entry);
+  }
+
+  private static String formatEntry(Path mountPoint, String source) {
+    return "2 1 0:50 / " + escapePath(mountPoint) + " rw - nfs4 " + source + " rw\n";
+  }
+
+  private static String escapePath(Path path) {
+    return path.toString().replace(" ", "\\040");
   }
 }

@@ -13,6 +13,7 @@ import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.AbsentStorageException;
 import org.lorvik.storage.Locations;
+import org.lorvik.storage.MountPoint;
 import org.lorvik.storage.Storage;
 
 /** Replicates the mount points of each job's locations, for a leader that starts without them. */
@@ -33,7 +34,9 @@ final class MountRecorder {
           job.getData().getMountPointsList().stream()
               .filter(
                   mountPoint ->
-                      !Locations.isWithin(context.getConfig().storageLocation(), mountPoint))
+                      !Locations.isWithin(
+                          context.getConfig().storageLocation(),
+                          MountPoint.parseText(mountPoint).location()))
               .toList());
       recordLinkTargets(job.getData().getSpec());
     }

@@ -8,6 +8,7 @@ import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.storage.AbsentStorageException;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.MountPoint;
 import org.lorvik.storage.Storage;
 
 /**
@@ -70,7 +71,8 @@ record OutputPresence(Storage storage, String output, boolean hasMountRecords) {
         // Storage has thrown if a known mount point is not mounted.
         boolean isPresent =
             (hasData && (trustsAncestors || directory.equals(target)))
-                || storage.listMountPoints(directory).contains(directory)
+                || MountPoint.findInnermostLocation(storage.listMountPoints(directory))
+                    .equals(directory)
                 || storage.getStatus(directory + "/" + Storage.LOCAL_MARKER_NAME).isPresent();
         return isPresent ? Optional.empty() : Optional.of(directory);
       }

@@ -1,0 +1,102 @@
+package org.lorvik.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The mounts of this process, in the order of {@code /proc/self/mountinfo}. */
+record MountTable(List<Mount> mounts) {
+  private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-3][0-7]{2}");
+  private static final Set<String> NETWORK_TYPES =
+      Set.of("nfs", "nfs4", "cifs", "smb3", "ceph", "glusterfs", "lustre", "efs");
+
+  /**
+   * The directory {@code root} of {@code device} appears at {@code location}. No path ends in /.
+   */
+  record Mount(String device, String root, String location, String source) {
+    MountPoint getMountPoint() {
+      return new MountPoint(location, source);
+    }
+  }
+
+  static MountTable readTable(Path file) throws IOException {
+    return new MountTable(readLines(file).stream().map(MountTable::parseMount).toList());
+  }
+
+  /** Returns the network file systems that {@code fstab} mounts at boot. */
+  static List<MountPoint> readConfiguredShares(Path fstab) throws IOException {
+    List<MountPoint> shares = new ArrayList<>();
+    for (String line : readLines(fstab)) {
+      String[] fields = line.strip().split("[ \t]+", -1);
+      if (fields.length >= 3 && !fields[0].startsWith("#") && fields[1].startsWith("/")) {
+        List<String> options = fields.length > 3 ? List.of(fields[3].split(",", -1)) : List.of();
+        if ((NETWORK_TYPES.contains(fields[2]) || options.contains("_netdev"))
+            && !options.contains("noauto")) {
+          shares.add(new MountPoint("file:" + parsePath(fields[1]), ""));
+        }
+      }
+    }
+    return shares;
+  }
+
+  /** Of several mounts on one directory, the last is visible. */
+  Optional<Mount> findMount(String location) {
+    return mounts.stream()
+        .filter(mount -> Locations.isWithin(location, mount.location))
+        .reduce((first, next) -> first.location.length() > next.location.length() ? first : next);
+  }
+
+  /** Returns whether the directory is a mount, or an enclosing mount has its source there. */
+  boolean providesMountPoint(MountPoint mountPoint) {
+    return findMount(mountPoint.location())
+        .filter(
+            mount -> {
+              String suffix = mountPoint.location().substring(mount.location.length());
+              return suffix.isEmpty() || mountPoint.source().equals(mount.source + suffix);
+            })
+        .isPresent();
+  }
+
+  private static Mount parseMount(String line) {
+    List<String> fields = List.of(line.split(" ", -1));
+    int typeIndex = fields.indexOf("-") + 1;
+    String source = fields.get(typeIndex + 1);
+    // NFS reports every root as /, and has the directory in its source, HOST:PATH.
+    boolean isNfs = List.of("nfs", "nfs4").contains(fields.get(typeIndex));
+    String root = parsePath(isNfs ? source.substring(source.indexOf(":/") + 1) : fields.get(3));
+    return new Mount(
+        fields.get(2),
+        root,
+        "file:" + parsePath(fields.get(4)),
+        parsePath(source) + (isNfs ? "" : root));
+  }
+
+  private static String parsePath(String field) {
+    return OCTAL_ESCAPE
+        .matcher(field.endsWith("/") ? field.substring(0, field.length() - 1) : field)
+        .replaceAll(escape -> Matcher.quoteReplacement(escape.group().translateEscapes()));
+  }
+
+  private static List<String> readLines(Path file) throws IOException {
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      return new String(input.readAllBytes(), UTF_8).lines().toList();
+    } catch (FileNotFoundException exception) {
+      if (Files.exists(file)) {
+        throw exception;
+      }
+      // Only Linux has the tables.
+      return List.of();
+    }
+  }
+}
