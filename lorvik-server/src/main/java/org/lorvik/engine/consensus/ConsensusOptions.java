@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param addressesById the Raft address of every member, this one included
  * @param directory the local directory of the log and the snapshots
- * @param bootId distinguishes the machines that have the same {@code directory} and addresses
+ * @param bootId distinguishes the machines and containers that have the same {@code directory} and
+ *     addresses
  * @param clusterId distinguishes the clusters that share {@code storageLocation}
  * @param snapshotInterval the number of log entries between snapshots
  */

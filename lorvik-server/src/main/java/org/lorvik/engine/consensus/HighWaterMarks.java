@@ -31,6 +31,7 @@ final class HighWaterMarks implements AutoCloseable {
   private final String directory;
   private final Storage storage;
   private final CheckedRunnable<IOException> mountCheck;
+  private final CheckedRunnable<IOException> lockCheck;
   private final Thread writer =
       Thread.ofPlatform().name("high-water-mark").daemon().unstarted(this::writeMarks);
   private Runnable onWritten = () -> {};
@@ -43,12 +44,17 @@ final class HighWaterMarks implements AutoCloseable {
   private boolean isFenced;
   private boolean isClosed;
 
-  /** {@code mountCheck} throws while {@code directory} is below an empty mount point. */
+  /**
+   * {@code mountCheck} throws while {@code directory} is below an empty mount point, and {@code
+   * lockCheck} while another process has this member's id.
+   */
   HighWaterMarks(
       ConsensusOptions options,
       Storage storage,
       String directory,
-      CheckedRunnable<IOException> mountCheck) {
+      CheckedRunnable<IOException> mountCheck,
+      CheckedRunnable<IOException> lockCheck) {
+    this.lockCheck = lockCheck;
     this.mountCheck = mountCheck;
     this.directory = directory;
     this.options = options;
@@ -172,6 +178,8 @@ final class HighWaterMarks implements AutoCloseable {
           getLocation(options.memberId()),
           new ConsensusFile(mark, new byte[0]).encodeFile(ConsensusFile.MARK_MAGIC));
       mountCheck.run();
+      // A copy that takes the lock after this check reads the mark.
+      lockCheck.run();
       writeError = null;
       writtenMark = mark;
       onWritten.run();
@@ -189,6 +197,7 @@ final class HighWaterMarks implements AutoCloseable {
   /** Deletes the files of interrupted writes, whose delayed rename would lower the mark. */
   private void fenceEarlierWrites() throws IOException {
     mountCheck.run();
+    lockCheck.run();
     if (!isFenced) {
       storage.deleteUncommittedFiles(getMemberDirectory(options.memberId()));
       isFenced = true;

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,9 +22,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The file {@code owner} names a data directory, its addresses and its machine. Any other
  * process writes the file {@code claim}, which a running owner deletes. If the claim remains, the
- * claimant becomes the owner, and a former owner that resumes exits.
+ * claimant becomes the owner, and a former owner that resumes exits. A poll that finds no claim
+ * gives the owner a lease, without which it changes no file.
  */
-final class MemberLock {
+final class MemberLock implements StorageGuard {
   /** Another process runs with this member's id. */
   static final class LockedException extends IOException {
     private static final long serialVersionUID = 1;
@@ -37,15 +41,26 @@ final class MemberLock {
   /** A count instead of a timeout, so that slow storage gives the owner more time. */
   private static final int CLAIM_POLL_COUNT = 5;
 
+  /** Shorter than the polls of a claimant. */
+  private static final long LEASE_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final ConsensusOptions options;
+  private final LongSupplier nanoClock;
   private final Storage storage;
   private final CheckedRunnable<IOException> mountCheck;
   private final String ownerLocation;
   private final String claimLocation;
   private final String localName;
+  private volatile long leaseEndNanos;
 
   /** {@code mountCheck} throws while the storage is unmounted. */
-  MemberLock(ConsensusOptions options, Storage storage, CheckedRunnable<IOException> mountCheck) {
+  MemberLock(
+      ConsensusOptions options,
+      Storage storage,
+      CheckedRunnable<IOException> mountCheck,
+      LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    leaseEndNanos = nanoClock.getAsLong();
     this.options = options;
     this.storage = storage;
     this.mountCheck = mountCheck;
@@ -100,21 +115,55 @@ final class MemberLock {
     while (!isClosed.getAsBoolean()) {
       try {
         Thread.sleep(POLL_INTERVAL_MILLIS);
-        Optional<String> claimant = readOtherName(claimLocation);
-        Optional<String> owner = readOtherName(ownerLocation);
-        if (owner.isPresent()) {
-          onLost.accept(createLockedException(owner.get()));
-          return;
-        }
-        if (claimant.isPresent()) {
-          storage.deleteRecursively(claimLocation);
-          LOGGER.warn("refused a second coordinator {} in {}", options.memberId(), claimant.get());
-        }
+        pollLock();
+      } catch (LockedException exception) {
+        onLost.accept(exception);
+        return;
       } catch (IOException | RuntimeException exception) {
         LOGGER.debug("cannot poll {}, retrying", ownerLocation, exception);
       } catch (InterruptedException _) {
         return;
       }
+    }
+  }
+
+  @Override
+  public boolean coversLocation(String location) {
+    return false;
+  }
+
+  @Override
+  public void checkPresence(String location) {}
+
+  @Override
+  public void checkChange() throws IOException {
+    if (nanoClock.getAsLong() - leaseEndNanos >= 0) {
+      try {
+        pollLock();
+      } catch (IOException exception) {
+        throw new IOException(
+            "cannot confirm the coordinator's lock: " + exception.getMessage(), exception);
+      }
+    }
+  }
+
+  private void pollLock() throws IOException {
+    long startNanos = nanoClock.getAsLong();
+    Optional<String> claimant = readOtherName(claimLocation);
+    Optional<String> owner = readName(ownerLocation);
+    if (owner.isEmpty()) {
+      mountCheck.run();
+      // The storage may have been mounted since the first read.
+      owner = readName(ownerLocation);
+    } else if (claimant.isEmpty() && owner.get().equals(localName)) {
+      leaseEndNanos = startNanos + LEASE_NANOS;
+    }
+    if (!owner.orElse(localName).equals(localName)) {
+      throw createLockedException(owner.get());
+    }
+    if (claimant.isPresent()) {
+      storage.deleteRecursively(claimLocation);
+      LOGGER.warn("refused a second coordinator {} in {}", options.memberId(), claimant.get());
     }
   }
 

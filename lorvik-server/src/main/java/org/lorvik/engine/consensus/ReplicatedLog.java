@@ -34,6 +34,7 @@ import org.lorvik.engine.transport.Transport;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +64,7 @@ public final class ReplicatedLog implements AutoCloseable {
   private final CompletableFuture<Void> firstLeadership = new CompletableFuture<>();
   private volatile @Nullable CoordinatorEvents events;
   private volatile Runnable onLeadershipChanged = () -> {};
+  private volatile TermIndex lastSubmission = HighWaterMarks.NO_ENTRY;
   private volatile boolean isStarted;
   private volatile boolean isClosed;
 
@@ -76,11 +78,18 @@ public final class ReplicatedLog implements AutoCloseable {
     this.transport = transport;
     this.eventThread = eventThread;
     identity = new ClusterIdentity(options, storage);
-    lock = new MemberLock(options, storage, identity::checkMounted);
+    lock = new MemberLock(options, storage, identity::checkMounted, System::nanoTime);
     String markLocation = options.getMarkLocation();
-    marks = new HighWaterMarks(options, storage, markLocation, identity::checkMounted);
+    marks =
+        new HighWaterMarks(
+            options, storage, markLocation, identity::checkMounted, lock::checkChange);
     candidacies =
-        new HighWaterMarks(options, storage, markLocation + "/candidacies", identity::checkMounted);
+        new HighWaterMarks(
+            options,
+            storage,
+            markLocation + "/candidacies",
+            identity::checkMounted,
+            lock::checkChange);
     voteGuard = new VoteGuard(marks, candidacies);
     var candidacyGuard = new CandidacyGuard(options.getMemberCount(), candidacies);
     commitGuard = new CommitGuard(options.getMemberCount(), marks);
@@ -152,6 +161,22 @@ public final class ReplicatedLog implements AutoCloseable {
       outage = candidacies.findOutage();
     }
     return outage.map(cause -> "a coordinator is missing while storage is unavailable: " + cause);
+  }
+
+  /** See {@code CoordinatorService.findMarkFailure}. Thread-safe. */
+  public Optional<String> findMarkFailure(boolean acceptsAnyMarkOfTerm) {
+    TermIndex entry = lastSubmission;
+    TermIndex mark = marks.getWrittenMark();
+    boolean isMarked =
+        acceptsAnyMarkOfTerm ? mark.getTerm() >= entry.getTerm() : mark.compareTo(entry) >= 0;
+    return isMarked
+        ? Optional.empty()
+        : Optional.of(marks.findOutage().orElse("its write has not returned yet"));
+  }
+
+  /** Returns the guard that stops this process's changes once a copy has its lock. */
+  public StorageGuard getLockGuard() {
+    return lock;
   }
 
   /**
@@ -452,6 +477,10 @@ public final class ReplicatedLog implements AutoCloseable {
     public void onBatchCommitted(TermIndex entry, CommandBatch batch) {
       if (batch.term() == entry.getTerm()) {
         awaitProtection(entry, batch.commands().stream().anyMatch(ReplicatedLog::isJobBoundary));
+        if (server.isLeaderInTerm(entry.getTerm())
+            && batch.commands().stream().anyMatch(Command::hasSubmitJob)) {
+          lastSubmission = entry;
+        }
         eventThread.execute(() -> applyBatch(batch));
       }
     }

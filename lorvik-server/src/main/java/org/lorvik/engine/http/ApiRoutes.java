@@ -204,8 +204,10 @@ final class ApiRoutes {
     JobSpec spec = parserExecutor.callStorage(() -> JobSpecParser.parseSpec(body));
     Optional<String> conflict = jobAdmission.findOutputConflict(spec.getOutputLocation());
     // A repeated submission finds its own job's files, so the jobs are read after the output.
-    if (readLeader(ClientRequests::listJobs).stream()
-        .noneMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()))) {
+    boolean isRepeated =
+        readLeader(ClientRequests::listJobs).stream()
+            .anyMatch(job -> job.getSpec().getSubmissionKey().equals(spec.getSubmissionKey()));
+    if (!isRepeated) {
       if (conflict.isPresent()) {
         throw new HttpStatusException(HTTP_CONFLICT, conflict.get());
       }
@@ -217,7 +219,11 @@ final class ApiRoutes {
       }
     }
     try {
-      return Map.of("id", writeLeader(requests -> requests.submitJob(spec)));
+      checkMark(/* acceptsAnyMarkOfTerm= */ false);
+      String id = writeLeader(requests -> requests.submitJob(spec));
+      // On slow storage, a repetition that needed its own mark would fail as its original did.
+      checkMark(/* acceptsAnyMarkOfTerm= */ isRepeated);
+      return Map.of("id", id);
     } catch (SubmissionConflictException exception) {
       throw new HttpStatusException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
     }
@@ -331,6 +337,18 @@ final class ApiRoutes {
       throws InterruptedException {
     checkCommitFailure();
     return awaitResult(service.callLeader(request));
+  }
+
+  /** Without the mark, an old or copied directory would lose an accepted job unnoticed. */
+  private void checkMark(boolean acceptsAnyMarkOfTerm) {
+    Optional<String> cause = service.findMarkFailure(acceptsAnyMarkOfTerm);
+    if (cause.isPresent()) {
+      throw new HttpStatusException(
+          HTTP_UNAVAILABLE,
+          "the job may be queued, but storage has not recorded it; repeat the submission with the"
+              + " same submission_key: "
+              + cause.get());
+    }
   }
 
   private void checkCommitFailure() {

@@ -2,6 +2,8 @@ package org.lorvik.engine.process;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.engine.transport.WorkerConnections;
+import org.lorvik.storage.GuardedStorage;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.Storage;
 
@@ -95,7 +98,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                   CoordinatorConfig.HISTORY_SEGMENT_LENGTH),
               eventThread,
               new Network(log, workers, probeThread, eventThread),
-              storage);
+              new GuardedStorage(storage, log.getLockGuard()));
       log.joinCluster(
           stateMachine,
           () -> {
@@ -137,7 +140,8 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private static ConsensusOptions createConsensusOptions(
-      CoordinatorOptions options, ClusterFile.Coordinator address, ClusterSecret secret) {
+      CoordinatorOptions options, ClusterFile.Coordinator address, ClusterSecret secret)
+      throws IOException {
     Map<String, InetSocketAddress> addressesById = new HashMap<>();
     for (ClusterFile.Coordinator member : options.addresses().coordinators()) {
       addressesById.put(
@@ -148,12 +152,19 @@ public final class CoordinatorProcess implements AutoCloseable {
         addressesById,
         new InetSocketAddress(options.bindHost(), address.raftPort()),
         options.dataDirectory().resolve("raft"),
-        ProcessIdentity.findProcess(ProcessHandle.current().pid())
-            .map(ProcessIdentity::bootId)
-            .orElse(""),
+        readMachineId(),
         options.storageLocation(),
         Objects.requireNonNullElseGet(options.clusterId(), secret::deriveClusterId),
         ConsensusOptions.DEFAULT_SNAPSHOT_INTERVAL);
+  }
+
+  /** Containers share the boot id, and can have equal paths and addresses. */
+  private static String readMachineId() throws IOException {
+    Path namespace = Path.of("/proc/self/ns/net");
+    return ProcessIdentity.findProcess(ProcessHandle.current().pid())
+            .map(ProcessIdentity::bootId)
+            .orElse("")
+        + (Files.exists(namespace) ? " " + Files.readSymbolicLink(namespace) : "");
   }
 
   private record Network(
@@ -230,6 +241,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public boolean isReady() {
       return log.isReady();
+    }
+
+    @Override
+    public Optional<String> findMarkFailure(boolean acceptsAnyMarkOfTerm) {
+      return log.findMarkFailure(acceptsAnyMarkOfTerm);
     }
 
     @Override

@@ -110,7 +110,7 @@ class CandidacyGuardTest {
     var options =
         new ConsensusOptions(
             "c0", Map.of("c0", address), address, root, "boot", "file:" + root, "id", 1);
-    return new HighWaterMarks(options, storage, "file:" + directory, () -> {});
+    return new HighWaterMarks(options, storage, "file:" + directory, () -> {}, () -> {});
   }
 
   private static RequestVoteRequestProto createRequest(String voterId) {

@@ -218,6 +218,24 @@ class DamagedDiskTest {
   }
 
   @Test
+  void reportsUnmarkedSubmissionUntilOutageEnds() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      cluster.startMembers(1);
+      ReplicatedLog log = cluster.awaitLeader().log();
+      assertThat(log.findMarkFailure(false)).isEmpty();
+      cluster.isStorageDown = true;
+
+      cluster.commitCommand(
+          Command.newBuilder().setSubmitJob(JobSpec.getDefaultInstance()).build());
+
+      assertThat(log.findMarkFailure(false)).isPresent();
+      assertThat(log.findMarkFailure(true)).isPresent();
+      cluster.isStorageDown = false;
+      waitUntil("the mark is written", () -> log.findMarkFailure(false).isEmpty());
+    }
+  }
+
+  @Test
   void singleMemberWaitsForStorage() throws Exception {
     try (var cluster = new TestCluster(root)) {
       cluster.startMembers(1);

@@ -58,6 +58,7 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   volatile Runnable onStorageCall = () -> {};
 
   private final Map<String, JobStatus> jobs = new LinkedHashMap<>();
+  volatile Optional<String> markFailure = Optional.empty();
   volatile Optional<String> commitFailure = Optional.empty();
   private final List<JobEvent> events = new ArrayList<>();
   private final List<ClusterFile.Coordinator> addresses = new ArrayList<>();
@@ -94,6 +95,11 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
     @Override
     public boolean isReady() {
       return leaderIndex >= 0;
+    }
+
+    @Override
+    public Optional<String> findMarkFailure(boolean acceptsAnyMarkOfTerm) {
+      return markFailure.filter(_ -> !listJobs().isEmpty());
     }
 
     @Override

@@ -113,6 +113,20 @@ final class HttpApiTest {
   }
 
   @Test
+  void confirmsSubmissionOnlyOnceItIsMarked() throws Exception {
+    String job = JobRequest.createImport("/i", "/o").toJson();
+    coordinators.markFailure = Optional.of("storage is down");
+
+    HttpResponse<String> refusal = sendRequest("POST", "/api/v1/jobs", job, TOKEN);
+
+    assertThat(refusal.statusCode()).isEqualTo(503);
+    assertThat(refusal.body()).contains("storage is down");
+    coordinators.markFailure = Optional.empty();
+    assertThat(sendRequest("POST", "/api/v1/jobs", job, TOKEN).statusCode()).isEqualTo(200);
+    assertThat(coordinators.listJobs()).hasSize(1);
+  }
+
+  @Test
   void namesPortThatIsInUse() {
     var address = new InetSocketAddress("127.0.0.1", getPort());
     assertThatThrownBy(() -> coordinators.startServer(0))
