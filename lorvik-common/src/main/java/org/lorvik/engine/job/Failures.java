@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.storage.AbsentStorageException;
 import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.MissingClaimException;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RejectedRequestException;
 import org.lorvik.storage.StorageAccessException;
@@ -49,6 +51,12 @@ public final class Failures {
               .build();
       case CorruptFileException _, EOFException _ ->
           createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage());
+      case MissingClaimException exception ->
+          createFailure(Failure.Kind.STORAGE_UNAVAILABLE, exception.getMessage()).toBuilder()
+              .setAccessError(Failure.AccessError.MISSING_CLAIM)
+              .addLocations(FencedDirectories.getMarkerLocation(exception.getDirectory()))
+              .setMountLocation(exception.getMountLocation())
+              .build();
       case StorageAccessException exception -> describeAccessError(exception);
       case IOException _ ->
           createFailure(Failure.Kind.STORAGE_UNAVAILABLE, throwable.getMessage()).toBuilder()

@@ -21,11 +21,20 @@ public record ResolvedLocations(
     String output, List<String> outputFileNames, Map<String, ResolvedInput> inputs) {
   /** Accesses the storage, so this may block. */
   public static ResolvedLocations resolveJob(Storage storage, JobSpec spec) throws IOException {
-    ResolvedLocations job = resolveLocations(storage, spec.getOutputLocation(), listInputs(spec));
+    return forJob(
+        spec,
+        storage.resolveLocation(spec.getOutputLocation()),
+        resolveInputs(storage, listInputs(spec)));
+  }
+
+  /** Combines the resolved {@code output} and {@code inputs} of {@code spec}. */
+  public static ResolvedLocations forJob(
+      JobSpec spec, String output, Map<String, ResolvedInput> inputs) {
     String format = spec.getRun().getOutputFormat();
     String fileName =
         format.isEmpty() || format.equals("tsv") ? "part-00000" : "part-00000." + format;
-    return spec.hasRun() ? new ResolvedLocations(job.output, List.of(fileName), job.inputs) : job;
+    return new ResolvedLocations(
+        output, spec.hasRun() ? List.of(fileName) : ResolvedInput.OUTPUT_FILE_NAMES, inputs);
   }
 
   /** Returns the locations of the graph and the tables, with "" for each that is not set. */
@@ -41,14 +50,22 @@ public record ResolvedLocations(
   /** Like {@link #resolveJob}. Skips the empty elements of {@code inputLocations}. */
   public static ResolvedLocations resolveLocations(
       Storage storage, String output, List<String> inputLocations) throws IOException {
+    return new ResolvedLocations(
+        storage.resolveLocation(output),
+        ResolvedInput.OUTPUT_FILE_NAMES,
+        resolveInputs(storage, inputLocations));
+  }
+
+  /** Skips the empty elements of {@code inputLocations}. */
+  public static Map<String, ResolvedInput> resolveInputs(
+      Storage storage, List<String> inputLocations) throws IOException {
     Map<String, ResolvedInput> inputs = new LinkedHashMap<>();
     for (String location : inputLocations) {
       if (!location.isEmpty()) {
         inputs.put(location, ResolvedInput.resolveInput(storage, location));
       }
     }
-    return new ResolvedLocations(
-        storage.resolveLocation(output), ResolvedInput.OUTPUT_FILE_NAMES, inputs);
+    return inputs;
   }
 
   /** Returns whether either job reads or writes the other's output. */

@@ -3,28 +3,30 @@ package org.lorvik.engine.coordinator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.Durability;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
+import org.lorvik.storage.MountPoint;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageOutput;
 
 /**
  * Decides whether a missing file or a refused request is the fault of the job, of one worker, or of
- * the storage. The leader repeats the worker's read to tell them apart.
+ * the storage. The leader repeats the worker's request to tell them apart.
  */
 final class AccessFailures {
   private static final long INPUT_REJECTION_TIMEOUT_MILLIS = 30_000;
@@ -38,12 +40,16 @@ final class AccessFailures {
   /** Consecutive failures of a retried operation. */
   private record Series(long firstMillis, long lastMillis) {}
 
+  /** A failure that only a worker had, and when it was last confirmed. */
+  private record Fault(Failure failure, long timeMillis) {}
+
   private final ActiveJob job;
   private final LeaderContext context;
   private final Membership membership;
   private final Map<String, Long> firstRejectionMillisByLocation = new HashMap<>();
   private final Map<Long, Series> seriesByIncarnation = new HashMap<>();
-  private final Set<String> faultyWorkerIds = new HashSet<>();
+  private final Map<String, Fault> faultsByWorkerId = new HashMap<>();
+  private final Map<String, Long> lastFailureMillisByWorkerId = new HashMap<>();
   // The workers that could not plan the first stage, in the order of their last failures.
   private final SequencedSet<String> failedPlannerIds = new LinkedHashSet<>();
   private long firstPlanningFailureMillis;
@@ -123,17 +129,24 @@ final class AccessFailures {
         });
   }
 
-  /** Notes a failure that {@code worker} retries, and evicts it if only its reads keep failing. */
+  /**
+   * Notes a failure that {@code worker} retries, and evicts it if only its requests keep failing.
+   */
   void observeRetry(WorkerInfo worker, Failure failure) {
     long incarnation = worker.getIncarnation();
-    if (failure.getLocationsCount() == 0 || isProbing) {
+    if (failure.getLocationsCount() == 0) {
+      return;
+    }
+    lastFailureMillisByWorkerId.put(worker.getId(), context.getNowMillis());
+    if (isProbing) {
       return;
     }
     isProbing = true;
+    JobLocations locations = job.getLocations();
     Consumer<Boolean> onResult =
-        isReadable -> {
+        isAccessible -> {
           isProbing = false;
-          if (!isReadable) {
+          if (!isAccessible) {
             seriesByIncarnation.remove(incarnation);
           } else if (extendSeries(incarnation) >= EVICTION_DELAY_MILLIS) {
             evictWorker(worker, failure);
@@ -141,9 +154,46 @@ final class AccessFailures {
         };
     context.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
-        () -> canReadAny(failure.getLocationsList()),
+        () -> canRepeatRequest(failure, locations),
         onResult,
         _ -> onResult.accept(false));
+  }
+
+  /** Forgets the fault of {@code worker} if {@code message} reports the work that had failed. */
+  void observeProgress(WorkerInfo worker, WorkerMessage message) {
+    Fault fault = faultsByWorkerId.get(worker.getId());
+    if (fault != null && showsRepair(fault.failure, message)) {
+      faultsByWorkerId.remove(worker.getId());
+    }
+  }
+
+  private boolean showsRepair(Failure failure, WorkerMessage message) {
+    if (FencedDirectories.findFence(failure.getLocations(0)).isPresent()
+        || failure.getAccessError() == Failure.AccessError.MISSING_CLAIM) {
+      return message.hasFileStaged();
+    } else if (failure.getBlocksSuperstep()) {
+      return message.hasSuperstepDone();
+    } else if (isRefusedJobFile(failure)) {
+      return message.hasCheckpointWritten();
+    }
+    return message.hasLoaded() || (message.hasSynced() && !message.getSynced().getIsLoading());
+  }
+
+  /** Such a failure may concern only checkpoints, while supersteps continue. */
+  private boolean isRefusedJobFile(Failure failure) {
+    return Failures.isRefusal(failure)
+        && Locations.isWithin(failure.getLocations(0), job.getLocations().jobDirectory());
+  }
+
+  /** An idle worker cannot show its repair, so a fault that stops the job expires. */
+  private boolean isSuspect(WorkerInfo worker) {
+    long nowMillis = context.getNowMillis();
+    Fault fault = faultsByWorkerId.get(worker.getId());
+    Long failureMillis = lastFailureMillisByWorkerId.get(worker.getId());
+    return (failureMillis != null && nowMillis - failureMillis <= MAX_FAILURE_INTERVAL_MILLIS)
+        || (fault != null
+            && (isRefusedJobFile(fault.failure)
+                || nowMillis - fault.timeMillis < QUARANTINE_MILLIS));
   }
 
   /** Returns the duration of the worker's series. */
@@ -180,25 +230,22 @@ final class AccessFailures {
       failedPlannerIds.addLast(worker.getId());
       return false;
     }
-    faultyWorkerIds.add(worker.getId());
-    boolean hasReplacement =
-        membership.getUsableWorkers().stream()
-            .anyMatch(
-                other ->
-                    !faultyWorkerIds.contains(other.getId())
-                        && !seriesByIncarnation.containsKey(other.getIncarnation()));
+    faultsByWorkerId.put(worker.getId(), new Fault(failure, context.getNowMillis()));
+    boolean hasReplacement = !membership.getUsableWorkers().stream().allMatch(this::isSuspect);
     if (hasReplacement) {
       membership.quarantineWorker(
           worker.getIncarnation(), "it " + describeFault(failure), QUARANTINE_MILLIS);
     } else {
       // The fault is the location's, so other jobs can use these workers.
-      membership.endQuarantines(faultyWorkerIds);
+      membership.endQuarantines(faultsByWorkerId.keySet());
     }
     return hasReplacement;
   }
 
   private static String describeFault(Failure failure) {
-    return "cannot read a location that the leader can read: " + failure.getMessage();
+    String verb = Failures.isRefusal(failure) ? "access" : "read";
+    return "cannot %s a location that the leader can %s: %s"
+        .formatted(verb, verb, failure.getMessage());
   }
 
   private boolean isRefusedInput(Failure failure) {
@@ -216,6 +263,31 @@ final class AccessFailures {
                 context.getConfig().storageLocation() + "/jars",
                 job.getData().getSpec().getOutputLocation())
             .anyMatch(directory -> Locations.isWithin(location, directory));
+  }
+
+  private boolean canRepeatRequest(Failure failure, JobLocations locations) throws IOException {
+    Storage storage = context.getStorage();
+    String location = failure.getLocations(0);
+    if (canReadAny(failure.getLocationsList())) {
+      // Unless the leader has a mount that the worker lacks, the claim may be on a bare mount
+      // point.
+      return failure.getAccessError() != Failure.AccessError.MISSING_CLAIM
+          || MountPoint.findInnermostLocation(
+                      storage.listMountPoints(storage.followLinks(location)))
+                  .length()
+              > failure.getMountLocation().length();
+    }
+    if (!Failures.isRefusal(failure)
+        || Stream.of(locations.jobDirectory(), locations.stagingDirectory())
+            .noneMatch(directory -> location.startsWith(directory + "/"))) {
+      return false;
+    }
+    String probeLocation = location + ".probe";
+    try (StorageOutput probe = storage.createFile(probeLocation, Durability.TEMPORARY)) {
+      probe.commit();
+    }
+    storage.deleteRecursively(probeLocation);
+    return true;
   }
 
   private boolean canReadAny(List<String> locations) throws IOException {

@@ -28,6 +28,13 @@ public interface CoordinatorService {
   /** Returns the fault of storage or the local disk that keeps this member from committing. */
   Optional<String> findCommitFailure();
 
+  /**
+   * Returns why the high-water mark in storage lacks a submission that this leader has applied.
+   *
+   * @param acceptsAnyMarkOfTerm whether only the submissions of earlier leaders count
+   */
+  Optional<String> findMarkFailure(boolean acceptsAnyMarkOfTerm);
+
   /** Creates a master that belongs to no job. The caller closes it. */
   JobMaster createMaster(ProgramSpec program);
 }

@@ -120,6 +120,7 @@ final class EpochDriver {
       handleUnreachablePeer(current, worker, message);
     } else if (!message.hasFailure() || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       accessFailures.observeRetry(worker, failure);
+      accessFailures.observeProgress(worker, message);
       current.handleMessage(worker, message);
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());

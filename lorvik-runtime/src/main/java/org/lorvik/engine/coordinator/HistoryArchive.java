@@ -112,7 +112,7 @@ final class HistoryArchive {
   }
 
   private void deleteExpiredJobs() {
-    String directory = getEventDirectory();
+    String directory = getEventDirectory(context);
     long expiredJobCount = cluster.getExpiredJobCount();
     long lastJobNumber = cluster.getLastJobNumber();
     Set<Long> retainedNumbers =
@@ -154,11 +154,11 @@ final class HistoryArchive {
   private SegmentFiles getEventFiles(JobDataOrBuilder job) {
     return new SegmentFiles(
         context.getStorage(),
-        getEventDirectory() + "/" + job.getNumber() + "/from-",
+        getEventDirectory(context) + "/" + job.getNumber() + "/from-",
         context.getConfig().historySegmentLength());
   }
 
-  private String getEventDirectory() {
+  static String getEventDirectory(LeaderContext context) {
     return context.getClusterDirectory() + "/events";
   }
 }

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.lorvik.engine.job.ResolvedLocations;
+import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.AbsentStorageException;
+import org.lorvik.storage.ResolvedInput;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,10 +46,10 @@ final class JobDependencies {
     }
     if (!isChecking) {
       isChecking = true;
-      List<JobSpec> specs = queue.stream().map(job -> job.getData().getSpec()).toList();
+      List<JobData> jobs = queue.stream().map(ReplicatedJob::takeSnapshot).toList();
       context.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,
-          () -> findIndependentIndexes(context.getStorage(), specs),
+          () -> findIndependentIndexes(context.getStorage(), jobs),
           indexes -> finishCheck(jobNumbers, indexes),
           failure -> {
             LOGGER.warn("cannot compare the locations of the queued jobs", failure);
@@ -62,12 +66,12 @@ final class JobDependencies {
     expiryMillis = context.getNowMillis() + RESULT_LIFETIME_MILLIS;
   }
 
-  static Set<Integer> findIndependentIndexes(Storage storage, List<JobSpec> queue) {
+  static Set<Integer> findIndependentIndexes(Storage storage, List<JobData> queue) {
     Set<Integer> indexes = new HashSet<>();
     List<ResolvedLocations> earlierJobs = new ArrayList<>();
     try {
-      for (JobSpec spec : queue) {
-        ResolvedLocations job = ResolvedLocations.resolveJob(storage, spec);
+      for (JobData data : queue) {
+        ResolvedLocations job = resolveJob(storage, data);
         if (earlierJobs.stream().noneMatch(job::conflictsWithJob)) {
           indexes.add(earlierJobs.size());
         }
@@ -78,5 +82,27 @@ final class JobDependencies {
           "no job can overtake one with an unresolved location: {}", exception.getMessage());
     }
     return indexes;
+  }
+
+  private static ResolvedLocations resolveJob(Storage storage, JobData job) throws IOException {
+    JobSpec spec = job.getSpec();
+    String output = job.getClaim().getResolvedLocation();
+    try {
+      output = storage.resolveLocation(spec.getOutputLocation());
+    } catch (AbsentStorageException exception) {
+      if (output.isEmpty()) {
+        throw exception;
+      }
+    }
+    Map<String, ResolvedInput> inputs = Map.of();
+    try {
+      inputs = ResolvedLocations.resolveInputs(storage, ResolvedLocations.listInputs(spec));
+    } catch (AbsentStorageException exception) {
+      // From then on a job reads only a stored graph, which no output may overlap.
+      if (!job.hasGraph() && !job.hasOutcome()) {
+        throw exception;
+      }
+    }
+    return ResolvedLocations.forJob(spec, output, inputs);
   }
 }

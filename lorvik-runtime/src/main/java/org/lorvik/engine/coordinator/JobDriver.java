@@ -20,6 +20,7 @@ final class JobDriver {
   private final JobMessages messages;
   private final JobMemory memory;
   private final OutputClaimer claimer;
+  private final ManifestPinner pinner;
   private final JobFinisher finisher;
   private final AccessFailures accessFailures;
   private @Nullable JobMaster master;
@@ -45,6 +46,7 @@ final class JobDriver {
     this.lastProgressMillis = lastUnblockedMillis;
     this.accessFailures = new AccessFailures(job, context, membership);
     this.claimer = new OutputClaimer(job, context, accessFailures);
+    this.pinner = new ManifestPinner(job, context);
     this.finisher = new JobFinisher(job, context, membership, messages);
     if (job.getData().getState().getState() == JobState.QUEUED) {
       job.proposeState(JobState.LOADING, "");
@@ -112,7 +114,9 @@ final class JobDriver {
                 + activeId
                 + ", which started while this job lacked workers, memory or storage");
       } else if (epochs != null && job.getData().hasGraph()) {
-        epochs.advanceEpochs();
+        if (pinner.advancePinning()) {
+          epochs.advanceEpochs();
+        }
       } else {
         stages.advanceStages();
       }

@@ -3,9 +3,12 @@ package org.lorvik.engine.coordinator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.JobOutcome;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -86,6 +89,21 @@ final class JobFinisher {
     context.scheduleCallback(STOP_TIMEOUT_MILLIS, stoppingWorkers::clear);
   }
 
+  private JobOutcome summarizeOutcome() {
+    JobOutcome.Builder outcome = job.getData().getOutcome().toBuilder();
+    Map<String, String> summary = new TreeMap<>(job.getData().getSummaryMap());
+    summary.putAll(outcome.getOutput().getSummaryMap());
+    outcome.getOutputBuilder().clearDirectories().putAllSummary(summary);
+    return outcome.build();
+  }
+
+  private void proposeFinish(Command.Builder command) {
+    if (phase != Phase.FINISHED) {
+      phase = Phase.FINISHED;
+      job.proposeCommand(command, () -> {});
+    }
+  }
+
   private void deleteFiles(StateChanged finalState) {
     phase = Phase.DELETING_FILES;
     Storage storage = context.getStorage();
@@ -102,13 +120,9 @@ final class JobFinisher {
                 OutputPublisher.listFileNames(job.getData().getOutcome().getOutput()), tokens)
             : List.of();
     Callable<Boolean> deletion = StorageSweeper.prepareDeletion(context, job.getData());
-    Runnable finish =
-        () -> {
-          if (phase != Phase.FINISHED) {
-            phase = Phase.FINISHED;
-            job.proposeCommand(Command.newBuilder().setFinishJob(finalState), () -> {});
-          }
-        };
+    OutcomeFile outcomeFile = new OutcomeFile(context, job.getData());
+    JobOutcome outcome = summarizeOutcome();
+    Runnable finish = () -> proposeFinish(Command.newBuilder().setFinishJob(finalState));
     context.scheduleCallback(CLEANUP_TIMEOUT_MILLIS, finish);
     context.runWithRetries(
         () -> {
@@ -119,9 +133,19 @@ final class JobFinisher {
           if (deletesOutput) {
             storage.deleteEmptyDirectory(output);
           }
-          return true;
+          if (isCompleted) {
+            outcomeFile.writeOutcome(outcome);
+          }
+          return isCompleted ? Optional.<JobOutcome>empty() : outcomeFile.findOutcome();
         },
-        _ -> finish.run(),
+        storedOutcome ->
+            storedOutcome.ifPresentOrElse(
+                stored ->
+                    proposeFinish(
+                        Command.newBuilder()
+                            .setFinishJob(stored.getFinalState())
+                            .setStoredOutcome(stored)),
+                finish),
         (_, isRetried) -> {
           boolean continues = isRetried && ++cleanupAttemptCount < MAX_CLEANUP_ATTEMPT_COUNT;
           if (!continues) {

@@ -38,7 +38,10 @@ final class OutputClaimer {
   private int failureCount;
 
   private record Attempt(
-      boolean isNewDirectory, Optional<String> conflict, List<String> mountPoints) {}
+      boolean isNewDirectory,
+      Optional<String> conflict,
+      List<String> mountPoints,
+      String resolvedOutput) {}
 
   OutputClaimer(ActiveJob job, LeaderContext context, AccessFailures accessFailures) {
     this.job = job;
@@ -114,7 +117,9 @@ final class OutputClaimer {
     boolean isAbsent =
         failure.getAccessError() == Failure.AccessError.ABSENT_STORAGE
             && !Locations.isWithin(failure.getLocations(0), context.getClusterDirectory());
-    absenceReason = isAbsent ? "storage is unavailable: " + failure.getMessage() : "";
+    // A missing bucket refuses every request.
+    boolean isRefused = job.getData().hasClaim() && Failures.isRefusal(failure);
+    absenceReason = isAbsent || isRefused ? "storage is unavailable: " + failure.getMessage() : "";
   }
 
   /** Only release 0.1.0 decides that a job completes before it has a claim. */
@@ -153,7 +158,8 @@ final class OutputClaimer {
                   isNewDirectory,
                   access.retryOperation(
                       () -> claim.acquireClaim(context.getTerm(), publishedNames)),
-                  context.getStorage().listMountPoints(context.getStorage().followLinks(output)));
+                  context.getStorage().listMountPoints(context.getStorage().followLinks(output)),
+                  context.getStorage().resolveLocation(output));
             },
             attempt -> finishWrite(() -> finishAttempt(attempt)),
             throwable -> finishWrite(() -> handleFailure(Failures.classifyFailure(throwable))));
@@ -180,7 +186,8 @@ final class OutputClaimer {
       ClaimedOutput.Builder claimed =
           ClaimedOutput.newBuilder()
               .setDirectoryName(claim.getDirectoryName(context.getTerm()))
-              .setIsNewDirectory(attempt.isNewDirectory());
+              .setIsNewDirectory(attempt.isNewDirectory())
+              .setResolvedLocation(attempt.resolvedOutput());
       job.proposeCommand(
           Command.newBuilder().setClaimOutput(claimed).addAllMountPoints(attempt.mountPoints()),
           () -> {});

@@ -20,6 +20,7 @@ import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.PreparedPublication;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.StateChanged;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
@@ -119,7 +120,10 @@ final class OutputPublisher {
     preparation.processFiles(
         manifest.getDirectoriesList(), storage.getRequestConcurrency(output), prepare);
     prepare.processDirectory(stagingDirectory, List.of(JobLocations.SUCCESS_NAME));
-    return PreparedPublication.newBuilder().putAllMoveTokens(tokens).build();
+    return PreparedPublication.newBuilder()
+        .putAllMoveTokens(tokens)
+        .setSuccessFileIdentity(readSuccessIdentity(stagingDirectory))
+        .build();
   }
 
   /** Moves all files but {@code _SUCCESS}, and returns their digest. */
@@ -151,8 +155,12 @@ final class OutputPublisher {
   }
 
   private void moveSuccessFile(PreparedPublication publication) throws IOException {
+    String identity = publication.getSuccessFileIdentity();
+    boolean hasOwnIdentity = !identity.isEmpty() && readSuccessIdentity(output).equals(identity);
     // No other job can claim an output that has this job's files, so its _SUCCESS is this job's.
-    if (!hasMovedSuccessFile() || !digestMovedFiles().equals(publication.getMovedFilesDigest())) {
+    if (!hasOwnIdentity
+        && (!hasMovedSuccessFile()
+            || !digestMovedFiles().equals(publication.getMovedFilesDigest()))) {
       // A new leader thereby checks that the files still exist.
       completeMoves(publication);
     }
@@ -160,6 +168,13 @@ final class OutputPublisher {
         stagingDirectory,
         output,
         listMoves(List.of(JobLocations.SUCCESS_NAME), publication.getMoveTokensMap()));
+  }
+
+  private String readSuccessIdentity(String directory) throws IOException {
+    return storage
+        .getStatus(directory + "/" + JobLocations.SUCCESS_NAME)
+        .map(FileStatus::getIdentity)
+        .orElse("");
   }
 
   private String digestMovedFiles() throws IOException {

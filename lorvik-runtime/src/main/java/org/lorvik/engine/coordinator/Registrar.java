@@ -49,12 +49,20 @@ final class Registrar {
     this.context = context;
     this.cluster = cluster;
     this.membership = membership;
+    Map<Long, Integer> recordCounts = new HashMap<>();
+    for (ReplicatedJob job : cluster.getUnfinishedJobs()) {
+      if (!job.getData().hasOutcome()) {
+        recordCounts.put(job.getData().getNumber(), job.getHistory().getRecordCount());
+      }
+    }
     this.initialCounters =
         ObservedCounters.newBuilder()
             .setClusterName(cluster.getClusterName())
             .setTerm(context.getTerm())
             .setJobNumber(cluster.getLastJobNumber())
             .setEpoch(cluster.getLastEpoch())
+            .setEndedJobCount(cluster.getLastJobNumber() - recordCounts.size())
+            .putAllRecordCounts(recordCounts)
             .setLeadershipStartMs(context.getWallClockMillis())
             .build();
     if (cluster.getClusterName().isEmpty()) {
@@ -84,7 +92,8 @@ final class Registrar {
       if (confirmReset(incarnation)) {
         reply.setFenced(true).setResetsCounters(true);
       } else {
-        reply.setRefusal("the worker has seen a later term, job or epoch than this coordinator");
+        reply.setRefusal(
+            "the worker has seen a later term, job, epoch or superstep than this coordinator");
       }
     } else if (membership.isLive(incarnation)) {
       membership.attachConnection(incarnation, connectionId);
@@ -181,7 +190,14 @@ final class Registrar {
         && counters.getLeadershipStartMs() != initialCounters.getLeadershipStartMs()
         && (counters.getTerm() > initialCounters.getTerm()
             || counters.getJobNumber() > initialCounters.getJobNumber()
-            || counters.getEpoch() > initialCounters.getEpoch());
+            || counters.getEpoch() > initialCounters.getEpoch()
+            || counters.getEndedJobCount() > initialCounters.getEndedJobCount()
+            || counters.getRecordCountsMap().entrySet().stream()
+                .anyMatch(
+                    entry ->
+                        entry.getValue()
+                            > initialCounters.getRecordCountsOrDefault(
+                                entry.getKey(), Integer.MAX_VALUE)));
   }
 
   /**

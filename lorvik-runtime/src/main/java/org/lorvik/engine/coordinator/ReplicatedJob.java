@@ -138,7 +138,12 @@ final class ReplicatedJob {
           commitPeerCheckpoint(command.getCommitPeerCheckpoint(), timeMs);
       case COMPLETE_RECOVERY -> completeRecovery(command.getCompleteRecovery(), timeMs);
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
-      case FINISH_JOB -> finishJob(command.getFinishJob(), timeMs);
+      case FINISH_JOB -> {
+        if (command.hasStoredOutcome()) {
+          data.setOutcome(command.getStoredOutcome());
+        }
+        finishJob(command.getFinishJob(), timeMs);
+      }
       default -> throw new IllegalArgumentException("unknown command " + command.getTypeCase());
     }
     if (command.hasSetGraph() || command.hasDecideOutcome()) {

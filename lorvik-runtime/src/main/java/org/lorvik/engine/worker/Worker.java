@@ -224,6 +224,11 @@ public final class Worker implements WorkerEvents {
     long jobNumber = Math.max(message.getJobNumber(), message.getWelcome().getLastEndedJobNumber());
     counters.setJobNumber(Math.max(counters.getJobNumber(), jobNumber));
     counters.setEpoch(Math.max(counters.getEpoch(), message.getEpoch()));
+    if (message.hasRunSuperstep()) {
+      counters
+          .clearRecordCounts()
+          .putRecordCounts(jobNumber, message.getRunSuperstep().getCommittedSuperstep() + 1);
+    }
     if (message.hasWelcome()) {
       counters.setLeadershipStartMs(message.getWelcome().getLeadershipStartMs());
     }
@@ -272,7 +277,11 @@ public final class Worker implements WorkerEvents {
                             .setIncarnation(incarnation)
                             .setVersion(ProductVersion.CURRENT))
                     .setIsMember(isMember)
-                    .setCounters(counters.setClusterName(clusterName).setTerm(term))
+                    .setCounters(
+                        counters
+                            .setClusterName(clusterName)
+                            .setTerm(term)
+                            .setEndedJobCount(jobs.getEndedCount()))
                     .setNonce(nonce))
             .build());
   }

@@ -26,6 +26,10 @@ final class WorkerJobs {
     return jobNumber <= lastEndedJobNumber && !unfinishedJobNumbers.contains(jobNumber);
   }
 
+  long getEndedCount() {
+    return lastEndedJobNumber - unfinishedJobNumbers.size();
+  }
+
   @Nullable WorkerJob findJob(long jobNumber) {
     return jobsByNumber.get(jobNumber);
   }

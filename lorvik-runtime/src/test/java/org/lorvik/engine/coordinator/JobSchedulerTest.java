@@ -10,10 +10,14 @@ import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.storage.AbsentStorageException;
 import org.lorvik.storage.FileStorage;
+import org.lorvik.storage.GuardedStorage;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageGuard;
 
 class JobSchedulerTest {
   @ParameterizedTest
@@ -94,10 +98,60 @@ class JobSchedulerTest {
     assertConflict(new InMemoryStorage(), writer.build(), reader.build(), expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "mem:/target, true, mem:/other, true",
+    "mem:/target, true, mem:/target, false",
+    "mem:/target, true, mem:/share/edges, false",
+    "mem:/target, false, mem:/other, false",
+    "'', true, mem:/other, false"
+  })
+  void overtakesJobOnAbsentShareIfItsLocationsAreKnown(
+      String claimedLocation, boolean hasGraph, String nextInput, boolean expected) {
+    StorageGuard guard =
+        new StorageGuard() {
+          @Override
+          public boolean coversLocation(String location) {
+            return location.startsWith("mem:/share");
+          }
+
+          @Override
+          public void checkPresence(String location) throws AbsentStorageException {
+            throw new AbsentStorageException(location, "not mounted");
+          }
+        };
+    JobData.Builder paused = JobData.newBuilder();
+    paused
+        .getSpecBuilder()
+        .setOutputLocation("mem:/share/link")
+        .getRunBuilder()
+        .getInputBuilder()
+        .setLocation("mem:/share/edges");
+    paused.getClaimBuilder().setResolvedLocation(claimedLocation);
+    if (hasGraph) {
+      paused.getGraphBuilder().setVertexCount(1);
+    }
+    JobData.Builder next = JobData.newBuilder();
+    next.getSpecBuilder()
+        .setOutputLocation("mem:/next")
+        .getImportGraphBuilder()
+        .setLocation(nextInput);
+
+    Set<Integer> indexes =
+        JobDependencies.findIndependentIndexes(
+            new GuardedStorage(new InMemoryStorage(), guard),
+            List.of(paused.build(), next.build()));
+
+    assertThat(indexes.contains(1)).isEqualTo(expected);
+  }
+
   private static void assertConflict(
       Storage storage, JobSpec first, JobSpec second, boolean expected) {
     for (List<JobSpec> queue : List.of(List.of(first, second), List.of(second, first))) {
-      assertThat(JobDependencies.findIndependentIndexes(storage, queue))
+      assertThat(
+              JobDependencies.findIndependentIndexes(
+                  storage,
+                  queue.stream().map(spec -> JobData.newBuilder().setSpec(spec).build()).toList()))
           .isEqualTo(expected ? Set.of(0) : Set.of(0, 1));
     }
   }

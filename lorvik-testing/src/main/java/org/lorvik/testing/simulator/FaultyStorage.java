@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FencedDirectories;
@@ -34,9 +36,17 @@ final class FaultyStorage implements Storage {
   /** Returns the backend's error for every request to a location, if there is one. */
   Function<String, Optional<IOException>> errorInjector = _ -> Optional.empty();
 
+  /** Changes the results of {@link #getStatus}. */
+  UnaryOperator<FileStatus> statusMapper = status -> status;
+
+  /** Returns, by host and location, the error of a file's creation, if there is one. */
+  BiFunction<Integer, String, Optional<IOException>> creationErrorInjector =
+      (_, _) -> Optional.empty();
+
   /** The hosts whose requests have reached the mount point. */
   final Set<Integer> hostsWithoutMount = new TreeSet<>();
 
+  List<String> mountPoints = List.of();
   final InMemoryStorage mountPointFiles = new InMemoryStorage();
   private final EventQueue queue;
   private final Set<String> temporaryLocations = new TreeSet<>();
@@ -63,6 +73,12 @@ final class FaultyStorage implements Storage {
   Storage createView(int host) {
     InvocationHandler handler =
         (_, method, arguments) -> {
+          if (method.getName().equals("createFile")) {
+            Optional<IOException> error = creationErrorInjector.apply(host, (String) arguments[0]);
+            if (error.isPresent()) {
+              throw error.get();
+            }
+          }
           boolean isAbsent =
               arguments[0] instanceof String location && isUnmounted.test(host, location);
           if (isAbsent) {
@@ -120,13 +136,18 @@ final class FaultyStorage implements Storage {
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
     checkAvailability(location);
-    return files.getStatus(location);
+    return files.getStatus(location).map(statusMapper);
   }
 
   @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
     checkAvailability(location);
     return files.listDirectory(location);
+  }
+
+  @Override
+  public List<String> listMountPoints(String location) {
+    return mountPoints;
   }
 
   @Override

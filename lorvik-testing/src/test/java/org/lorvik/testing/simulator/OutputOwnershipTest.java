@@ -94,6 +94,24 @@ class OutputOwnershipTest {
     assertThat(awaitEnd().getState()).isEqualTo(expectedState);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'mtime 1, ctime 2', COMPLETED", "'mtime 2, ctime 2', FAILED"})
+  void recognizesOwnSuccessFileByModificationTime(String laterVersion, JobState expectedState)
+      throws IOException {
+    setFileVersions("mtime 1, ctime 1");
+    submitJob();
+    runEventsUntil(() -> files.getStatus(OUTPUT + "/_SUCCESS").isPresent());
+
+    files.listDirectory(OUTPUT).stream()
+        .filter(file -> !file.getName().equals("_SUCCESS"))
+        .forEach(file -> files.deleteRecursively(file.location()));
+    files.writeFile(OUTPUT + "/part-00000", new byte[1]);
+    setFileVersions(laterVersion);
+    getLeader().coordinator.onLeadershipAcquired(getLeader().term);
+
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+  }
+
   @Test
   void failsIfClaimIsDeletedBeforeWorkersWrite() {
     submitJob();
@@ -105,6 +123,21 @@ class OutputOwnershipTest {
         location ->
             Optional.of(error).filter(_ -> FencedDirectories.findFence(location).isPresent());
     assertThat(awaitEnd().getReason()).contains("claim", "was deleted");
+  }
+
+  @Test
+  void restoredCoordinatorReportsStoredOutcome() throws IOException {
+    // Both simulations have the same seed, so this one starts as an older copy of the original.
+    OutputOwnershipTest original = new OutputOwnershipTest();
+    original.submitJob();
+    assertThat(original.awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+    submitJob();
+    for (String location : original.files.listAllFiles()) {
+      files.writeFile(location, original.files.readFile(location));
+    }
+
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(getJob().getSummaryMap()).isEqualTo(original.getJob().getSummaryMap());
   }
 
   @Test
@@ -256,6 +289,11 @@ class OutputOwnershipTest {
     assertThat(files.listDirectory(OUTPUT)).isEmpty();
     files.writeFile("mem:/parent/.lorvik-local", new byte[0]);
     assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  private void setFileVersions(String version) {
+    cluster.storage.statusMapper =
+        file -> new FileStatus(file.location(), file.size(), file.isDirectory(), version);
   }
 
   private void submitImport(String input) {

@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.Register;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -109,6 +111,35 @@ class RegistrationTest {
 
     assertThat(cluster.members).containsExactly(worker.incarnation).doesNotContain(oldIncarnation);
     assertThat(cluster.getEventCount("expected eviction")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetsWorkerThatIsAheadWithinOneJob(boolean hasEnded) {
+    cluster.expectedEvictionCause = "restored to an earlier state";
+    cluster.addWorker();
+    runEventsUntil(SECOND);
+    JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation("mem:/output");
+    spec.getRunBuilder()
+        .setMinWorkers(2)
+        .getProgramBuilder()
+        .setClassName("org.lorvik.algorithms.PageRank");
+    var _ = coordinator.submitJob(spec.build());
+    runEventsUntil(2 * SECOND);
+    WorkerNode worker = cluster.workers.getFirst();
+    CoordinatorMessage.Builder message = CoordinatorMessage.newBuilder().setTerm(1).setJobNumber(1);
+    if (hasEnded) {
+      message.setEndJob(true);
+    } else {
+      message.getRunSuperstepBuilder().setCommittedSuperstep(0);
+    }
+    worker.receiveMessage(cluster.createConnectionId() - 1, message.build());
+
+    cluster.log.electLeader();
+    runEventsUntil(8 * SECOND);
+
+    assertThat(cluster.getEventCount("expected eviction")).isOne();
+    assertThat(cluster.members).containsExactly(worker.incarnation);
   }
 
   private void changeLeader() {

@@ -2,6 +2,7 @@ package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
@@ -12,18 +13,25 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.MissingClaimException;
 import org.lorvik.storage.PermanentStorageException;
+import org.lorvik.storage.StorageExceptions;
 
 /**
  * Storage is absent, or refuses requests, for 45 s. The invariants check that no job fails, that no
@@ -133,6 +141,93 @@ class StorageAccessTest {
   }
 
   @Test
+  void nextJobRunsWhileClaimedOutputRefusesRequests() {
+    var error = new PermanentStorageException("the bucket does not exist");
+
+    List<JobData> jobs = runFault(JobData::hasCheckpoint, injectError("/output-0", error));
+
+    assertPaused(jobs, "the bucket does not exist");
+    assertThat(jobs.getLast().getState().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, /output-0/, COMPLETED, 1", "3, mem:, PAUSED, 0"})
+  void readOnlyWorkerIsEvictedIfOthersCanWrite(
+      int faultyCount, String name, JobState expectedState, int expectedLostCount) {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasGraph,
+            cluster ->
+                injectCreationError(
+                    cluster,
+                    faultyCount,
+                    name,
+                    location ->
+                        catchIOException(
+                            () ->
+                                StorageExceptions.runBackend(
+                                    "create",
+                                    location,
+                                    () -> {
+                                      throw new FileSystemException(
+                                          "/a", null, "Read-only file system");
+                                    }))));
+
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(expectedState);
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isEqualTo(expectedLostCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', COMPLETED, 1", "mem:/output-0, PAUSED, 0"})
+  void workerWithoutClaimIsEvictedIfItLacksMount(
+      String workerMount, JobState expectedState, int expectedLostCount) {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasGraph,
+            cluster -> {
+              cluster.storage.mountPoints = List.of("mem:/output-0");
+              injectCreationError(
+                  cluster,
+                  1,
+                  "/output-0/",
+                  location ->
+                      new MissingClaimException(
+                          FencedDirectories.findFence(location).orElseThrow(),
+                          List.of(workerMount),
+                          new NoSuchFileException(location)));
+            });
+
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(expectedState);
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isEqualTo(expectedLostCount);
+  }
+
+  @Test
+  void jobCompletesOnOnlyRepairedWorker() {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasGraph,
+            cluster -> {
+              cluster.storage.isUnmounted =
+                  (host, location) -> host > 0 && location.contains("/graph/");
+              cluster.queue.scheduleEvent(
+                  15 * SECOND,
+                  () -> {
+                    long owner = listJobs(cluster).getFirst().getShards(0).getIncarnation();
+                    int repairedHost =
+                        cluster.workers.stream()
+                            .filter(worker -> worker.incarnation == owner)
+                            .findAny()
+                            .orElseThrow()
+                            .host;
+                    cluster.storage.isUnmounted =
+                        cluster.storage.isUnmounted.and((host, _) -> host != repairedHost);
+                  });
+            });
+
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @Test
   void fullOutputDiskPausesStartingJob() {
     var error = new FileSystemException("/a", null, "No space left on device");
 
@@ -236,6 +331,22 @@ class StorageAccessTest {
     assertThat(jobs.getFirst().getState().getReason()).contains(expectedReason);
   }
 
+  private static void injectCreationError(
+      Cluster cluster, int workerCount, String name, Function<String, IOException> createError) {
+    // The first workers that write there are the faulty ones.
+    Set<Integer> hosts = new HashSet<>();
+    cluster.expectedEvictionCause = "that the leader can";
+    cluster.storage.creationErrorInjector =
+        (host, location) -> {
+          if (host > 0 && location.contains(name) && hosts.size() < workerCount) {
+            hosts.add(host);
+          }
+          return Optional.of(location)
+              .filter(_ -> hosts.contains(host) && location.contains(name))
+              .map(createError);
+        };
+  }
+
   private static Consumer<Cluster> injectError(String name, IOException error) {
     return cluster ->
         cluster.storage.errorInjector =
@@ -254,6 +365,7 @@ class StorageAccessTest {
                 jobs.addAll(listJobs(cluster));
                 cluster.storage.isUnmounted = (_, _) -> false;
                 cluster.storage.errorInjector = _ -> Optional.empty();
+                cluster.storage.creationErrorInjector = (_, _) -> Optional.empty();
               });
         };
     Cluster result =
