@@ -142,6 +142,8 @@ final class OutputClaimer {
             : Set.of();
     JobSpec spec = job.getData().getSpec();
     String output = spec.getOutputLocation();
+    // Only a job of release 0.1.0 reads its input before it has a claim.
+    boolean hasReadInput = job.getData().hasGraph() || job.getData().hasOutcome();
     OutputAccess access =
         new OutputAccess(context.getStorage(), output, job.getLocations().jobDirectory());
     context
@@ -152,8 +154,10 @@ final class OutputClaimer {
               boolean isNewDirectory =
                   access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty());
               presence.checkUnclaimedOutput();
-              NestedLocations.checkOutput(
-                  context.getStorage(), spec, context.getConfig().storageLocation());
+              if (!hasReadInput) {
+                NestedLocations.checkOutput(
+                    context.getStorage(), spec, context.getConfig().storageLocation());
+              }
               return new Attempt(
                   isNewDirectory,
                   access.retryOperation(
