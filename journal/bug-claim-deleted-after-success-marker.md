@@ -5,4 +5,4 @@
 - **Cause.** Only the claim showed that the output's files were this job's.
 - **Fix.** Before it moves `_SUCCESS`, the leader commits a digest of the names, sizes and versions of the moved files. An output with `_SUCCESS` and that digest needs no claim. A job id inside `_SUCCESS` was rejected, because it would change `cat output/*`.
 - **Tests.** `OutputOwnershipTest.recognizesOwnSuccessFileWithoutClaim`; `coordinators/claim_deleted_after_success_marker.py`.
-- **Cost and limits.** One listing and one new Raft command per job; not measured. If the claim is deleted and the files are changed too, the job fails, since the output may be another job's.
+- **Cost and limits.** One listing and one new Raft command per job; not measured. For files that are changed too, see [the later fix](bug-changed-output-fails-published-job.md).

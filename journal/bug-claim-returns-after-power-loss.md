@@ -4,4 +4,4 @@
 - **Cause.** No deletion was synced.
 - **Fix.** Deleting a fenced directory syncs its parent.
 - **Tests.** `FileStorageTest.deletionOfClaimSyncsItsParent`; `operator/claim_returns_after_power_loss.py`.
-- **Cost and limits.** One fsync per job. A power loss can still undo the last seconds of a `graph delete`.
+- **Cost and limits.** One fsync per job.

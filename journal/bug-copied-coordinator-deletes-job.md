@@ -13,5 +13,5 @@ A probe of the owner's address was rejected as a design, because a copy on anoth
 
 **Cost.** Each coordinator reads two small files per second. A start after a reboot, or with another directory, address or machine, takes 5 s longer and needs writable storage.
 
-**Limit.** An original that is paused or cut off from storage for those 5 s looks stopped, and the copy replaces it. The original exits at its next poll, and can use storage until then.
+**Limit.** An original that is paused or cut off from storage for those 5 s looks stopped, and the copy replaces it. The original exits at its next poll, and [is fenced](bug-copy-loses-accepted-job.md) until then.
 A running coordinator of an earlier release holds no lock.
