@@ -227,7 +227,11 @@ final class ApiRoutes {
     }
     JobSpec submittedSpec = existingSpec.map(other -> reuseJarLocation(spec, other)).orElse(spec);
     try {
-      return Map.of("id", writeLeader(requests -> requests.submitJob(submittedSpec)));
+      checkMark(/* acceptsAnyMarkOfTerm= */ false);
+      String id = writeLeader(requests -> requests.submitJob(submittedSpec));
+      // On slow storage, a repetition that needed its own mark would fail as its original did.
+      checkMark(/* acceptsAnyMarkOfTerm= */ existingSpec.isPresent());
+      return Map.of("id", id);
     } catch (SubmissionConflictException exception) {
       throw new HttpStatusException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
     }
@@ -351,6 +355,18 @@ final class ApiRoutes {
       throws InterruptedException {
     checkCommitFailure();
     return awaitResult(service.callLeader(request));
+  }
+
+  /** Without the mark, an old or copied directory would lose an accepted job unnoticed. */
+  private void checkMark(boolean acceptsAnyMarkOfTerm) {
+    Optional<String> cause = service.findMarkFailure(acceptsAnyMarkOfTerm);
+    if (cause.isPresent()) {
+      throw new HttpStatusException(
+          HTTP_UNAVAILABLE,
+          "the job may be queued, but storage has not recorded it; repeat the submission with the"
+              + " same submission_key: "
+              + cause.get());
+    }
   }
 
   private void checkCommitFailure() {
