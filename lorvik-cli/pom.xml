@@ -72,6 +72,38 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <id>unpack-native-x86_64</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni,snappy-java,native-linux-x86_64,netty-transport-native-epoll</includeArtifactIds>
+              <includes>linux/amd64/*.so,**/Linux/x86_64/*.so,lib/*/*.so,**/*_x86_64.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+              <overWriteReleases>true</overWriteReleases>
+              <outputDirectory>${project.build.directory}/lib/native/x86_64</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>unpack-native-aarch64</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni,snappy-java,native-linux-aarch64,netty-transport-native-epoll</includeArtifactIds>
+              <includes>linux/aarch64/*.so,**/Linux/aarch64/*.so,lib/*/*.so,**/*_aarch_64.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+              <overWriteReleases>true</overWriteReleases>
+              <outputDirectory>${project.build.directory}/lib/native/aarch64</outputDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -96,13 +96,30 @@ final class LauncherScriptTest {
     assertThat(startScript("--version").waitFor()).isZero();
   }
 
+  @Test
+  void selectsTheInstalledNativeLibraries() throws Exception {
+    ProcessBuilder builder = createScriptProcess("--version");
+    builder.environment().put("JDK_JAVA_OPTIONS", "-XshowSettings:properties");
+    Process process = builder.start();
+    Path nativeDirectory = checkout.toRealPath().resolve("lorvik-cli/target/launcher/native");
+    assertThat(process.errorReader(UTF_8).readAllAsString())
+        .contains(
+            "java.library.path = " + nativeDirectory,
+            "org.xerial.snappy.lib.path = " + nativeDirectory);
+    assertThat(process.waitFor()).isZero();
+  }
+
   private Process startScript(String... arguments) throws IOException {
+    return createScriptProcess(arguments).start();
+  }
+
+  private ProcessBuilder createScriptProcess(String... arguments) {
     ProcessBuilder builder =
         new ProcessBuilder(directory.resolve("link").toString()).directory(directory.toFile());
     builder.command().addAll(List.of(arguments));
     builder.environment().put("PATH", directory + File.pathSeparator + System.getenv("PATH"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("LORVIK_AOT", "off");
-    return builder.start();
+    return builder;
   }
 }

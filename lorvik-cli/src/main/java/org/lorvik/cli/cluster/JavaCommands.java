@@ -19,6 +19,7 @@ public final class JavaCommands {
   /** The system property that gives a local cluster's coordinator its default heartbeat timeout. */
   public static final String LOCAL_TIMEOUT_PROPERTY = "lorvik.local.heartbeatTimeoutMillis";
 
+  private static final String SNAPPY_PATH_PROPERTY = "org.xerial.snappy.lib.path";
   private static final String MAIN_CLASS = "org.lorvik.cli.Main";
   private static final String WORKER_MAIN_CLASS = "org.lorvik.engine.process.WorkerMain";
 
@@ -73,6 +74,8 @@ public final class JavaCommands {
         "-Xmx" + (Math.min(MAX_MASTER_HEAP_BYTES, Runtime.getRuntime().maxMemory()) >> 20) + "m");
     // The process reports an OutOfMemoryError as the job's failure.
     command.add("-XX:-ExitOnOutOfMemoryError");
+    // A collection must leave no garbage, which would count towards the program's size.
+    command.add("-XX:MarkSweepDeadRatio=0");
     command.addAll(getExtraOptions("LORVIK_MASTER_JAVA_OPTIONS"));
     return command;
   }
@@ -193,6 +196,10 @@ public final class JavaCommands {
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator)));
+    String snappyPath = System.getProperty(SNAPPY_PATH_PROPERTY);
+    if (snappyPath != null) {
+      command.add("-D" + SNAPPY_PATH_PROPERTY + "=" + snappyPath);
+    }
     String aotCache = System.getProperty("lorvik.aot.cache");
     if (aotCache != null) {
       command.addAll(List.of("-XX:AOTCache=" + aotCache, "-Dlorvik.aot.cache=" + aotCache));
