@@ -23,6 +23,10 @@ final class S3Output extends AtomicOutput {
 
   private static final int MAX_DOUBLING_COUNT = 7;
 
+  private static final int MAX_UNRESERVED_BYTES = 1 << 20;
+
+  private final PartBufferBudget.Reservation reservation =
+      PartBufferBudget.PROCESS.createReservation();
   private final S3Client client;
   private final ObjectName name;
   private final @Nullable String fence;
@@ -39,7 +43,16 @@ final class S3Output extends AtomicOutput {
   }
 
   @Override
-  protected void appendContent(MemorySegment source) {
+  protected void appendContent(MemorySegment source) throws IOException {
+    reservation.startWrite();
+    try {
+      bufferContent(source);
+    } finally {
+      reservation.endWrite();
+    }
+  }
+
+  private void bufferContent(MemorySegment source) throws IOException {
     long position = 0;
     while (position < source.byteSize()) {
       if (bufferedSize == partSize) {
@@ -48,8 +61,11 @@ final class S3Output extends AtomicOutput {
       }
       int size = (int) Math.min(partSize - bufferedSize, source.byteSize() - position);
       if (bufferedSize + size > buffer.length) {
-        buffer =
-            Arrays.copyOf(buffer, Math.clamp(2L * buffer.length, bufferedSize + size, partSize));
+        int capacity = Math.clamp(2L * buffer.length, bufferedSize + size, partSize);
+        if (capacity > MAX_UNRESERVED_BYTES) {
+          reservation.reserveBytes(partSize);
+        }
+        buffer = Arrays.copyOf(buffer, capacity);
       }
       MemorySegment.copy(source, ValueLayout.JAVA_BYTE, position, buffer, bufferedSize, size);
       bufferedSize += size;
@@ -59,6 +75,20 @@ final class S3Output extends AtomicOutput {
 
   @Override
   protected void publishContent() throws IOException {
+    reservation.startWrite();
+    try {
+      completeObject();
+    } finally {
+      releaseBuffer();
+    }
+  }
+
+  private void releaseBuffer() {
+    buffer = new byte[0];
+    reservation.releaseBytes();
+  }
+
+  private void completeObject() throws IOException {
     if (upload == null && fence == null) {
       client.putObject(b -> b.bucket(name.bucket()).key(name.key()), createBody());
       return;
@@ -91,6 +121,7 @@ final class S3Output extends AtomicOutput {
 
   @Override
   protected void discardContent() {
+    releaseBuffer();
     if (upload != null) {
       upload.discardUpload();
     }
