@@ -25,11 +25,14 @@ import org.slf4j.LoggerFactory;
 public final class FileLogDisk implements LogDisk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileLogDisk.class);
   private static final int COPY_BYTES = 1 << 20;
+  // Further files are opened for each access, so that a large log leaves descriptors to other work.
+  private static final int MAX_CHANNEL_COUNT = 16;
 
   private final Path directory;
   private final Deque<OpenFile> unusedCachedFiles = new ArrayDeque<>();
   private final Deque<OpenFile> unusedDirectFiles = new ArrayDeque<>();
   private long fileCount;
+  private int channelCount;
 
   /** Creates the directory, which must have no log files. */
   public FileLogDisk(Path directory) throws IOException {
@@ -47,6 +50,7 @@ public final class FileLogDisk implements LogDisk {
         Stream.concat(unusedCachedFiles.stream(), unusedDirectFiles.stream()).toList();
     unusedCachedFiles.clear();
     unusedDirectFiles.clear();
+    channelCount -= (int) files.stream().filter(file -> file.channel() != null).count();
     for (OpenFile file : files) {
       try (var _ = BlockingCall.startCall(DELETE, "file:" + file.path(), 0)) {
         Files.deleteIfExists(file.path());
@@ -66,8 +70,14 @@ public final class FileLogDisk implements LogDisk {
       return file;
     }
     try (var _ = BlockingCall.startCall(WRITE, "file:" + directory, 0)) {
-      return OpenFile.createFile(
-          Files.createDirectories(directory).resolve("segment-" + fileCount++), isDirect);
+      file =
+          OpenFile.createFile(
+              Files.createDirectories(directory).resolve("segment-" + fileCount++), isDirect);
+      if (channelCount == MAX_CHANNEL_COUNT) {
+        return file.closeChannel();
+      }
+      channelCount++;
+      return file;
     }
   }
 
@@ -78,7 +88,7 @@ public final class FileLogDisk implements LogDisk {
   private static void closeFiles(List<OpenFile> files) {
     for (OpenFile file : files) {
       try {
-        file.channel().close();
+        file.closeChannel();
       } catch (IOException exception) {
         LOGGER.warn("cannot close log file {}: {}", file.path(), exception.toString());
       }
