@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.program.JarClassLoader;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.GraphRequirements;
@@ -76,11 +78,16 @@ public final class MasterMain {
       startCall(
           ProgramClass.describeConstructor(load.getProgram()),
           ProgramClass.MAX_CONSTRUCTOR_SECONDS);
+      GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
       ProgramClass.Instance instance =
-          ProgramClass.load(load.getProgram(), openJar(load)).createInstance();
+          InstanceHeap.createMeasuredInstance(
+              ProgramClass.load(load.getProgram(), openJar(load)), requirements::setProgramHeap);
+      // The measurement must not count the release of the jar's bytes.
+      Reference.reachabilityFence(load);
       finishCall(
           MasterReply.newBuilder()
-              .setRequirements(ChannelKinds.collectRequirements(instance.schema())));
+              .setRequirements(
+                  requirements.mergeFrom(ChannelKinds.collectRequirements(instance.schema()))));
       PreparedGraph graph = PreparedGraph.getDefaultInstance();
       RecordRequest request;
       while ((request = RecordRequest.parseDelimitedFrom(input)) != null) {

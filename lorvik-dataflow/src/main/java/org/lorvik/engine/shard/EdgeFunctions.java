@@ -2,15 +2,14 @@ package org.lorvik.engine.shard;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.program.ProgramSchema;
 
 /**
@@ -36,7 +35,7 @@ final class EdgeFunctions {
     if (function == null) {
       return List.of();
     }
-    if (isStateless(function.getClass())) {
+    if (!InstanceHeap.needsExtraInstance(function)) {
       return Collections.nCopies(threadCount, function);
     }
     if (extraInstances.isEmpty()) {
@@ -45,13 +44,6 @@ final class EdgeFunctions {
     return IntStream.range(0, threadCount)
         .mapToObj(threadIndex -> createFunction(threadIndex, channelIndex))
         .toList();
-  }
-
-  private static boolean isStateless(Class<?> type) {
-    return type.getSuperclass() == Object.class
-        && Arrays.stream(type.getDeclaredFields())
-            .allMatch(
-                field -> field.getType().isPrimitive() && Modifier.isFinal(field.getModifiers()));
   }
 
   private void createExtraInstances() {

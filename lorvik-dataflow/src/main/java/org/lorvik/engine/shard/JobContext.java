@@ -18,6 +18,7 @@ import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.CheckpointManifest;
@@ -64,6 +65,8 @@ final class JobContext implements AutoCloseable {
             .orElseThrow();
     this.keepsLog = CheckpointIntervals.keepsLog(configuration.getRun());
     this.run = configuration.getRun();
+    InstanceHeap.checkCapacity(
+        run.getProgram(), configuration.getProgramHeap(), executor.getThreadCount());
     this.graph =
         StoredGraph.open(storage, resources.sections(), configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();

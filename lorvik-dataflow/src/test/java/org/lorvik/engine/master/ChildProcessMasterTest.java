@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.spi.ToolProvider;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,8 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.PreparedGraph;
+import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.storage.InMemoryStorage;
@@ -35,6 +38,8 @@ final class ChildProcessMasterTest {
       import org.lorvik.api.*;
       public final class Faulty implements VertexProgram {
         private static final List<long[]> ARRAYS = new LinkedList<>();
+        private static final byte[] TABLE = new byte[Integer.getInteger("table", 0) << 20];
+        private final byte[] scratch = new byte[Integer.getInteger("scratch", 0) << 20];
         static { runDefect("initializer"); }
         public Faulty(Schema schema, Parameters parameters) {
           schema.addLongProperty("value");
@@ -109,6 +114,28 @@ final class ChildProcessMasterTest {
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining("the leader cannot start the master process");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"scratch=6, 0, 6", "scratch=18, 0, 18", "table=18, 18, 0"})
+  void measuresHeapOfProgram(String property, long sharedMebibytes, long instanceMebibytes)
+      throws IOException {
+    try (JobMaster master = createMaster(property)) {
+      ProgramHeap heap = master.loadProgram().getProgramHeap();
+      assertThat(heap.getSharedBytes()).isCloseTo(sharedMebibytes << 20, Offset.offset(2L << 20));
+      assertThat(heap.getInstanceBytes())
+          .isCloseTo(instanceMebibytes << 20, Offset.offset(2L << 20));
+    }
+  }
+
+  @Test
+  void refusesInstancesBeyondTheHeap() {
+    ProgramSpec spec = ProgramSpec.newBuilder().setClassName("Large").build();
+    ProgramHeap heap =
+        ProgramHeap.newBuilder().setInstanceBytes(Runtime.getRuntime().maxMemory() / 8).build();
+    InstanceHeap.checkCapacity(spec, heap, 6);
+    assertThatThrownBy(() -> InstanceHeap.checkCapacity(spec, heap, 8))
+        .hasMessageContainingAll("the constructor of Large", "8 threads");
   }
 
   @Test

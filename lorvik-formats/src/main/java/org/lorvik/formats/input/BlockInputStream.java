@@ -36,7 +36,7 @@ abstract class BlockInputStream extends InputStream {
   }
 
   @Override
-  public final void close() throws IOException {
+  public void close() throws IOException {
     delegate.close();
   }
 }

@@ -1,6 +1,5 @@
 package org.lorvik.formats.input;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -23,9 +22,6 @@ enum Compression {
   LZO("LZO", "894c5a4f", ""),
   XZ("xz", "fd377a585a00", ""),
   NONE("uncompressed", "", "");
-
-  /** The largest window that {@code zstd --long} writes is 2^31 bytes. */
-  private static final int MAX_ZSTD_WINDOW_LOG = 31;
 
   final String displayName;
   private final Pattern magicPattern;
@@ -50,7 +46,7 @@ enum Compression {
   InputStream openDecompressor(String location, InputStream input) throws IOException {
     return switch (this) {
       case GZIP -> new GzipMemberStream(input);
-      case ZSTD -> new ZstdInputStreamNoFinalizer(input).setLongMax(MAX_ZSTD_WINDOW_LOG);
+      case ZSTD -> new ZstdStream(location, input, ZstdWindowBudget.getProcessBudget());
       case BZIP2 -> new BZip2CompressorInputStream(input, true);
       case FRAMED_SNAPPY -> new SnappyFramedInputStream(new SnappyChunkStream(input));
       case HADOOP_SNAPPY -> new HadoopSnappyStream(input);

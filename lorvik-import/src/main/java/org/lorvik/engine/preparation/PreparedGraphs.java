@@ -50,6 +50,9 @@ final class PreparedGraphs {
             .setGraphDescriptor(descriptor)
             .setVertexCount(graph.getVertexCount())
             .setEdgeCount(graph.getEdgeCount());
+    if (requirements.hasProgramHeap()) {
+      result.setProgramHeap(requirements.getProgramHeap());
+    }
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
       result
           .addPartitionCosts(estimateSuperstepCost(graph, layoutKeys, partition))

@@ -13,6 +13,8 @@ public final class BufferPool {
   // This share of the memory limit is left to scratch space, which cannot spill.
   private static final int RESERVE_DIVISOR = 10;
 
+  private static volatile @Nullable BufferPool processPool;
+
   private final Map<Long, ArrayDeque<Long>> freeAddressesByCapacity = new HashMap<>();
 
   private final NativeBuffer.Recycler recycler = this::recycleBlock;
@@ -28,6 +30,18 @@ public final class BufferPool {
   /** Creates a pool that uses a file of up to {@code maxSpillBytes} when memory is nearly full. */
   public BufferPool(Path spillPath, long maxSpillBytes) {
     this.spillFile = new SpillFile(spillPath, maxSpillBytes);
+  }
+
+  /** Selects the pool whose unused buffers are freed before a long-lived buffer is refused. */
+  public static void setProcessPool(@Nullable BufferPool pool) {
+    processPool = pool;
+  }
+
+  static void trimProcessPool() {
+    BufferPool pool = processPool;
+    if (pool != null) {
+      pool.freeUnusedMemory();
+    }
   }
 
   /** Returns an uninitialized buffer. Closing it returns it to this pool. */

@@ -18,11 +18,20 @@ public final class MemoryOverdraft {
 
   private final BufferPool pool;
   private final Consumer<MemoryLimitException> listener;
+  private final Consumer<MemoryLimitException> spillListener;
   // Guarded by the pool's monitor.
   private long spilledLongLivedBytes;
 
-  /** {@code listener} runs on the allocating thread, and must not block. */
-  public MemoryOverdraft(BufferPool pool, Consumer<MemoryLimitException> listener) {
+  /**
+   * The listeners run on the allocating thread, and must not block. {@code spillListener} is called
+   * if long-lived buffers exceed the memory, and {@code listener} if the spill file cannot hold the
+   * excess within its limit.
+   */
+  public MemoryOverdraft(
+      BufferPool pool,
+      Consumer<MemoryLimitException> listener,
+      Consumer<MemoryLimitException> spillListener) {
+    this.spillListener = spillListener;
     this.pool = pool;
     this.listener = listener;
   }
@@ -56,7 +65,7 @@ public final class MemoryOverdraft {
                 + spilledLongLivedBytes
                 + size;
         if (requiredBytes > NativeAllocator.getLimitBytes()) {
-          listener.accept(
+          spillListener.accept(
               NativeAllocator.createException(requiredBytes, NativeAllocator.getLimitBytes()));
         }
         long capacity = BufferPool.roundCapacity(size);

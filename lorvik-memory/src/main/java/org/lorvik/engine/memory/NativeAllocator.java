@@ -2,6 +2,7 @@ package org.lorvik.engine.memory;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.Closeable;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -60,17 +61,39 @@ public final class NativeAllocator {
     return size <= limitBytes - ALLOCATED_BYTES.get();
   }
 
-  static long allocateBytes(long size) {
-    return allocateBytes(size, limitBytes);
+  /**
+   * Counts {@code size} bytes that a library allocates for {@code purpose}, until the result is
+   * closed.
+   */
+  public static Closeable reserveBytes(long size, String purpose) {
+    if (!canAllocateBytes(size)) {
+      BufferPool.trimProcessPool();
+    }
+    try {
+      countBytes(size, limitBytes);
+    } catch (MemoryLimitException refusal) {
+      throw new MemoryLimitException(refusal.getMessage() + ", while it fills " + purpose, size);
+    }
+    return () -> ALLOCATED_BYTES.addAndGet(-size);
   }
 
-  static long allocateBytes(long size, long limit) {
+  /** Adds {@code size} to the allocated bytes, and returns their previous number. */
+  private static long countBytes(long size, long limit) {
     // A refused request is never counted, so it cannot fail another thread's request.
     long usedBytes =
         ALLOCATED_BYTES.getAndUpdate(bytes -> size <= limit - bytes ? bytes + size : bytes);
     if (size > limit - usedBytes) {
       throw createException(usedBytes + size, limit, size);
     }
+    return usedBytes;
+  }
+
+  static long allocateBytes(long size) {
+    return allocateBytes(size, limitBytes);
+  }
+
+  static long allocateBytes(long size, long limit) {
+    long usedBytes = countBytes(size, limit);
     long address;
     try {
       address = (long) MALLOC.invokeExact(size + PADDING_BYTES);

@@ -50,8 +50,12 @@ public final class NativeBuffer implements AutoCloseable {
       return new NativeBuffer(NativeAllocator.allocateBytes(size), size, size, null);
     } catch (MemoryLimitException refusal) {
       MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
-      if (overdraft == null || OptionalAllocations.isActive()) {
+      if (OptionalAllocations.isActive()) {
         throw refusal;
+      }
+      if (overdraft == null) {
+        BufferPool.trimProcessPool();
+        return new NativeBuffer(NativeAllocator.allocateBytes(size), size, size, null);
       }
       return overdraft.allocateLongLived(size);
     }

@@ -27,6 +27,7 @@ class MemoryOverdraftTest {
   @AfterEach
   void checkNoLeak() {
     MemoryOverdraft.setEnabled(null);
+    BufferPool.setProcessPool(null);
     NativeAllocator.setLimitBytes(Long.MAX_VALUE);
     pool.freeUnusedBuffers();
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(initialBytes);
@@ -42,6 +43,30 @@ class MemoryOverdraftTest {
         assertThat(reports).isNotEmpty();
         assertThat(NativeAllocator.getAllocatedBytes()).isLessThan(NativeAllocator.getLimitBytes());
       }
+    }
+  }
+
+  @Test
+  void freesUnusedBuffersWithoutOverdraft() {
+    BufferPool.setProcessPool(pool);
+    NativeAllocator.setLimitBytes(initialBytes + 4 * MIB);
+    pool.acquireBuffer(2 * MIB).close();
+    try (var _ = NativeBuffer.allocate(3 * MIB)) {
+      assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(initialBytes + 3 * MIB);
+    }
+  }
+
+  @Test
+  void distinguishesLongLivedBuffersThatFitSpillFile() {
+    enableOverdraft("spill");
+    List<MemoryLimitException> spillReports = new ArrayList<>();
+    MemoryOverdraft.setEnabled(new MemoryOverdraft(pool, reports::add, spillReports::add));
+    try (var _ = NativeBuffer.allocate(3 * MIB);
+        var _ = NativeBuffer.allocate(3 * MIB)) {
+      assertThat(spillReports).hasSize(1);
+      assertThat(reports).isEmpty();
+      NativeBuffer.allocate(8 * MIB).close();
+      assertThat(reports).hasSize(1);
     }
   }
 
@@ -82,7 +107,9 @@ class MemoryOverdraftTest {
     pool = new BufferPool(directory.resolve("spill"), 64 * MIB);
     long blockBytes = BufferPool.roundCapacity(initialBytes + MIB);
     NativeAllocator.setLimitBytes(initialBytes + blockBytes * 7 / 5);
-    MemoryOverdraft.setEnabled(new MemoryOverdraft(pool, _ -> reportCount.incrementAndGet()));
+    MemoryOverdraft.setEnabled(
+        new MemoryOverdraft(
+            pool, _ -> reportCount.incrementAndGet(), _ -> reportCount.incrementAndGet()));
     List<Callable<NativeBuffer>> requests =
         Collections.nCopies(threadCount, () -> pool.acquireBuffer(blockBytes));
 
@@ -101,6 +128,6 @@ class MemoryOverdraftTest {
   private void enableOverdraft(String spillName) {
     pool = new BufferPool(directory.resolve(spillName), 8 * MIB);
     NativeAllocator.setLimitBytes(initialBytes + 4 * MIB);
-    MemoryOverdraft.setEnabled(new MemoryOverdraft(pool, reports::add));
+    MemoryOverdraft.setEnabled(new MemoryOverdraft(pool, reports::add, reports::add));
   }
 }

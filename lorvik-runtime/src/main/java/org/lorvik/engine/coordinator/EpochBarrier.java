@@ -57,6 +57,7 @@ final class EpochBarrier {
       EpochOwners owners,
       MoveScheduler moves,
       CheckpointScheduler checkpoints,
+      int windowLength,
       long startNanos) {
     this.job = job;
     this.context = context;
@@ -69,7 +70,7 @@ final class EpochBarrier {
     this.progress =
         new ShardProgress(job.getData().getShardsList(), job.getReplicated().getRestoreSuperstep());
     this.checkpoints = checkpoints;
-    this.windowLength = computeWindowLength(job.getData());
+    this.windowLength = windowLength;
     this.phase = new Syncing(owners.getIncarnations());
     this.recovery = new EpochRecovery(job.getData().getRecoveringShardsCount() > 0, startNanos);
     owners.broadcastConfiguration(
@@ -90,6 +91,11 @@ final class EpochBarrier {
 
   boolean isRecovering() {
     return recovery.isRunning();
+  }
+
+  /** Returns whether workers may hold the replayed frames of more than one superstep. */
+  boolean isReplayingAhead() {
+    return nextSuperstep > progress.getMinSuperstep() + 2;
   }
 
   /** Returns the shards of a move that can start now, or an empty list. */
@@ -215,7 +221,7 @@ final class EpochBarrier {
   }
 
   /** Returns how many supersteps may be started beyond the last completed one. */
-  private static int computeWindowLength(JobDataOrBuilder data) {
+  static int computeWindowLength(JobDataOrBuilder data) {
     Map<Long, Integer> countsByAdopter = new HashMap<>();
     data.getRecoveringShardsList()
         .forEach(

@@ -40,6 +40,8 @@ final class EpochDriver {
   private boolean isEpochProposed;
   // At the first placement.
   private boolean wasCapacityReduced;
+  // The partitions exceeded a worker's memory in a first placement, so a revocation cannot help.
+  private boolean needsSpillFiles;
   private String damagedCheckpoint = "";
   private String peerCheckpointError = "";
   private String recoveryReason = "";
@@ -193,9 +195,17 @@ final class EpochDriver {
             && !moves.hasPreloads()
             && !wasCapacityReduced
             && !memory.isCapacityReduced();
+    boolean suspectsReplay = current.isReplayingAhead() && !failure.getFitsSpillFile();
+    if (suspectsReplay) {
+      memory.limitReplay();
+    }
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
         && failure.getRefusedBytes() > memory.getPeakClusterBytes()) {
       job.failJob(failure.getMessage());
+    } else if (suspectsReplay && failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
+      barrier = null;
+    } else if (needsSpillFiles && failure.getFitsSpillFile()) {
+      barrier = failure.getBlocksSuperstep() ? null : barrier;
     } else if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT
@@ -206,6 +216,9 @@ final class EpochDriver {
         && current.abandonPeerCheckpoints()) {
       // The next epoch drops the uncommitted copies.
       barrier = null;
+    } else if (hadAllMemory && failure.getFitsSpillFile()) {
+      needsSpillFiles = true;
+      barrier = failure.getBlocksSuperstep() ? null : barrier;
     } else if (hadAllMemory) {
       job.failJob(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {

@@ -90,6 +90,7 @@ final class EpochFactory {
         owners,
         moves,
         checkpoints,
+        memory.isReplayLimited() ? 1 : EpochBarrier.computeWindowLength(job.getData()),
         startNanos);
   }
 }

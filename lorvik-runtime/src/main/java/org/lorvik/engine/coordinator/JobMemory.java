@@ -22,6 +22,7 @@ final class JobMemory {
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
   private @Nullable PartitionCosts partitionCosts;
   private long memoryShortageVersion = -1;
+  private boolean isReplayLimited;
 
   JobMemory(ActiveJob job, ClusterState cluster, Membership membership) {
     this.job = job;
@@ -108,6 +109,15 @@ final class JobMemory {
   void lowerMemoryLimit(WorkerInfo worker, long revokedBytes) {
     long usedBytes = job.getReplicated().getMemoryBytesOn(worker.getIncarnation());
     memoryLimits.put(getWorkerSize(worker), Math.max(usedBytes - revokedBytes, usedBytes * 3 / 4));
+  }
+
+  /** Makes later epochs replay one superstep at a time, which needs the memory of a normal one. */
+  void limitReplay() {
+    isReplayLimited = true;
+  }
+
+  boolean isReplayLimited() {
+    return isReplayLimited;
   }
 
   boolean hasLoweredMemoryLimit(WorkerInfo worker) {

@@ -36,6 +36,9 @@ final class JobMessages {
         Configure.newBuilder()
             .setRun(data.getSpec().getRun())
             .setGraphDescriptor(data.getGraph().getGraphDescriptor());
+    if (data.getGraph().hasProgramHeap()) {
+      configuration.setProgramHeap(data.getGraph().getProgramHeap());
+    }
     return data.hasCheckpoint() ? configuration.setCheckpoint(data.getCheckpoint()) : configuration;
   }
 

@@ -2,7 +2,9 @@ package org.lorvik.engine.worker;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.proto.Failure;
@@ -21,6 +23,7 @@ final class OverdraftReporter {
   private final Runnable suspendEpoch;
   private @Nullable MemoryOverdraft overdraft;
   private @Nullable WorkerEpoch openEpoch;
+  private boolean hasReportedOverdraft;
   // The own shards of the last epoch that an overdraft stopped.
   private List<ShardAssignment> stoppedShards = List.of();
 
@@ -34,18 +37,12 @@ final class OverdraftReporter {
 
   /** Takes effect on the compute executor, so that the previous epoch's work is not reported. */
   void startEpoch(WorkerEpoch epoch) {
-    AtomicBoolean isReported = new AtomicBoolean();
     MemoryOverdraft next =
         new MemoryOverdraft(
             pool,
-            refusal -> {
-              if (!isReported.getAndSet(true)) {
-                channel
-                    .getScheduler()
-                    .scheduleCallback(
-                        0, () -> reportOverdraft(epoch, String.valueOf(refusal.getMessage())));
-              }
-            });
+            createListener(epoch, /* fitsSpillFile= */ false),
+            createListener(epoch, /* fitsSpillFile= */ true));
+    hasReportedOverdraft = false;
     overdraft = next;
     openEpoch = epoch;
     executor.runCleanup(() -> MemoryOverdraft.setEnabled(next));
@@ -60,10 +57,28 @@ final class OverdraftReporter {
     }
   }
 
-  private void reportOverdraft(WorkerEpoch epoch, String message) {
+  /** Returns whether the last epoch has lacked memory. */
+  boolean hasReportedOverdraft() {
+    return hasReportedOverdraft;
+  }
+
+  private Consumer<MemoryLimitException> createListener(WorkerEpoch epoch, boolean fitsSpillFile) {
+    AtomicBoolean isReported = new AtomicBoolean();
+    return refusal -> {
+      if (!isReported.getAndSet(true)) {
+        String message = String.valueOf(refusal.getMessage());
+        channel
+            .getScheduler()
+            .scheduleCallback(0, () -> reportOverdraft(epoch, message, fitsSpillFile));
+      }
+    };
+  }
+
+  private void reportOverdraft(WorkerEpoch epoch, String message, boolean fitsSpillFile) {
     if (!epoch.equals(openEpoch)) {
       return;
     }
+    hasReportedOverdraft = true;
     LOGGER.warn("{} epoch={} {}", channel.getLogPrefix(), epoch.getNumber(), message);
     // If the same shards run again, the coordinator needs them to reach a checkpoint or the end.
     boolean stopsEpoch = !stoppedShards.equals(epoch.getPeers().getOwnShards());
@@ -78,6 +93,7 @@ final class OverdraftReporter {
                 Failure.newBuilder()
                     .setKind(Failure.Kind.MEMORY_OVERDRAFT)
                     .setMessage(message)
+                    .setFitsSpillFile(fitsSpillFile)
                     .setBlocksSuperstep(stopsEpoch)));
   }
 }

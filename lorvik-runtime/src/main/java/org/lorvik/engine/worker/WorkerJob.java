@@ -330,6 +330,9 @@ final class WorkerJob {
     if (epoch != null) {
       fence.closeEpoch(epoch.getNumber());
       epoch.closeEpoch();
+      if (overdrafts.hasReportedOverdraft()) {
+        retainedChunks.retainShards(new BitSet());
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import org.lorvik.engine.transport.WorkerEndpoint;
 import org.lorvik.engine.worker.Worker;
 import org.lorvik.engine.worker.WorkerConfig;
 import org.lorvik.engine.worker.WorkerResources;
+import org.lorvik.formats.input.ZstdWindowBudget;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.Storage;
@@ -91,6 +92,9 @@ public final class WorkerProcess implements AutoCloseable {
     long logBudgetBytes = options.logBudgetBytes();
     BufferPool bufferPool = new BufferPool(workerDirectory.getSpillPath(), logBudgetBytes);
     resources.addResource(bufferPool::freeUnusedBuffers);
+    BufferPool.setProcessPool(bufferPool);
+    ZstdWindowBudget.setProcessBudget(
+        new ZstdWindowBudget(options.memoryBytes(), NativeAllocator::reserveBytes));
     Storage storage = resources.addResource(new RoutingStorage());
     ParallelExecutor computeThreads = resources.addResource(ParallelExecutor.create(threadCount));
     EventThread eventThread = resources.addResource(new EventThread(2 * threadCount + 4));
