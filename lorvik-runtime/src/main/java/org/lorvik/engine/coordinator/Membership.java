@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.LinkProbes.Link;
@@ -33,6 +34,8 @@ final class Membership {
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
   private static final long QUARANTINE_MILLIS = 30_000;
   private static final int LONG_PAUSE_DIVISOR = 8;
+  // A firewall may reject packets for as long as it may drop them.
+  private static final long RESET_GRACE_MILLIS = 700;
 
   private static final class Member {
     final WorkerInfo info;
@@ -99,7 +102,7 @@ final class Membership {
               lastTickMillis + context.getConfig().heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
-      probeMember(member);
+      probeMember(member, () -> true);
     }
     context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
   }
@@ -280,12 +283,13 @@ final class Membership {
     return hostDetector.getSuspects();
   }
 
-  void detachConnection(long connectionId) {
+  void detachConnection(long connectionId, boolean isReset) {
     Member member = membersByConnection.remove(connectionId);
     if (member != null) {
       member.connectionId = NO_CONNECTION;
       version++;
-      probeMember(member);
+      long closeMillis = context.getNowMillis();
+      probeMember(member, () -> !isReset || hasResetGraceEnded(closeMillis));
     }
   }
 
@@ -417,17 +421,38 @@ final class Membership {
     }
   }
 
-  /** Tells an exited process from a lost connection, which only costs a new epoch. */
-  private void probeMember(Member member) {
+  /**
+   * Tells an exited process from a lost connection, which only costs a new epoch. A firewall can
+   * reset a connection and refuse the probes, but it cannot close the connection in order.
+   */
+  private void probeMember(Member member, BooleanSupplier isRefusalConclusive) {
+    long incarnation = member.info.getIncarnation();
     network.probeWorker(
         member.info,
         context.guardCallback(
             () -> {
-              if (member.connectionId == NO_CONNECTION) {
-                evictWorker(
-                    member.info.getIncarnation(), "the process has exited", /* hasExited= */ true);
+              if (member.connectionId != NO_CONNECTION || !isLive(incarnation)) {
+                return;
+              }
+              if (isRefusalConclusive.getAsBoolean()) {
+                evictWorker(incarnation, "the process has exited", /* hasExited= */ true);
+              } else {
+                context.scheduleCallback(
+                    TICK_MILLIS, () -> probeMember(member, isRefusalConclusive));
               }
             }));
+  }
+
+  /** While most workers have been silent since a reset, the leader suspects its own firewall. */
+  private boolean hasResetGraceEnded(long resetMillis) {
+    return context.getNowMillis() - resetMillis >= RESET_GRACE_MILLIS
+        && members.values().stream()
+                .filter(
+                    member ->
+                        member.connectionId == NO_CONNECTION
+                            || member.lastMessageMillis <= resetMillis + TICK_MILLIS)
+                .count()
+            <= Math.max(1, members.size() / 2);
   }
 
   /** Gives a silent member a whole timeout to reconnect once its link works again. */
@@ -469,7 +494,7 @@ final class Membership {
       long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
       long silenceMillis = now - member.lastMessageMillis;
       if (silenceMillis <= memberLimit || member.busyDetector.shouldDelayEviction(silenceMillis)) {
-        member.busyDetector.probeIfSilent(silenceMillis);
+        member.busyDetector.probeIfSilent(silenceMillis, member.connectionId != NO_CONNECTION);
       } else {
         backoff.recordEviction(member.info, now);
         evictWorker(

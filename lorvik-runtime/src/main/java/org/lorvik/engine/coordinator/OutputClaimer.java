@@ -38,7 +38,10 @@ final class OutputClaimer {
   private int failureCount;
 
   private record Attempt(
-      boolean isNewDirectory, Optional<String> conflict, List<String> mountPoints) {}
+      boolean isNewDirectory,
+      Optional<String> conflict,
+      List<String> mountPoints,
+      String resolvedOutput) {}
 
   OutputClaimer(ActiveJob job, LeaderContext context, AccessFailures accessFailures) {
     this.job = job;
@@ -114,7 +117,9 @@ final class OutputClaimer {
     boolean isAbsent =
         failure.getAccessError() == Failure.AccessError.ABSENT_STORAGE
             && !Locations.isWithin(failure.getLocations(0), context.getClusterDirectory());
-    absenceReason = isAbsent ? "storage is unavailable: " + failure.getMessage() : "";
+    // A missing bucket refuses every request.
+    boolean isRefused = job.getData().hasClaim() && Failures.isRefusal(failure);
+    absenceReason = isAbsent || isRefused ? "storage is unavailable: " + failure.getMessage() : "";
   }
 
   /** Only release 0.1.0 decides that a job completes before it has a claim. */
@@ -137,6 +142,8 @@ final class OutputClaimer {
             : Set.of();
     JobSpec spec = job.getData().getSpec();
     String output = spec.getOutputLocation();
+    // Only a job of release 0.1.0 reads its input before it has a claim.
+    boolean hasReadInput = job.getData().hasGraph() || job.getData().hasOutcome();
     OutputAccess access =
         new OutputAccess(context.getStorage(), output, job.getLocations().jobDirectory());
     context
@@ -147,13 +154,16 @@ final class OutputClaimer {
               boolean isNewDirectory =
                   access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty());
               presence.checkUnclaimedOutput();
-              NestedLocations.checkOutput(
-                  context.getStorage(), spec, context.getConfig().storageLocation());
+              if (!hasReadInput) {
+                NestedLocations.checkOutput(
+                    context.getStorage(), spec, context.getConfig().storageLocation());
+              }
               return new Attempt(
                   isNewDirectory,
                   access.retryOperation(
                       () -> claim.acquireClaim(context.getTerm(), publishedNames)),
-                  context.getStorage().listMountPoints(context.getStorage().followLinks(output)));
+                  context.getStorage().listMountPoints(context.getStorage().followLinks(output)),
+                  context.getStorage().resolveLocation(output));
             },
             attempt -> finishWrite(() -> finishAttempt(attempt)),
             throwable -> finishWrite(() -> handleFailure(Failures.classifyFailure(throwable))));
@@ -180,7 +190,8 @@ final class OutputClaimer {
       ClaimedOutput.Builder claimed =
           ClaimedOutput.newBuilder()
               .setDirectoryName(claim.getDirectoryName(context.getTerm()))
-              .setIsNewDirectory(attempt.isNewDirectory());
+              .setIsNewDirectory(attempt.isNewDirectory())
+              .setResolvedLocation(attempt.resolvedOutput());
       job.proposeCommand(
           Command.newBuilder().setClaimOutput(claimed).addAllMountPoints(attempt.mountPoints()),
           () -> {});

@@ -49,12 +49,20 @@ final class Registrar {
     this.context = context;
     this.cluster = cluster;
     this.membership = membership;
+    Map<Long, Integer> recordCounts = new HashMap<>();
+    for (ReplicatedJob job : cluster.getUnfinishedJobs()) {
+      if (!job.getData().hasOutcome()) {
+        recordCounts.put(job.getData().getNumber(), job.getHistory().getRecordCount());
+      }
+    }
     this.initialCounters =
         ObservedCounters.newBuilder()
             .setClusterName(cluster.getClusterName())
             .setTerm(context.getTerm())
             .setJobNumber(cluster.getLastJobNumber())
             .setEpoch(cluster.getLastEpoch())
+            .setEndedJobCount(cluster.getLastJobNumber() - recordCounts.size())
+            .putAllRecordCounts(recordCounts)
             .setLeadershipStartMs(context.getWallClockMillis())
             .build();
     if (cluster.getClusterName().isEmpty()) {
@@ -74,6 +82,14 @@ final class Registrar {
     Set<Long> waitingConnections = connectionsByProposedId.get(worker.getId());
     if (!worker.getVersion().equals(ProductVersion.CURRENT)) {
       reply.setRefusal(refuseVersion(worker));
+    } else if (worker.hasEncryptsFrames()
+        && worker.getEncryptsFrames() != context.getConfig().encryptsFrames()
+        && !register.getIsMember()) {
+      reply.setRefusal(
+          recordRefusal(
+              worker,
+              "plain_frames differs between the cluster files of worker %s and the coordinator"
+                  .formatted(worker.getId())));
     } else if (clusterName.isEmpty() || waitingConnections != null) {
       pendingByConnection.put(connectionId, register);
       if (waitingConnections != null) {
@@ -84,7 +100,8 @@ final class Registrar {
       if (confirmReset(incarnation)) {
         reply.setFenced(true).setResetsCounters(true);
       } else {
-        reply.setRefusal("the worker has seen a later term, job or epoch than this coordinator");
+        reply.setRefusal(
+            "the worker has seen a later term, job, epoch or superstep than this coordinator");
       }
     } else if (membership.isLive(incarnation)) {
       membership.attachConnection(incarnation, connectionId);
@@ -156,7 +173,6 @@ final class Registrar {
     return refusedById;
   }
 
-  /** Records the refusal for the cluster's status, and returns its cause. */
   private String refuseVersion(WorkerInfo worker) {
     String cause =
         ProductVersion.describeMismatch(
@@ -164,6 +180,13 @@ final class Registrar {
             worker.getVersion(),
             "the coordinator",
             ProductVersion.CURRENT);
+    // It is a member if it kept running while the coordinators were upgraded.
+    membership.evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
+    return recordRefusal(worker, cause);
+  }
+
+  /** Records the refusal for the cluster's status, and returns its cause. */
+  private String recordRefusal(WorkerInfo worker, String cause) {
     WorkerStatus status = WorkerStatus.newBuilder().setInfo(worker).setRefusal(cause).build();
     if (!status.equals(refusedById.put(worker.getId(), status))) {
       LOGGER.error("refusing a worker on {}: {}", worker.getHost(), cause);
@@ -171,8 +194,6 @@ final class Registrar {
     if (refusedById.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
       refusedById.pollFirstEntry();
     }
-    // It is a member if it kept running while the coordinators were upgraded.
-    membership.evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
     return cause;
   }
 
@@ -181,7 +202,14 @@ final class Registrar {
         && counters.getLeadershipStartMs() != initialCounters.getLeadershipStartMs()
         && (counters.getTerm() > initialCounters.getTerm()
             || counters.getJobNumber() > initialCounters.getJobNumber()
-            || counters.getEpoch() > initialCounters.getEpoch());
+            || counters.getEpoch() > initialCounters.getEpoch()
+            || counters.getEndedJobCount() > initialCounters.getEndedJobCount()
+            || counters.getRecordCountsMap().entrySet().stream()
+                .anyMatch(
+                    entry ->
+                        entry.getValue()
+                            > initialCounters.getRecordCountsOrDefault(
+                                entry.getKey(), Integer.MAX_VALUE)));
   }
 
   /**

@@ -109,10 +109,18 @@ public final class WorkerConnections implements HostProber {
             channelsById.put(connectionId, channel);
           }
         });
+    var closeClassifier =
+        new CloseClassifier(
+            transport,
+            channel,
+            isReset -> eventThread.execute(() -> onClosed(connectionId, isReset)));
     MessageCodec.receiveMessages(
         channel,
         bytes -> {
           WorkerMessage message = WorkerMessage.parseFrom(bytes);
+          if (message.hasRegister()) {
+            closeClassifier.openIdleConnection(message.getRegister().getInfo());
+          }
           eventThread.execute(
               () -> {
                 if (leader != null && channelsById.containsKey(connectionId)) {
@@ -120,12 +128,11 @@ public final class WorkerConnections implements HostProber {
                 }
               });
         });
-    channel.closeFuture().addListener(_ -> eventThread.execute(() -> onClosed(connectionId)));
   }
 
-  private void onClosed(long connectionId) {
+  private void onClosed(long connectionId, boolean isReset) {
     if (channelsById.remove(connectionId) != null && leader != null) {
-      leader.onConnectionClosed(connectionId);
+      leader.onConnectionClosed(connectionId, isReset);
     }
   }
 }
