@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,8 +81,6 @@ public final class MasterMain {
       ProgramClass.Instance instance =
           InstanceHeap.createMeasuredInstance(
               ProgramClass.load(load.getProgram(), openJar(load)), requirements::setProgramHeap);
-      // The measurement must not count the release of the jar's bytes.
-      Reference.reachabilityFence(load);
       finishCall(
           MasterReply.newBuilder()
               .setRequirements(

@@ -33,8 +33,11 @@ public final class InstanceHeap {
     long instanceBytes;
     try {
       ProgramClass.Instance second = program.createInstance();
-      instanceBytes = Math.clamp(measureLiveBytes() - initialBytes - firstBytes, 0, firstBytes);
-      Reference.reachabilityFence(second);
+      try {
+        instanceBytes = Math.clamp(measureLiveBytes() - initialBytes - firstBytes, 0, firstBytes);
+      } finally {
+        Reference.reachabilityFence(second);
+      }
     } catch (JobFailedException exception) {
       if (!(exception.getCause() instanceof OutOfMemoryError)) {
         throw exception;

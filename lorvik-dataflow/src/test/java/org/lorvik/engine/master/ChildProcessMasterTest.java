@@ -117,7 +117,7 @@ final class ChildProcessMasterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"scratch=6, 0, 6", "scratch=18, 0, 18", "table=18, 18, 0"})
+  @CsvSource({"scratch=6, 0, 6", "scratch=12, 0, 12", "table=12, 12, 0"})
   void measuresHeapOfProgram(String property, long sharedMebibytes, long instanceMebibytes)
       throws IOException {
     try (JobMaster master = createMaster(property)) {
