@@ -18,8 +18,11 @@ import picocli.CommandLine.Spec;
 
 /** Reads the defaults of a command's other options from a properties file. */
 final class ConfigOption {
-  /** A reference without a default value. picocli expands an unset variable to null. */
-  private static final Pattern VARIABLE = Pattern.compile("(?<!\\$)\\$\\{(env:|sys:|)([^:}]*)}");
+  /**
+   * A reference, up to its default value if it has one. picocli expands an unset variable to null.
+   */
+  private static final Pattern VARIABLE =
+      Pattern.compile("(?<!\\$)\\$\\{(env:|sys:|)([^:}]*)(}|:-)");
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
@@ -72,10 +75,22 @@ final class ConfigOption {
       boolean isSet =
           (!prefix.equals("sys:") && System.getenv(name) != null)
               || (!prefix.equals("env:") && System.getProperties().containsKey(name));
-      if (!isSet) {
+      boolean hasDefault = matcher.group(3).equals(":-");
+      if (isSet && hasDefault) {
+        matcher.region(findDefaultEnd(value, matcher.end()), value.length());
+      } else if (!isSet && !hasDefault) {
         throw createError(file, key + " refers to the variable '" + name + "', which is not set");
       }
     }
+  }
+
+  /** Returns the index after the brace that closes the default value at {@code start}. */
+  private static int findDefaultEnd(String value, int start) {
+    int index = start;
+    for (int depth = 1; depth > 0 && index < value.length(); index++) {
+      depth += value.startsWith("${", index) ? 1 : value.charAt(index) == '}' ? -1 : 0;
+    }
+    return index;
   }
 
   private ParameterException createError(Path file, String message) {

@@ -88,7 +88,7 @@ final class StatusText {
           List.of(
               member.id(),
               Objects.toString(member.pid(), "-"),
-              member.alive() ? member.role() : "dead",
+              formatCoordinatorState(cluster, member),
               Objects.toString(member.version(), "-")));
     }
     List<List<Object>> workerRows = new ArrayList<>();
@@ -120,6 +120,15 @@ final class StatusText {
             .findFirst()
             .map(cause -> "\n\nRefused: " + cause)
             .orElse("");
+  }
+
+  private static String formatCoordinatorState(
+      ClusterStatus cluster, ClusterStatus.Coordinator member) {
+    boolean isRefused =
+        cluster.coordinators().stream()
+            .filter(other -> other.role().equals("leader"))
+            .anyMatch(leader -> !Objects.equals(leader.version(), member.version()));
+    return !member.alive() ? "dead" : isRefused ? "refused" : member.role();
   }
 
   private static String formatWorkerState(ClusterStatus.Worker worker) {

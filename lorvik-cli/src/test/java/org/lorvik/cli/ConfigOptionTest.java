@@ -1,6 +1,7 @@
 package org.lorvik.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -74,6 +75,7 @@ final class ConfigOptionTest {
           data-directory = "/d"   | without quotes
           id = ${LORVIK_UNSET}    | 'LORVIK_UNSET', which is not set
           id = w-${env:user.dir}  | 'user.dir', which is not set
+          id = ${NO_A:-${NO_B}}   | 'NO_B', which is not set
           data-directory = ~/d    | starts with ~
           host = 127.0.0.1:7410   | is not a host name
           threads = 2             | --data-directory
@@ -81,6 +83,12 @@ final class ConfigOptionTest {
   void refusesBadFile(String line, String expectedMessage) {
     assertThatThrownBy(() -> parseCommand("worker", "cluster = c\n" + line))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void ignoresUnsetVariableInUnusedDefault() {
+    String text = "cluster = c\ndata-directory = ${user.dir:-${LORVIK_UNSET}}/d";
+    assertThatCode(() -> parseCommand("worker", text)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest

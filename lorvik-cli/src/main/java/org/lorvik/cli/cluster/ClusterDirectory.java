@@ -86,6 +86,16 @@ public record ClusterDirectory(Path root) {
         new ProcessRecord(root.toRealPath().toString(), process));
   }
 
+  /** Returns false if the directory was copied or renamed since coordinator c0 last started. */
+  boolean wasLastStartedHere() throws IOException {
+    Path file = getRunDirectory().resolve("c0" + RECORD_SUFFIX);
+    return Files.exists(file)
+        && Files.size(file) > 0
+        && root.toRealPath()
+            .toString()
+            .equals(ClusterFiles.readDocument(file, ProcessRecord.class).directory());
+  }
+
   /** Returns the ids of all processes that were ever started here, coordinators first. */
   List<String> listProcessIds() throws IOException {
     try (Stream<Path> files = Files.list(getRunDirectory())) {

@@ -115,7 +115,11 @@ public final class LocalCluster {
                 .formatted(directory.root(), runningCopy.get(), cluster.storage()));
       }
       checkUnchanged("--coordinators", cluster.coordinators().size(), settings.coordinatorCount());
-      checkUnchanged("--storage", cluster.storage(), getStorage(settings));
+      // The cluster file names a moved storage, but in a copied directory also the original's.
+      if (requested.storage() != null
+          || (previous.storage() == null && !directory.wasLastStartedHere())) {
+        checkUnchanged("--storage", cluster.storage(), getStorage(settings));
+      }
       checkUnchanged("--tls", cluster.tls(), cluster.tls() || settings.usesTls());
     }
     ClusterFiles.writeDocument(directory.getSettingsFile(), settings);
