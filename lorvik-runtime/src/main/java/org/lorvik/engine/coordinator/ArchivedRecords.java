@@ -1,6 +1,8 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.HistorySegment;
@@ -11,7 +13,8 @@ final class ArchivedRecords {
   private final ActiveJob job;
   private final LeaderContext context;
   private final SegmentFiles files;
-  private final LinkedHashMap<Integer, SuperstepRecord> recordsBySuperstep = new LinkedHashMap<>();
+  private final Map<Integer, SuperstepRecord> recordsBySuperstep = new HashMap<>();
+  private HistorySegment lastSegment = HistorySegment.getDefaultInstance();
   private boolean isReading;
   private String readError = "";
 
@@ -31,8 +34,9 @@ final class ArchivedRecords {
     SuperstepRecord record = recordsBySuperstep.get(superstep);
     if (record == null && !isReading) {
       isReading = true;
-      context.runWithRetries(
-          () -> files.readSegment(superstep), this::addSegment, this::handleFailure);
+      int start =
+          job.getReplicated().getHistory().getSegmentStart(superstep, files.segmentLength());
+      context.runWithRetries(() -> files.readSegment(start), this::addSegment, this::handleFailure);
     }
     return record;
   }
@@ -40,12 +44,13 @@ final class ArchivedRecords {
   private void addSegment(HistorySegment segment) {
     isReading = false;
     readError = "";
-    segment
-        .getRecordsList()
-        .forEach(record -> recordsBySuperstep.putLast(record.getSuperstep(), record));
-    while (recordsBySuperstep.size() > 2 * files.segmentLength()) {
-      recordsBySuperstep.pollFirstEntry();
+    recordsBySuperstep.clear();
+    for (HistorySegment cached : List.of(lastSegment, segment)) {
+      cached
+          .getRecordsList()
+          .forEach(record -> recordsBySuperstep.put(record.getSuperstep(), record));
     }
+    lastSegment = segment;
   }
 
   private boolean handleFailure(Failure failure, boolean isRetried) {

@@ -122,8 +122,11 @@ final class CheckpointScheduler {
 
   /** Called while every shard waits after {@code superstep}. Returns whether the next may start. */
   boolean passBarrier(int superstep) {
-    if (!CheckpointIntervals.keepsLog(job.getRun()) || superstep < 0) {
+    if (superstep < 0) {
       return true;
+    }
+    if (!CheckpointIntervals.keepsLog(job.getRun())) {
+      return passBarrierWithoutLog(superstep);
     }
     boolean isAutomatic = CheckpointIntervals.isAutomatic(job.getRun());
     // Only an explicit interval makes a barrier wait for the previous upload.
@@ -169,13 +172,30 @@ final class CheckpointScheduler {
       readyMove = canMove ? moves.getPreparedMove() : List.of();
       return !canMove;
     }
-    // A move has no timeout, since the checkpoint of its next attempt would take as long.
-    boolean isUploadBlocked =
-        pending.isFailing()
-            || membership
-                .getIoStalls()
-                .hasStallWithin(pending.getElapsedMillis(context.getNowMillis()));
-    return !isLogBudgetSpent() && (canMove ? isUploadBlocked : isOverdue() || !isDue);
+    return !isLogBudgetSpent() && (canMove ? isUploadBlocked(pending) : isOverdue() || !isDue);
+  }
+
+  /** A job without a message log takes a checkpoint only for a drain. */
+  private boolean passBarrierWithoutLog(int superstep) {
+    readyMove = List.of();
+    if (pending != null) {
+      return superstep > lastStartedSuperstep || isUploadBlocked(pending);
+    }
+    List<ShardAssignment> shards = moves.planDrainWithoutLog();
+    if (!shards.isEmpty() && superstep > lastStartedSuperstep) {
+      startCheckpoint(superstep, /* shouldPace= */ false);
+    } else {
+      readyMove = shards;
+    }
+    delayCause =
+        superstep == lastStartedSuperstep ? TimeCategory.TIME_MOVES : TimeCategory.TIME_NONE;
+    return shards.isEmpty();
+  }
+
+  /** A move has no timeout, since the checkpoint of its next attempt would take as long. */
+  private boolean isUploadBlocked(CheckpointUpload upload) {
+    return upload.isFailing()
+        || membership.getIoStalls().hasStallWithin(upload.getElapsedMillis(context.getNowMillis()));
   }
 
   /** Called once {@link #passBarrier} has returned true. */

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /** The replicated state. It changes only by commands, and the same way on every member. */
@@ -26,6 +28,7 @@ final class ClusterState {
   private final Map<Long, WorkerInfo> workers = new LinkedHashMap<>();
   private final LinkedHashMap<String, WorkerInfo> lostWorkers = new LinkedHashMap<>();
   private final Set<Long> drainingIncarnations = new LinkedHashSet<>();
+  private final LinkedHashMap<String, WorkerInfo> drainedWorkers = new LinkedHashMap<>();
   private final SequencedSet<String> linkQuarantineIds = new LinkedHashSet<>();
   private final Map<String, ReplicatedJob> jobs = new LinkedHashMap<>();
   private final List<ReplicatedJob> unfinishedJobs = new ArrayList<>();
@@ -40,6 +43,7 @@ final class ClusterState {
     snapshot.getWorkersList().forEach(worker -> workers.put(worker.getIncarnation(), worker));
     snapshot.getLostWorkersList().forEach(worker -> lostWorkers.put(worker.getId(), worker));
     drainingIncarnations.addAll(snapshot.getDrainingIncarnationsList());
+    snapshot.getDrainedWorkersList().forEach(worker -> drainedWorkers.put(worker.getId(), worker));
     linkQuarantineIds.addAll(snapshot.getLinkQuarantineIdsList());
     snapshot.getJobsList().forEach(job -> jobs.put(job.getId(), new ReplicatedJob(job)));
     jobs.values().stream().filter(job -> !job.hasEnded()).forEach(unfinishedJobs::add);
@@ -63,6 +67,7 @@ final class ClusterState {
         .addAllWorkers(workers.values())
         .addAllLostWorkers(lostWorkers.values())
         .addAllDrainingIncarnations(drainingIncarnations)
+        .addAllDrainedWorkers(drainedWorkers.values())
         .addAllLinkQuarantineIds(linkQuarantineIds)
         .addAllJobs(jobs.values().stream().map(ReplicatedJob::takeSnapshot).toList())
         .setLastJobNumber(lastJobNumber)
@@ -108,10 +113,35 @@ final class ClusterState {
     return drainingIncarnations.contains(incarnation);
   }
 
+  boolean hasDrainingOwner(Collection<ShardAssignment> shards) {
+    return !drainingIncarnations.isEmpty()
+        && shards.stream().anyMatch(shard -> isDraining(shard.getIncarnation()));
+  }
+
+  /** Returns whether the process of {@code worker} was draining when it was removed. */
+  boolean wasProcessDrained(WorkerInfo worker) {
+    WorkerInfo drained = drainedWorkers.get(worker.getId());
+    return drained != null
+        && drained.getHost().equals(worker.getHost())
+        && drained.getPid() == worker.getPid()
+        && drained.getStartTicks() == worker.getStartTicks();
+  }
+
+  /**
+   * Returns the shards of the first job that still needs the worker, starting with the active job.
+   */
+  List<ShardAssignment> findNeededShards(long incarnation) {
+    return Stream.concat(Stream.ofNullable(activeJob), unfinishedJobs.stream())
+        .filter(job -> !job.getData().hasOutcome())
+        .map(job -> job.getShardsOf(incarnation))
+        .filter(shards -> !shards.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
   /** Returns whether the worker has partitions that a job still needs. */
   boolean ownsShards(long incarnation) {
-    return unfinishedJobs.stream()
-        .anyMatch(job -> !job.getData().hasOutcome() && !job.getShardsOf(incarnation).isEmpty());
+    return !findNeededShards(incarnation).isEmpty();
   }
 
   Collection<ReplicatedJob> getJobs() {
@@ -189,6 +219,10 @@ final class ClusterState {
       case ADD_WORKER -> {
         workers.put(command.getAddWorker().getIncarnation(), command.getAddWorker());
         lostWorkers.remove(command.getAddWorker().getId());
+        drainedWorkers.remove(command.getAddWorker().getId());
+        if (command.getIsWorkerDrained()) {
+          drainingIncarnations.add(command.getAddWorker().getIncarnation());
+        }
         peakPartitionBytes = Math.max(peakPartitionBytes, sumPartitionBytes(workers.values()));
       }
       case REMOVE_WORKER -> removeWorker(command);
@@ -215,7 +249,12 @@ final class ClusterState {
     if (worker == null) {
       return;
     }
-    drainingIncarnations.remove(worker.getIncarnation());
+    if (drainingIncarnations.remove(worker.getIncarnation())) {
+      drainedWorkers.put(worker.getId(), worker);
+      if (drainedWorkers.size() > MAX_LOST_WORKER_COUNT) {
+        drainedWorkers.pollFirstEntry();
+      }
+    }
     if (command.getRemoveWorker().getIsDraining() && !ownsShards(worker.getIncarnation())) {
       return;
     }

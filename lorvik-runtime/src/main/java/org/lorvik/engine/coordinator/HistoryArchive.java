@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.HistorySegment;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobEvent;
+import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.FileStatus;
 import org.slf4j.Logger;
@@ -21,6 +22,11 @@ import org.slf4j.LoggerFactory;
  * (journal/job-history.md). A segment leaves the state only after its file is durable.
  */
 final class HistoryArchive {
+  /** A job makes no further record while this many bytes of records are not archived. */
+  static final long MAX_RECORD_BYTES = 32 << 20;
+
+  // Part of the stored format: every leader must end a segment at the same record.
+  private static final long SEGMENT_BYTES = 4 << 20;
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryArchive.class);
   // The last ended jobs keep their recent events, so that their clients do not depend on storage.
   private static final int RECENT_JOB_COUNT = 8;
@@ -55,7 +61,8 @@ final class HistoryArchive {
       List<JobEvent> events = new ArrayList<>();
       while (events.size() < Math.min(maxCount, archivedCount - firstIndex)) {
         int index = firstIndex + events.size();
-        List<JobEvent> segment = files.readSegment(index).getEventsList();
+        List<JobEvent> segment =
+            files.readSegment(index - index % files.segmentLength()).getEventsList();
         int offset = Objects.checkIndex(index % files.segmentLength(), segment.size());
         events.addAll(segment.subList(offset, segment.size()));
       }
@@ -81,15 +88,16 @@ final class HistoryArchive {
     boolean isOld =
         job.hasEnded() && data.getEndNumber() <= cluster.getEndedJobCount() - RECENT_JOB_COUNT;
     // One segment stays in memory, for the clients that follow the job and for an ordinary redo.
-    if (data.getRecordsCount() >= 2 * length) {
+    List<SuperstepRecord> records = selectRecordSegment(job, length);
+    if (!records.isEmpty()) {
       int firstIndex = data.getArchivedRecordCount();
       writeSegment(
           getRecordFiles(context, data),
           firstIndex,
-          HistorySegment.newBuilder()
-              .addAllRecords(data.getRecordsList().subList(0, length))
-              .build(),
-          Command.newBuilder().setJobId(data.getId()).setArchiveRecords(firstIndex + length));
+          HistorySegment.newBuilder().addAllRecords(records).build(),
+          Command.newBuilder()
+              .setJobId(data.getId())
+              .setArchiveRecords(firstIndex + records.size()));
     } else if (data.getEventsCount() >= (isOld ? 1 : 2 * length)) {
       int firstIndex = data.getArchivedEventCount();
       int count = Math.min(length, data.getEventsCount());
@@ -99,6 +107,24 @@ final class HistoryArchive {
           HistorySegment.newBuilder().addAllEvents(data.getEventsList().subList(0, count)).build(),
           Command.newBuilder().setJobId(data.getId()).setArchiveEvents(firstIndex + count));
     }
+  }
+
+  /** Returns the records to archive next, if any. They end by a multiple of {@code length}. */
+  static List<SuperstepRecord> selectRecordSegment(ReplicatedJob job, int length) {
+    JobDataOrBuilder data = job.getData();
+    if (data.getRecordsCount() < 2 * length
+        && job.getHistory().getRecordBytes() < 2 * SEGMENT_BYTES) {
+      return List.of();
+    }
+    int maxCount = length - data.getArchivedRecordCount() % length;
+    long bytes = 0;
+    for (int count = 1; count < data.getRecordsCount(); count++) {
+      bytes += data.getRecords(count - 1).getSerializedSize();
+      if (count == maxCount || bytes >= SEGMENT_BYTES) {
+        return List.copyOf(data.getRecordsList().subList(0, count));
+      }
+    }
+    return List.of();
   }
 
   private void writeSegment(

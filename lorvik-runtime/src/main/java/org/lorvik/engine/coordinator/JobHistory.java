@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.lorvik.engine.proto.EventTotals;
@@ -15,9 +16,11 @@ import org.lorvik.engine.proto.SuperstepRecord;
  */
 final class JobHistory {
   private final JobData.Builder data;
+  private long recordBytes;
 
   JobHistory(JobData.Builder data) {
     this.data = data;
+    this.recordBytes = sumRecordBytes();
     if (!data.hasEventTotals()) {
       // A snapshot of release 0.1.0 has every event, and no totals.
       data.getEventsList().forEach(this::addToTotals);
@@ -30,6 +33,20 @@ final class JobHistory {
 
   int getRecordCount() {
     return data.getArchivedRecordCount() + data.getRecordsCount();
+  }
+
+  /** Returns the serialized size of the records that are not archived. */
+  long getRecordBytes() {
+    return recordBytes;
+  }
+
+  /** Returns the first superstep of the archived segment that contains {@code superstep}. */
+  int getSegmentStart(int superstep, int segmentLength) {
+    int index = Collections.binarySearch(data.getRecordSegmentEndsList(), superstep);
+    int floorIndex = index >= 0 ? index : -index - 2;
+    return Math.max(
+        superstep - superstep % segmentLength,
+        floorIndex < 0 ? 0 : data.getRecordSegmentEnds(floorIndex));
   }
 
   /** Returns a copy of the events from {@code firstIndex} that are not archived. */
@@ -52,9 +69,12 @@ final class JobHistory {
   void addRecord(SuperstepRecord record) {
     int lastIndex = data.getRecordsCount() - 1;
     if (lastIndex >= 0) {
+      recordBytes -= data.getRecords(lastIndex).getSerializedSize();
       data.setRecords(lastIndex, data.getRecords(lastIndex).toBuilder().clearSummary());
+      recordBytes += data.getRecords(lastIndex).getSerializedSize();
     }
     data.addRecords(record);
+    recordBytes += record.getSerializedSize();
   }
 
   void dropEventsBefore(int index) {
@@ -66,6 +86,16 @@ final class JobHistory {
     List<SuperstepRecord> keptRecords =
         IntStream.range(superstep, getRecordCount()).mapToObj(this::getRecord).toList();
     data.setArchivedRecordCount(superstep).clearRecords().addAllRecords(keptRecords);
+    recordBytes = sumRecordBytes();
+  }
+
+  void archiveRecordsBefore(int superstep) {
+    dropRecordsBefore(superstep);
+    data.addRecordSegmentEnds(superstep);
+  }
+
+  private long sumRecordBytes() {
+    return data.getRecordsList().stream().mapToLong(SuperstepRecord::getSerializedSize).sum();
   }
 
   private void addToTotals(JobEvent event) {

@@ -111,6 +111,26 @@ final class MoveScheduler {
     }
   }
 
+  /** Returns the shards after a drain of a job without a message log, or none. */
+  List<ShardAssignment> planDrainWithoutLog() {
+    List<ShardAssignment> shards = job.getData().getShardsList();
+    if (!cluster.hasDrainingOwner(shards)) {
+      return List.of();
+    }
+    return plannerFactory
+        .get()
+        .planMoveWithoutLog()
+        .filter(planned -> countDrainingPartitions(planned) < countDrainingPartitions(shards))
+        .orElse(List.of());
+  }
+
+  private int countDrainingPartitions(List<ShardAssignment> shards) {
+    return shards.stream()
+        .filter(shard -> cluster.isDraining(shard.getIncarnation()))
+        .mapToInt(ShardAssignment::getPartitionCount)
+        .sum();
+  }
+
   boolean hasPreloads() {
     return !futureShards.isEmpty();
   }
@@ -277,8 +297,7 @@ final class MoveScheduler {
                     mustAmortizeJoin ? remainingCount : Double.POSITIVE_INFINITY)
                 .orElse(List.of());
     Set<ShardAssignment> currentShards = Set.copyOf(job.getData().getShardsList());
-    isDraining =
-        currentShards.stream().anyMatch(shard -> cluster.isDraining(shard.getIncarnation()));
+    isDraining = cluster.hasDrainingOwner(currentShards);
     futureShards =
         plannedShards.stream()
             .filter(shard -> !currentShards.contains(shard))

@@ -65,8 +65,11 @@ final class RecordSequence {
     return getRecentRecord(getCount() - 1);
   }
 
-  /** Returns why {@link #findRecord} keeps returning null or the master cannot run, or "". */
+  /** Returns why {@link #findRecord} keeps returning null or no record can be made, or "". */
   String getPauseReason() {
+    if (isArchiveAwaited()) {
+      return "waiting for storage to archive the superstep records";
+    }
     return masterError.isEmpty() ? archivedRecords.getReadError() : masterError;
   }
 
@@ -95,6 +98,9 @@ final class RecordSequence {
    * @param reports every shard's report, in partition order
    */
   boolean tryAppendRecord(List<ShardReport> reports, TimeCategory delayCause) {
+    if (isArchiveAwaited()) {
+      return false;
+    }
     if (nextRecord == null) {
       if (!isMasterCalled) {
         callMaster(reports);
@@ -134,6 +140,10 @@ final class RecordSequence {
       throw new JobFailedException(
           "the job had not converged at its limit of " + limit + " iterations");
     }
+  }
+
+  private boolean isArchiveAwaited() {
+    return history.getRecordBytes() >= HistoryArchive.MAX_RECORD_BYTES;
   }
 
   private SuperstepRecord getRecentRecord(int superstep) {

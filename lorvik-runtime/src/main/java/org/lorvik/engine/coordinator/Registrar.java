@@ -283,7 +283,9 @@ final class Registrar {
     refusedById.remove(id);
     pendingByConnection.put(connectionId, register);
     context.proposeCommand(
-        Command.newBuilder().setAddWorker(register.getInfo()),
+        Command.newBuilder()
+            .setAddWorker(register.getInfo())
+            .setIsWorkerDrained(cluster.wasProcessDrained(register.getInfo())),
         () -> {
           membership.addMember(register.getInfo());
           connectionsByProposedId.remove(id);

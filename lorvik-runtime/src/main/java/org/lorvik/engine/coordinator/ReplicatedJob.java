@@ -132,7 +132,7 @@ final class ReplicatedJob {
       case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
-      case ARCHIVE_RECORDS -> history.dropRecordsBefore(command.getArchiveRecords());
+      case ARCHIVE_RECORDS -> history.archiveRecordsBefore(command.getArchiveRecords());
       case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint(), timeMs);
       case COMMIT_PEER_CHECKPOINT ->
           commitPeerCheckpoint(command.getCommitPeerCheckpoint(), timeMs);
@@ -199,6 +199,7 @@ final class ReplicatedJob {
         .clearStage()
         .clearPreviousCheckpoint()
         .clearAdopters()
+        .clearRecordSegmentEnds()
         .clearPeerCheckpoint();
     if (data.hasGraph()) {
       data.setGraph(

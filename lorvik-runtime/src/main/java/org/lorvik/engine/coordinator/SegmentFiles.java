@@ -9,8 +9,9 @@ import org.lorvik.storage.Storage;
 
 /**
  * The archived events, or records, of one job. File {@code prefix + N} is a message file with the
- * {@code segmentLength} entries from index N. Only an ended job's last file has fewer. A name has
- * only one possible content, so a deposed leader's write is harmless.
+ * {@code segmentLength} entries from index N. An ended job's last file has fewer, and large records
+ * are split over more files. A name has only one possible content, so a deposed leader's write is
+ * harmless.
  */
 record SegmentFiles(Storage storage, String prefix, int segmentLength) {
   void writeSegment(int firstIndex, HistorySegment segment) throws IOException {
@@ -18,9 +19,8 @@ record SegmentFiles(Storage storage, String prefix, int segmentLength) {
         storage, prefix + firstIndex, Durability.DURABLE, SectionKind.HISTORY_SEGMENT, segment);
   }
 
-  /** Reads the segment that contains {@code index}. */
-  HistorySegment readSegment(int index) throws IOException {
-    int firstIndex = index - index % segmentLength;
+  /** Reads the segment that starts at {@code firstIndex}. */
+  HistorySegment readSegment(int firstIndex) throws IOException {
     return Sections.readMessageFile(
         storage, prefix + firstIndex, SectionKind.HISTORY_SEGMENT, HistorySegment.parser());
   }

@@ -156,6 +156,13 @@ final class ShardPlanner {
     return this;
   }
 
+  /** Plans a move in which every shard is new, so that none needs a message log. */
+  Optional<List<ShardAssignment>> planMoveWithoutLog() {
+    return createMovePlanner(1, Double.POSITIVE_INFINITY)
+        .planMoves(List.of())
+        .map(runs -> assignShards(runs, false));
+  }
+
   /** Returns the job's shards after a move of only {@code newShards}. */
   List<ShardAssignment> overlayShards(List<ShardAssignment> newShards) {
     return assignShards(

@@ -105,7 +105,10 @@ final class StatusReports {
                       .setInfo(worker)
                       .setAlive(membership.isLive(incarnation))
                       .setDraining(state.isDraining(incarnation))
-                      .addAllShards(shardsByOwner.getOrDefault(incarnation, List.of()))
+                      .addAllShards(
+                          state.isDraining(incarnation)
+                              ? state.findNeededShards(incarnation)
+                              : shardsByOwner.getOrDefault(incarnation, List.of()))
                       .setMetrics(membership.getMetrics(incarnation))
                       .build();
                 });

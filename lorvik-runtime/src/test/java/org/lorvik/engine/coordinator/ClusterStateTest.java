@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.EventTotals;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.StartEpoch;
+import org.lorvik.engine.proto.WorkerInfo;
 
 class ClusterStateTest {
   private final ClusterState state = new ClusterState(ClusterSnapshot.getDefaultInstance());
@@ -109,6 +110,18 @@ class ClusterStateTest {
     applyText("remove_worker { is_draining: true incarnation: " + incarnation + " }");
 
     assertThat(state.getLostWorkers()).hasSize(lostCount);
+  }
+
+  @Test
+  void remembersDrainOfRemovedProcess() throws Exception {
+    state.applyCommand(Command.newBuilder().setSubmitJob(JobSpec.getDefaultInstance()).build());
+    applyText("add_worker { id: 'w1' incarnation: 1 pid: 7 start_ticks: 9 }");
+    WorkerInfo worker = Objects.requireNonNull(state.getWorkers().get(1L));
+    applyText("drain_worker: 1");
+    applyText("remove_worker { is_draining: true incarnation: 1 }");
+    ClusterState restored = new ClusterState(state.takeSnapshot());
+    assertThat(restored.wasProcessDrained(worker.toBuilder().setIncarnation(3).build())).isTrue();
+    assertThat(restored.wasProcessDrained(worker.toBuilder().setStartTicks(10).build())).isFalse();
   }
 
   /** Worker 1 owns partition 0, and worker 2 owns partition 1 and holds the copy. */

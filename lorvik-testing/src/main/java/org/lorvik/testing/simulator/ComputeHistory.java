@@ -191,7 +191,7 @@ final class ComputeHistory {
 
   private void observeEpoch(StartEpoch start) {
     boolean mayRollBack =
-        plan.checkpointInterval() == 0
+        (plan.checkpointInterval() == 0 && (start.getIsRecovery() || shards.isEmpty()))
             || (start.getDiscardsCheckpoint() && cluster.storage.hasDamagedFileAndReplica())
             || (plan.strategy() == RecoveryStrategy.GLOBAL_ROLLBACK
                 && shards.stream().anyMatch(this::isLost));

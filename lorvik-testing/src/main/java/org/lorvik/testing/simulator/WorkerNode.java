@@ -67,6 +67,7 @@ final class WorkerNode implements WorkerNetwork {
             // Frames are encoded differently within a host and between hosts.
             .setHost("simulated-" + host / 2)
             .setPort(host)
+            .setStartTicks(cluster.queue.getTime())
             .setCoreCount(Short.MAX_VALUE)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
             .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.workerMemoryBytes, 1))

@@ -1,0 +1,128 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
+import static org.lorvik.testing.simulator.FaultScripts.runOnceJobIsRunning;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.lorvik.engine.coordinator.Coordinator;
+import org.lorvik.engine.job.CheckpointIntervals;
+import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.Routing;
+import org.lorvik.engine.proto.WorkerStatus;
+
+/** Drains workers of overtaken and unlogged jobs, and workers that then rejoin. */
+class DrainTest {
+  private static final int WORKER_COUNT = 3;
+
+  @ParameterizedTest
+  @EnumSource(Workload.Program.class)
+  void drainWithoutLogRecomputesNothing(Workload.Program program) {
+    assertThat(runJobs(cluster -> stopWorker(cluster, 0, () -> {}), createJob(program, 0)))
+        .containsKeys("move", "worker left")
+        .containsEntry("full checkpoint", 1)
+        .doesNotContainKey("recovery");
+  }
+
+  @Test
+  void jobWithoutLogRecoversAfterDrain() {
+    Consumer<Cluster> script =
+        cluster -> stopWorker(cluster, 0, cluster.workers.get(1)::killProcess);
+    assertThat(runJobs(script, createJob(Workload.Program.PAGERANK, 0)))
+        .containsKeys("move", "recovery");
+  }
+
+  @Test
+  void drainOutlastsEviction() {
+    List<WorkerStatus> statuses = new ArrayList<>();
+    Consumer<Cluster> script =
+        cluster -> {
+          WorkerNode worker = cluster.workers.getFirst();
+          statuses.add(getStatus(cluster, worker));
+          var _ = getLeader(cluster).drainWorker(worker.getId());
+          cluster.countEvent(Fault.PAUSE_WORKER.name());
+          cluster.queue.scheduleEvent(SECOND, () -> worker.process.pauseProcess(10 * SECOND));
+          cluster.queue.scheduleEvent(15 * SECOND, () -> statuses.add(getStatus(cluster, worker)));
+          cluster.queue.scheduleEvent(16 * SECOND, cluster::addWorker);
+        };
+    Scenario.JobPlan job = createJob(Workload.Program.PAGERANK, CheckpointIntervals.AUTOMATIC);
+    runJobs(script, job, job.withMinWorkers(WORKER_COUNT + 1));
+    assertThat(statuses.getLast().getInfo()).isNotEqualTo(statuses.getFirst().getInfo());
+    assertThat(statuses.getLast().getDraining()).isTrue();
+  }
+
+  @Test
+  void drainingWorkerShowsPartitionsOfOvertakenJob() {
+    List<WorkerStatus> statuses = new ArrayList<>();
+    Consumer<Cluster> script =
+        cluster -> {
+          WorkerNode worker = cluster.workers.getLast();
+          cluster.workers.getFirst().killProcess();
+          runAfterEvent(
+              cluster,
+              "ACTIVATE_JOB",
+              () -> {
+                var _ = getLeader(cluster).drainWorker(worker.getId());
+                cluster.queue.scheduleEvent(SECOND, () -> statuses.add(getStatus(cluster, worker)));
+                cluster.addWorker();
+              });
+        };
+    Scenario.JobPlan job = createJob(Workload.Program.PAGERANK, CheckpointIntervals.AUTOMATIC);
+    assertThat(runJobs(script, job.withMinWorkers(WORKER_COUNT), job)).containsKey("move");
+    assertThat(statuses.getFirst().getShardsList()).isNotEmpty();
+  }
+
+  private static Coordinator getLeader(Cluster cluster) {
+    return Objects.requireNonNull(cluster.log.findLeader()).coordinator;
+  }
+
+  private static WorkerStatus getStatus(Cluster cluster, WorkerNode worker) {
+    return getLeader(cluster).listWorkers().stream()
+        .filter(status -> status.getInfo().getId().equals(worker.getId()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void stopWorker(Cluster cluster, int index, Runnable onExited) {
+    WorkerNode worker = cluster.workers.get(index);
+    worker.leaveCluster(
+        () -> {
+          worker.killProcess();
+          onExited.run();
+        });
+  }
+
+  private static Scenario.JobPlan createJob(Workload.Program program, int checkpointInterval) {
+    return new Scenario.JobPlan(
+        new Workload(program, Workload.MEDIUM_GRAPH),
+        Scenario.Defect.NONE,
+        checkpointInterval,
+        /* minWorkers= */ 1,
+        /* minSuperstepMillis= */ 500,
+        RecoveryStrategy.PLANNED,
+        Routing.DIRECT);
+  }
+
+  private static Map<String, Integer> runJobs(Consumer<Cluster> script, Scenario.JobPlan... jobs) {
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(0, false),
+            Scenario.createWithoutFaults(
+                WORKER_COUNT, 20 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, jobs),
+            cluster -> {
+              cluster.submitsInOrder = true;
+              runOnceJobIsRunning(cluster, script);
+            });
+    assertThat(result.eventCounts).containsKey("COMPLETED");
+    return result.eventCounts;
+  }
+}
