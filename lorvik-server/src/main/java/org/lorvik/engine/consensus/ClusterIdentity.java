@@ -71,12 +71,9 @@ final class ClusterIdentity {
    * @param isFirstStart whether the other members agree that the cluster has never run
    */
   void joinStorage(BooleanSupplier isFirstStart) throws IOException {
+    checkStorage();
     if (hasId) {
-      checkMarker();
       return;
-    }
-    if (!clusterName.isEmpty()) {
-      checkFile(options.storageLocation() + "/" + clusterName + "/nonce");
     }
     if (storage.getStatus(markerLocation).isEmpty()) {
       boolean hasRun = hasJoined() || !storage.listDirectory(options.getMarkLocation()).isEmpty();
@@ -89,8 +86,20 @@ final class ClusterIdentity {
       storage.writeFile(
           markerLocation, (hasRun ? clusterName : NO_EARLIER_RELEASE).getBytes(UTF_8));
     }
-    if (!clusterName.isEmpty()) {
-      String expectedName = new String(storage.readFile(markerLocation), UTF_8);
+    RaftDirectory.writeFile(idFile, options.clusterId().getBytes(UTF_8));
+    hasId = true;
+  }
+
+  /** Throws if storage contradicts the directory. Changes nothing. */
+  void checkStorage() throws IOException {
+    if (hasId) {
+      checkMarker();
+    } else if (!clusterName.isEmpty()) {
+      checkFile(getNonceLocation());
+      String expectedName =
+          storage.getStatus(markerLocation).isEmpty()
+              ? ""
+              : new String(storage.readFile(markerLocation), UTF_8);
       if (!expectedName.isEmpty() && !expectedName.equals(clusterName)) {
         throw new ForeignDirectoryException(
             ("%s belongs to %s, which is not the cluster in %s; use this cluster's directory or an"
@@ -98,15 +107,17 @@ final class ClusterIdentity {
                 .formatted(options.directory(), clusterName, markerLocation));
       }
     }
-    RaftDirectory.writeFile(idFile, options.clusterId().getBytes(UTF_8));
-    hasId = true;
   }
 
-  /** Throws if the storage was unmounted after {@link #joinStorage}. */
+  /** Throws if the storage was unmounted after {@link #checkStorage}. */
   void checkMounted() throws IOException {
     if (markerLocation.startsWith("file:")) {
-      checkMarker();
+      checkFile(hasId || clusterName.isEmpty() ? markerLocation : getNonceLocation());
     }
+  }
+
+  private String getNonceLocation() {
+    return options.storageLocation() + "/" + clusterName + "/nonce";
   }
 
   private void checkMarker() throws IOException {

@@ -121,6 +121,10 @@ public final class ReplicatedLog implements AutoCloseable {
     identity.setClusterName(content.clusterName());
     boolean isOnlyMember = options.getMemberCount() == 1;
     if (isOnlyMember) {
+      // A directory that is refused must not be tied to this cluster.
+      if (identity.hasJoined()) {
+        checkOwnLog(content.lastBatchIndex(), identity::checkStorage);
+      }
       checkOwnLog(content.lastBatchIndex(), () -> joinStorage(() -> true));
       // An old disk must not take the lock, and the former owner may have committed until now.
       checkOwnLog(content.lastBatchIndex(), lock::acquireLock);

@@ -1,0 +1,42 @@
+"""A refused start with another cluster's directory must not prevent the correct starts after it.
+
+Two clusters of 0.1.0 share a storage location. At the upgrade, the first one's coordinator is started
+once with the second one's data directory, and exits. --control omits that start.
+Needs LORVIK_OLD_HOME. Imports the unchanged harness.py of the area `operator`.
+"""
+
+from harness import IS_CONTROL, LORVIK, OLD_LORVIK, SMALL_WORKER, SetupError, run_check
+
+
+def check_promise(workspace):
+    root = workspace.root
+    (root / "edges.txt").write_text("1 2\n")
+    clusters = [workspace.create_cluster(name, OLD_LORVIK) for name in ("production", "staging")]
+    for cluster in clusters:
+        cluster.start_cluster("--workers", 1, "--storage", root / "storage", *SMALL_WORKER)
+    production, staging = clusters
+    production.run_command("run", "pagerank", "--input", root / "edges.txt", "--output", root / "ranks")
+    for cluster in clusters:
+        cluster.stop_cluster()
+        cluster.launcher = LORVIK
+    if not IS_CONTROL:
+        directory = next(staging.path.rglob("raft")).parent
+        result = production.run_command(
+            "coordinator", "--id", "c0", "--data-directory", directory, check=False, timeout=30
+        )
+        if result.returncode != 1:
+            raise SetupError(f"the start with {directory} exited with {result.returncode}: {result.stderr[-500:]}")
+        print("refused start:", result.stderr.strip().splitlines()[-1])
+    violations = []
+    for cluster in clusters:
+        result = cluster.start_cluster(check=False)
+        if result.returncode != 0:
+            if "belongs to" not in result.stderr:
+                raise SetupError(result.stderr[-500:])
+            violations.append(
+                f"{cluster.path.name} refuses its own directory: {result.stderr.strip().splitlines()[-1]}"
+            )
+    return violations
+
+
+run_check(check_promise)
