@@ -6,7 +6,7 @@ A model tester found this regression of e7b90f8 with `workers/new_addresses_dela
 
 **Fix.** `Registrar` evicts a disconnected member once pending registrations have both its id and its address. Either alone still waits, so that one stale or misconfigured process evicts no member at a leader change.
 
-Not fixed: workers that reuse the addresses under new ids still wait for the heartbeat timeout.
+Workers that reuse the addresses under new ids were [another bug](bug-new-ids-delay-restart.md).
 
 **Test.** `RegistrationTest.evictsDisconnectedMemberIfNewWorkersHaveItsIdAndAddress`.
 

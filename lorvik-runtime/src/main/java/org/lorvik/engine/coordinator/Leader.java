@@ -91,6 +91,7 @@ final class Leader {
     WorkerInfo worker = membership.findWorker(connectionId);
     JobDriver driver = jobs.findDriver(message.getJobNumber());
     if (message.hasRegister()) {
+      membership.probeReusedAddress(message.getRegister().getInfo());
       registrar.registerWorker(connectionId, message.getRegister());
     } else if (worker == null) {
       return;

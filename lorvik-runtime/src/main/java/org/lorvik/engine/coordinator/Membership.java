@@ -293,6 +293,30 @@ final class Membership {
     }
   }
 
+  /** Evicts a disconnected member with another id if {@code worker} answers at its address. */
+  void probeReusedAddress(WorkerInfo worker) {
+    for (Member member : members.values()) {
+      WorkerInfo info = member.info;
+      if (member.connectionId == NO_CONNECTION
+          && info.getPort() == worker.getPort()
+          && info.getHost().equals(worker.getHost())
+          && !info.getId().equals(worker.getId())) {
+        Runnable eviction =
+            context.guardCallback(
+                () ->
+                    evictWorker(
+                        info.getIncarnation(), "the worker has restarted", /* hasExited= */ true));
+        network.probeLink(
+            worker,
+            isReachable -> {
+              if (isReachable && member.connectionId == NO_CONNECTION) {
+                eviction.run();
+              }
+            });
+      }
+    }
+  }
+
   void logUnreachablePeer(WorkerInfo reporter, long peerIncarnation) {
     Member peer = members.get(peerIncarnation);
     if (peer != null) {

@@ -29,6 +29,9 @@ public interface CoordinatorNetwork extends HostProber {
    */
   void probeWorker(WorkerInfo worker, Runnable onRefused);
 
+  /** Tests whether this incarnation answers at its address, as {@link WorkerNetwork#probeLink}. */
+  void probeLink(WorkerInfo worker, Consumer<Boolean> onResult);
+
   /** Reads the states of the worker's threads, and runs {@code onResult} on the event thread. */
   void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult);
 }

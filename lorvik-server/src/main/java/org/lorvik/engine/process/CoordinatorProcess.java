@@ -57,7 +57,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** Returns once the ports are bound. The only coordinator of a cluster also leads by then. */
   public static CoordinatorProcess startCoordinator(CoordinatorOptions options) throws IOException {
     ClusterFile.Coordinator address = options.addresses().getCoordinator(options.id());
-    ClusterSecret secret = new ClusterSecret(options.secret(), options.addresses().usesTls());
+    ClusterSecret secret =
+        new ClusterSecret(
+            options.secret(), options.addresses().usesTls(), options.addresses().usesPlainFrames());
     ProcessResources resources = new ProcessResources();
     try {
       resources.lockDirectory(options.dataDirectory());
@@ -184,6 +186,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public void probeWorker(WorkerInfo worker, Runnable onRefused) {
       workers.probeWorker(worker, onRefused);
+    }
+
+    @Override
+    public void probeLink(WorkerInfo worker, Consumer<Boolean> onResult) {
+      workers.probeLink(worker, onResult);
     }
 
     @Override

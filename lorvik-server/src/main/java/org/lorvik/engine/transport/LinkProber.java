@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -18,8 +19,12 @@ final class LinkProber extends SimpleChannelInboundHandler<ByteBuf> {
 
   private LinkProber() {}
 
-  /** Runs {@code onResult} once, on an I/O thread. */
-  static void startProbe(Transport transport, WorkerInfo peer, Consumer<Boolean> onResult) {
+  /** Runs {@code onResult} once, unless the transport is closed. */
+  static void startProbe(
+      Transport transport, WorkerInfo peer, Executor eventThread, Consumer<Boolean> onResult) {
+    if (transport.isClosed()) {
+      return;
+    }
     LinkProber prober = new LinkProber();
     int timeoutMillis = transport.getHandshakeTimeoutMillis();
     transport.openConnection(
@@ -29,7 +34,7 @@ final class LinkProber extends SimpleChannelInboundHandler<ByteBuf> {
         timeoutMillis,
         timeoutMillis,
         channel -> prober.sendCommands(channel, peer.getIncarnation(), timeoutMillis),
-        () -> onResult.accept(prober.isAcknowledged));
+        () -> eventThread.execute(() -> onResult.accept(prober.isAcknowledged)));
   }
 
   @Override

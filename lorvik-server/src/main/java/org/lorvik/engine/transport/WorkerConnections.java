@@ -99,6 +99,10 @@ public final class WorkerConnections implements HostProber {
     new TcpHostProber(transport, eventThread).probeHost(worker, timeoutMillis, onResult);
   }
 
+  public void probeLink(WorkerInfo worker, Consumer<Boolean> onResult) {
+    LinkProber.startProbe(transport, worker, eventThread, onResult);
+  }
+
   private void onAuthenticated(Channel channel) {
     long connectionId = lastConnectionId.incrementAndGet();
     eventThread.execute(

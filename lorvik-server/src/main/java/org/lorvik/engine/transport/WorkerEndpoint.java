@@ -133,10 +133,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
 
   @Override
   public void probeLink(WorkerInfo peer, Consumer<Boolean> onResult) {
-    if (!transport.isClosed()) {
-      LinkProber.startProbe(
-          transport, peer, isReachable -> eventThread.execute(() -> onResult.accept(isReachable)));
-    }
+    LinkProber.startProbe(transport, peer, eventThread, onResult);
   }
 
   @Override

@@ -113,6 +113,15 @@ final class CoordinatorNode implements CoordinatorNetwork {
   }
 
   @Override
+  public void probeLink(WorkerInfo worker, Consumer<Boolean> onResult) {
+    WorkerNode target = cluster.getWorker(worker);
+    boolean isReachable =
+        target.incarnation == worker.getIncarnation()
+            && cluster.links.canConnect(host, target.host);
+    process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(isReachable));
+  }
+
+  @Override
   public void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult) {
     WorkerNode target = cluster.getWorker(worker);
     ProcessState state =

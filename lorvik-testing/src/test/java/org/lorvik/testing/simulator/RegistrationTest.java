@@ -70,6 +70,21 @@ class RegistrationTest {
   }
 
   @Test
+  void evictsDisconnectedMemberIfAnotherIdAnswersAtItsAddress() {
+    cluster.addWorker();
+    runEventsUntil(SECOND);
+    WorkerInfo member = coordinator.takeSnapshot().getWorkers(0);
+    // The paused process keeps the port open, and answers probes as the new worker.
+    cluster.workers.getFirst().process.pauseProcess(10 * SECOND);
+    cluster.workers.getFirst().incarnation = 1000;
+    changeLeader();
+    registerWorker(member.toBuilder().setId("other").setIncarnation(1000));
+    runEventsUntil(2 * SECOND);
+
+    assertThat(cluster.members).containsExactly(1000L);
+  }
+
+  @Test
   void refusesWorkerWithAnotherFrameEncryption() {
     runEventsUntil(SECOND);
     registerWorker(
