@@ -57,6 +57,7 @@ final class EpochBarrier {
       EpochOwners owners,
       MoveScheduler moves,
       CheckpointScheduler checkpoints,
+      int windowLength,
       long startNanos) {
     this.job = job;
     this.context = context;
@@ -69,7 +70,7 @@ final class EpochBarrier {
     this.progress =
         new ShardProgress(job.getData().getShardsList(), job.getReplicated().getRestoreSuperstep());
     this.checkpoints = checkpoints;
-    this.windowLength = computeWindowLength(job.getData());
+    this.windowLength = windowLength;
     this.phase = new Syncing(owners.getIncarnations());
     this.recovery = new EpochRecovery(job.getData().getRecoveringShardsCount() > 0, startNanos);
     owners.broadcastConfiguration(
@@ -92,6 +93,11 @@ final class EpochBarrier {
     return recovery.isRunning();
   }
 
+  /** Returns whether workers may hold the replayed frames of more than one superstep. */
+  boolean isReplayingAhead() {
+    return nextSuperstep > progress.getMinSuperstep() + 2;
+  }
+
   /** Returns the shards of a move that can start now, or an empty list. */
   List<ShardAssignment> getReadyMove() {
     return isRecovering() || phase == Supersteps.HANDING_OVER
@@ -110,7 +116,9 @@ final class EpochBarrier {
           ? "the log budget is spent, and the checkpoint is still being written"
           : records.getPauseReason();
     }
-    return (isBlocked ? "the log budget is spent, and " : "") + "storage is unavailable: " + error;
+    return (isBlocked && checkpoints.isLogBudgetSpent() ? "the log budget is spent, and " : "")
+        + "storage is unavailable: "
+        + error;
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
@@ -153,6 +161,7 @@ final class EpochBarrier {
   }
 
   void advanceSupersteps() {
+    owners.releaseFormerOwners();
     switch (phase) {
       case Syncing syncing -> {
         if (syncing.isComplete()) {
@@ -179,13 +188,16 @@ final class EpochBarrier {
     records.checkSuperstepLimit();
     startSupersteps();
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
-      checkpoints.leaveLastBarrier(progress.getMinSuperstep());
-      startOutput();
+      if (checkpoints.passLastBarrier(progress.getMinSuperstep())) {
+        startOutput();
+      } else {
+        phase = Supersteps.BLOCKED;
+      }
     }
   }
 
   private void completeRecoveryIfDone() {
-    if (recovery.canComplete(progress.getMinSuperstep())) {
+    if (recovery.canComplete(progress.getMinSuperstep()) && !checkpoints.hasPartialLog()) {
       RecoveryCompleted.Builder result = recovery.completeRecovery(context.getNowNanos());
       job.proposeCommand(
           Command.newBuilder().setCompleteRecovery(result.setEpoch(owners.getEpoch())), () -> {});
@@ -209,7 +221,7 @@ final class EpochBarrier {
   }
 
   /** Returns how many supersteps may be started beyond the last completed one. */
-  private static int computeWindowLength(JobDataOrBuilder data) {
+  static int computeWindowLength(JobDataOrBuilder data) {
     Map<Long, Integer> countsByAdopter = new HashMap<>();
     data.getRecoveringShardsList()
         .forEach(

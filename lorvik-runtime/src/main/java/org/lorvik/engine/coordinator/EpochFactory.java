@@ -45,7 +45,7 @@ final class EpochFactory {
   /** Returns a planner for the workers that are live now. */
   ShardPlanner createPlanner() {
     return new ShardPlanner(
-        job, membership, memory, workerSpeeds, revocations, moveCosts, peerTrigger, storageTrigger);
+        job, membership, memory, workerSpeeds, revocations, moveCosts, storageTrigger);
   }
 
   MoveScheduler createMoveScheduler() {
@@ -90,6 +90,7 @@ final class EpochFactory {
         owners,
         moves,
         checkpoints,
+        memory.isReplayLimited() ? 1 : EpochBarrier.computeWindowLength(job.getData()),
         startNanos);
   }
 }

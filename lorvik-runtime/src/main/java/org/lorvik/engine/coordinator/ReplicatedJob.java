@@ -138,7 +138,12 @@ final class ReplicatedJob {
           commitPeerCheckpoint(command.getCommitPeerCheckpoint(), timeMs);
       case COMPLETE_RECOVERY -> completeRecovery(command.getCompleteRecovery(), timeMs);
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
-      case FINISH_JOB -> finishJob(command.getFinishJob(), timeMs);
+      case FINISH_JOB -> {
+        if (command.hasStoredOutcome()) {
+          data.setOutcome(command.getStoredOutcome());
+        }
+        finishJob(command.getFinishJob(), timeMs);
+      }
       default -> throw new IllegalArgumentException("unknown command " + command.getTypeCase());
     }
     if (command.hasSetGraph() || command.hasDecideOutcome()) {
@@ -228,6 +233,7 @@ final class ReplicatedJob {
     }
     if (start.getDiscardsCheckpoint()) {
       CheckpointRetention.discardCheckpoint(data);
+      data.clearCheckpointedSuperstepMs();
     }
     Map<Integer, Integer> restoredSupersteps = new TreeMap<>();
     for (ShardAssignment shard : start.getShardsList()) {
@@ -287,6 +293,7 @@ final class ReplicatedJob {
     }
     CheckpointManifest manifest = commit.getManifest();
     CheckpointRetention.addCheckpoint(data, commit);
+    data.setCheckpointedSuperstepMs(commit.getSuperstepMs());
     // An older peer checkpoint loses its logs now. One of this superstep stays only if it is
     // intact.
     if (getRestoreSuperstep() < manifest.getSuperstep()

@@ -64,7 +64,11 @@ final class WorkerJob {
             resources.storage(), resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
     this.logWriter =
         new LogWriter(
-            channel, resources.logDisk(), () -> budgetBytes - getCopyBytes(), this::advanceEpoch);
+            channel,
+            resources.logDisk(),
+            resources.replicaLogDisk(),
+            () -> budgetBytes - getCopyBytes(),
+            this::advanceEpoch);
     this.executor = new ShardExecutor(channel, logWriter);
     this.shards =
         new ShardSet(
@@ -120,6 +124,10 @@ final class WorkerJob {
         dropShards();
       }
       preloader.requestPreloads(message.getPreload());
+    } else if (message.hasReleaseShards()) {
+      if (epoch != null && message.getEpoch() > epoch.getNumber() && !isIdle()) {
+        dropShards();
+      }
     } else if (message.hasPrepareMove()) {
       move.startRound(message.getEpoch(), message.getPrepareMove(), announcedShards);
     } else if (epoch != null && message.getEpoch() == epoch.getNumber()) {
@@ -179,6 +187,7 @@ final class WorkerJob {
                       peerBlocks.close();
                       taskExecutor.deleteAllFiles();
                       resources.logDisk().deleteUnusedFiles();
+                      resources.replicaLogDisk().deleteUnusedFiles();
                       resources.pool().freeUnusedBuffers();
                       return true;
                     },
@@ -204,12 +213,16 @@ final class WorkerJob {
 
   /** Takes tens of milliseconds, so the job's end does not wait for it. */
   private void releaseFreePages() {
+    runOnLogExecutor(NativeAllocator::releaseFreePages);
+  }
+
+  private void runOnLogExecutor(Runnable action) {
     channel
         .getScheduler()
         .submitWork(
             Scheduler.ExecutorKind.LOG,
             () -> {
-              NativeAllocator.releaseFreePages();
+              action.run();
               return true;
             },
             _ -> {},
@@ -274,10 +287,25 @@ final class WorkerJob {
   /** Frees what an earlier epoch left on a worker that owns no shard in the current one. */
   private void dropShards() {
     closeEpoch();
+    boolean wasOwner = !isIdle();
     retainSubscriptions(new BitSet());
     announceShards(List.of());
     overdrafts.disableOverdraft();
     executor.runCleanup(shards::dropShards);
+    if (wasOwner) {
+      releaseFiles();
+    }
+  }
+
+  /** Only owners serve peer copies, are designated adopters, and reuse log files. */
+  private void releaseFiles() {
+    runOnLogExecutor(() -> peerBlocks.removeCheckpoints(_ -> true));
+    standbyCopier.releaseCopies();
+    // The shards release their segments first, on the compute executor.
+    executor.runOnShards(
+        () -> true,
+        _ -> runOnLogExecutor(resources.logDisk()::deleteUnusedFiles),
+        JobChannel::rethrowFailure);
   }
 
   /** Runs on a compute thread, whose superstep waits for storage. */
@@ -307,6 +335,9 @@ final class WorkerJob {
     if (epoch != null) {
       fence.closeEpoch(epoch.getNumber());
       epoch.closeEpoch();
+      if (overdrafts.hasReportedOverdraft()) {
+        retainedChunks.retainShards(new BitSet());
+      }
     }
   }
 

@@ -8,12 +8,15 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FencedDirectories;
@@ -25,6 +28,8 @@ import org.lorvik.storage.StorageOutput;
 
 /** Storage with outages, operations that fail after taking effect, damage and power loss. */
 final class FaultyStorage implements Storage {
+  static final String REPLICA_SUFFIX = "-replica/";
+
   final InMemoryStorage files = new InMemoryStorage();
   final DelayedRequests delayedRequests = new DelayedRequests();
 
@@ -34,12 +39,21 @@ final class FaultyStorage implements Storage {
   /** Returns the backend's error for every request to a location, if there is one. */
   Function<String, Optional<IOException>> errorInjector = _ -> Optional.empty();
 
+  /** Changes the results of {@link #getStatus}. */
+  UnaryOperator<FileStatus> statusMapper = status -> status;
+
+  /** Returns, by host and location, the error of a file's creation, if there is one. */
+  BiFunction<Integer, String, Optional<IOException>> creationErrorInjector =
+      (_, _) -> Optional.empty();
+
   /** The hosts whose requests have reached the mount point. */
   final Set<Integer> hostsWithoutMount = new TreeSet<>();
 
+  List<String> mountPoints = List.of();
   final InMemoryStorage mountPointFiles = new InMemoryStorage();
   private final EventQueue queue;
   private final Set<String> temporaryLocations = new TreeSet<>();
+  private final Set<String> damagedLocations = new HashSet<>();
   private long outageEndTime;
   private double failureProbability;
   private boolean isAccessible = true;
@@ -63,6 +77,12 @@ final class FaultyStorage implements Storage {
   Storage createView(int host) {
     InvocationHandler handler =
         (_, method, arguments) -> {
+          if (method.getName().equals("createFile")) {
+            Optional<IOException> error = creationErrorInjector.apply(host, (String) arguments[0]);
+            if (error.isPresent()) {
+              throw error.get();
+            }
+          }
           boolean isAbsent =
               arguments[0] instanceof String location && isUnmounted.test(host, location);
           if (isAbsent) {
@@ -97,6 +117,7 @@ final class FaultyStorage implements Storage {
 
   /** Deletes, truncates or corrupts an existing file. */
   void damageFile(String location) {
+    damagedLocations.add(location);
     version++;
     try {
       if (queue.drawBoolean(0.3)) {
@@ -107,6 +128,18 @@ final class FaultyStorage implements Storage {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  void loseFile(String location) {
+    damagedLocations.add(location);
+    files.deleteRecursively(location);
+  }
+
+  /** Returns whether both copies of some checkpoint file were damaged. */
+  boolean hasDamagedFileAndReplica() {
+    return damagedLocations.stream()
+        .filter(location -> location.contains(REPLICA_SUFFIX))
+        .anyMatch(location -> damagedLocations.contains(location.replace(REPLICA_SUFFIX, "/")));
   }
 
   void damageTemporaryFiles() {
@@ -120,13 +153,18 @@ final class FaultyStorage implements Storage {
   @Override
   public Optional<FileStatus> getStatus(String location) throws IOException {
     checkAvailability(location);
-    return files.getStatus(location);
+    return files.getStatus(location).map(statusMapper);
   }
 
   @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
     checkAvailability(location);
     return files.listDirectory(location);
+  }
+
+  @Override
+  public List<String> listMountPoints(String location) {
+    return mountPoints;
   }
 
   @Override
