@@ -7,8 +7,12 @@
 **Fix.** A `Chunk` has its size. Workers check batch entries, chunk headers, packed columns, change lists, bitmaps, the coverage of each inbox block, the order of subscribed slots,
 message keys, bytes messages, counted partials and index responses. A violation throws `IndexOutOfBoundsException` before the access.
 
-**Not fixed.** The states that a move hands over are decoded without checks, so whoever can alter plain frames can still corrupt memory there. Files and peer copies are decoded only after their CRC32C
-has matched, but a forged one with a right checksum is trusted too. An altered *value* in a plain frame is not detected.
+Every frame also has a CRC32C of its header and one of its payload. A mismatch closes the connection before the frame is acknowledged, so it is sent again.
+That covers a move's states, and values as well as lengths. Checkpoints, logs, peer and standby copies, graph sections and shuffle files are likewise decoded only after their CRC32C has matched.
+`FrameTransportTest` flips bits of a frame. The checksums cost 8 bytes per frame, and one pass over it at each end.
+
+**Not fixed.** The decoders of partition states and packed sections trust bytes whose checksum matches. Whoever can alter plain frames or stored files *and recomputes the checksum* can still corrupt memory.
+The spill file, which is unlinked and mapped, has no checksum.
 
 **Test.** `MalformedChunkTest` alters one byte of a superstep's input, with every type of such chunks, under the tests' bounds checker. It does not alter batches, subscriptions or index responses.
 

@@ -2,19 +2,29 @@ package org.lorvik.engine.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.zip.CRC32C;
 import org.lorvik.engine.memory.BufferPool;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.protocol.Frame;
 
-/** The big-endian header before each payload: the payload size, then the fields of the frame. */
+/**
+ * The big-endian header before each payload: the payload size, the fields of the frame, the
+ * payload's CRC32C, and the CRC32C of those header bytes. Decoders compute addresses from a
+ * payload, and TCP's checksum misses some errors. The header has its own checksum because a wrong
+ * size would acknowledge the next frames.
+ */
 final class FrameHeader {
-  static final int SIZE_BYTES = 7 * Integer.BYTES + 4 * Long.BYTES;
+  static final int SIZE_BYTES = 9 * Integer.BYTES + 4 * Long.BYTES;
+  private static final int HEADER_CHECKSUM_OFFSET = SIZE_BYTES - Integer.BYTES;
+  private static final int PAYLOAD_CHECKSUM_OFFSET = HEADER_CHECKSUM_OFFSET - Integer.BYTES;
   private static final Frame.Kind[] KINDS = Frame.Kind.values();
 
   private FrameHeader() {}
 
   @SuppressWarnings("EnumOrdinal") // The handshake ensures that both ends have the same version.
   static ByteBuf writeHeader(Frame frame, ByteBuf output) {
-    return output
+    int startIndex = output.writerIndex();
+    output
         .writeInt((int) frame.payload().getSize())
         .writeInt(frame.kind().ordinal())
         .writeLong(frame.jobNumber())
@@ -25,10 +35,26 @@ final class FrameHeader {
         .writeInt(frame.sourceShard())
         .writeInt(frame.targetShard())
         .writeInt(frame.chunkIndex())
-        .writeInt(frame.shardCount());
+        .writeInt(frame.shardCount())
+        .writeInt(NativeMemory.computeChecksum(frame.payload().getSegment()));
+    return output.writeInt(computeHeaderChecksum(output, startIndex));
   }
 
-  /** Returns a frame whose payload is allocated but not yet filled. */
+  /** Throws unless the filled payload of {@code frame} has the checksum in {@code header}. */
+  static void verifyPayload(ByteBuf header, Frame frame) {
+    if (header.getInt(PAYLOAD_CHECKSUM_OFFSET)
+        != NativeMemory.computeChecksum(frame.payload().getSegment())) {
+      throw new CorruptedFrameException("wrong checksum of a frame's payload");
+    }
+  }
+
+  private static int computeHeaderChecksum(ByteBuf bytes, int startIndex) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.nioBuffer(startIndex, HEADER_CHECKSUM_OFFSET));
+    return (int) checksum.getValue();
+  }
+
+  /** Returns a frame whose payload is allocated but not yet filled. {@code input} is one header. */
   static Frame readHeader(ByteBuf input, BufferPool bufferPool) {
     int payloadBytes = input.readInt();
     int kindIndex = input.readInt();
@@ -38,6 +64,9 @@ final class FrameHeader {
         || kindIndex >= KINDS.length) {
       throw new CorruptedFrameException(
           "invalid frame of kind " + kindIndex + " with " + payloadBytes + " payload bytes");
+    }
+    if (input.getInt(HEADER_CHECKSUM_OFFSET) != computeHeaderChecksum(input, 0)) {
+      throw new CorruptedFrameException("wrong checksum of a frame's header");
     }
     return new Frame(
         KINDS[kindIndex],

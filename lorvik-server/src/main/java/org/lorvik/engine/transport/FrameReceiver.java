@@ -126,6 +126,10 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
 
   private void advanceDestination(int byteCount) {
     destination.position(destination.position() + byteCount);
+    if (frame != null && !destination.hasRemaining()) {
+      // The sender retransmits a frame only if its last byte is not acknowledged.
+      FrameHeader.verifyPayload(header, frame);
+    }
     connection.addReceivedBytes(byteCount);
     Frame completedFrame = frame;
     if (completedFrame != null && !destination.hasRemaining()) {

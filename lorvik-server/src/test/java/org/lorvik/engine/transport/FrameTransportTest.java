@@ -7,11 +7,14 @@ import static org.lorvik.engine.process.RuntimeFixtures.takeNext;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -27,6 +30,8 @@ import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Frame;
 
 class FrameTransportTest {
+  private static final int LAST_PAYLOAD_BYTES = 77;
+
   private final ClusterSecret secret = new ClusterSecret(SECRET);
 
   @Provide
@@ -65,16 +70,34 @@ class FrameTransportTest {
   @Property(tries = 50, seed = "1")
   void decodesAnySplitAndReleasesIncompleteFrame(
       @ForAll @IntRange(min = 1, max = 200) int chunkBytes) throws Exception {
+    checkLastFrameIsDropped(chunkBytes, stream -> stream.writerIndex(stream.writerIndex() - 1));
+  }
+
+  @Property(tries = 60, seed = "1")
+  void dropsFrameWithFlippedBit(
+      @ForAll @IntRange(min = 1, max = FrameHeader.SIZE_BYTES + LAST_PAYLOAD_BYTES)
+          int bytesFromEnd,
+      @ForAll @IntRange(max = 7) int bit)
+      throws Exception {
+    checkLastFrameIsDropped(
+        100,
+        stream -> {
+          int index = stream.writerIndex() - bytesFromEnd;
+          stream.setByte(index, stream.getByte(index) ^ (1 << bit));
+        });
+  }
+
+  private void checkLastFrameIsDropped(int chunkBytes, Consumer<ByteBuf> damage) throws Exception {
     long allocatedBytes = NativeAllocator.getAllocatedBytes();
     try (var worker = new TestWorker(secret)) {
       ByteBuf stream = Unpooled.buffer();
-      for (int size : List.of(0, 300, 0, 1, 77)) {
+      for (int size : List.of(0, 300, 0, 1, LAST_PAYLOAD_BYTES)) {
         Frame frame = worker.createFrame(size);
         FrameHeader.writeHeader(frame, stream)
             .writeBytes(frame.payload().getSegment().asByteBuffer());
         frame.payload().close();
       }
-      stream.writerIndex(stream.writerIndex() - 1);
+      damage.accept(stream);
       var channel = new EmbeddedChannel();
       channel
           .pipeline()
@@ -83,8 +106,14 @@ class FrameTransportTest {
                   new InboundLinks(() -> 1000, () -> 0).addConnection(channel),
                   worker.bufferPool,
                   worker::onFrame,
-                  worker::onMemoryExhausted));
-      while (stream.isReadable()) {
+                  worker::onMemoryExhausted),
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                  Transport.closeChannel(context.channel());
+                }
+              });
+      while (stream.isReadable() && channel.isOpen()) {
         channel.writeInbound(
             stream.readRetainedSlice(Math.min(chunkBytes, stream.readableBytes())));
       }
