@@ -49,6 +49,10 @@ public final class Failures {
               .setAccessError(Failure.AccessError.MISSING_FILE)
               .addLocations(String.valueOf(exception.getFile()))
               .build();
+      case CorruptSectionException exception ->
+          createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage()).toBuilder()
+              .setDamagedSection(exception.getSection())
+              .build();
       case CorruptFileException _, EOFException _ ->
           createFailure(Failure.Kind.DAMAGED_FILE, throwable.getMessage());
       case MissingClaimException exception ->

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.NoSuchFileException;
+import org.lorvik.engine.job.CorruptSectionException;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Durability;
@@ -50,6 +52,16 @@ public final class Sections {
       readRange(source, location, offset, buffer.getSegment());
       verifySection(location, buffer.getSegment(), kind, index, checksum);
       return buffer;
+    } catch (CorruptFileException exception) {
+      buffer.close();
+      throw new CorruptSectionException(
+          exception,
+          Failure.Section.newBuilder()
+              .setLocation(location)
+              .setOffset(offset)
+              .setSize(length)
+              .setChecksum(checksum)
+              .build());
     } catch (IOException | RuntimeException exception) {
       buffer.close();
       throw exception;

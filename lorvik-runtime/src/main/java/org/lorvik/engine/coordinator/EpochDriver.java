@@ -16,6 +16,7 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Scheduler;
 
 /** Starts a new epoch whenever the current one cannot go on, with the placement that it needs. */
 final class EpochDriver {
@@ -147,8 +148,23 @@ final class EpochDriver {
     }
   }
 
-  /** Evicts the first reader, and fails the job if the recovery finds damage too. */
+  /** Fails the job without an eviction if the stored file is damaged. */
   private void handleDamagedEdges(EpochBarrier current, WorkerInfo worker, Failure failure) {
+    context.submitWork(
+        Scheduler.ExecutorKind.CONCURRENT,
+        () -> DamageProbe.isFileDamaged(context.getStorage(), failure),
+        isDamaged -> {
+          if (isDamaged) {
+            job.failJob(failure.getMessage());
+          } else {
+            handleFaultyReader(current, worker, failure);
+          }
+        },
+        _ -> handleFaultyReader(current, worker, failure));
+  }
+
+  /** Evicts the first reader, and fails the job if the recovery finds damage too. */
+  private void handleFaultyReader(EpochBarrier current, WorkerInfo worker, Failure failure) {
     Runnable eviction =
         () -> membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     if (edgeDamageRecordCount != records.getCount()) {

@@ -46,6 +46,9 @@ final class FaultyStorage implements Storage {
   BiFunction<Integer, String, Optional<IOException>> creationErrorInjector =
       (_, _) -> Optional.empty();
 
+  /** Runs before and after each request of a worker. */
+  Runnable workerRequestListener = () -> {};
+
   /** The hosts whose requests have reached the mount point. */
   final Set<Integer> hostsWithoutMount = new TreeSet<>();
 
@@ -88,10 +91,14 @@ final class FaultyStorage implements Storage {
           if (isAbsent) {
             hostsWithoutMount.add(host);
           }
+          Runnable listener = host > 0 ? workerRequestListener : () -> {};
+          listener.run();
           try {
             return method.invoke(isAbsent ? mountPointFiles : this, arguments);
           } catch (InvocationTargetException exception) {
             throw exception.getTargetException();
+          } finally {
+            listener.run();
           }
         };
     return (Storage)

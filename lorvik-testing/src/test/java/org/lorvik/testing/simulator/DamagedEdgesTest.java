@@ -23,39 +23,46 @@ class DamagedEdgesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void persistentDamageFailsJob(int workerCount) {
-    assertThat(runJob(workerCount, /* isPersistent= */ true))
+  void storedDamageFailsJobWithoutEviction(int workerCount) {
+    assertThat(runJob(workerCount, /* isStored= */ true))
         .containsEntry("FAILED", 1)
-        .containsEntry("expected eviction", 1);
+        .doesNotContainKey("expected eviction");
   }
 
   @Test
-  void transientDamageEvictsOneWorker() {
-    assertThat(runJob(1, /* isPersistent= */ false))
+  void workerThatMisreadsIntactFileIsEvicted() {
+    assertThat(runJob(1, /* isStored= */ false))
         .containsEntry("COMPLETED", 1)
         .containsEntry("expected eviction", 1);
   }
 
-  private static Map<String, Integer> runJob(int workerCount, boolean isPersistent) {
+  private static Map<String, Integer> runJob(int workerCount, boolean isStored) {
     return Simulation.runScenario(
             new EventQueue(0, false),
             Scenario.createWithoutFaults(workerCount, MILLISECOND, Scenario.AMPLE_LOG_BYTES, JOB),
             cluster -> {
               cluster.expectedEvictionCause = FILE_NAME;
-              cluster.expectedFailureReason = isPersistent ? FILE_NAME : null;
+              cluster.expectedFailureReason = isStored ? FILE_NAME : null;
               cluster.eventListener =
                   () -> {
                     if (cluster.workers.stream().anyMatch(worker -> worker.process.epoch > 0)) {
                       cluster.eventListener = () -> {};
-                      flipBits(cluster.storage.files);
+                      startDamage(cluster, isStored);
                     }
                   };
-              if (!isPersistent) {
-                FaultScripts.runAfterEvent(
-                    cluster, "expected eviction", () -> flipBits(cluster.storage.files));
-              }
             })
         .eventCounts;
+  }
+
+  private static void startDamage(Cluster cluster, boolean isStored) {
+    Runnable flip = () -> flipBits(cluster.storage.files);
+    if (isStored) {
+      flip.run();
+    } else {
+      cluster.storage.workerRequestListener = flip;
+      FaultScripts.runAfterEvent(
+          cluster, "expected eviction", () -> cluster.storage.workerRequestListener = () -> {});
+    }
   }
 
   /** Changes each file's largest section, which has targets. A load reads only the others. */
