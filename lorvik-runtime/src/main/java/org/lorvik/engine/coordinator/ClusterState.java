@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.proto.ClusterSnapshot;
@@ -34,6 +35,7 @@ final class ClusterState {
   private long lastEpoch;
   private boolean hasLeaderYielded;
   private long peakPartitionBytes;
+  private long peakWorkerBytes;
 
   ClusterState(ClusterSnapshot snapshot) {
     clusterName = snapshot.getClusterName();
@@ -46,6 +48,10 @@ final class ClusterState {
     lastJobNumber = snapshot.getLastJobNumber();
     lastEpoch = snapshot.getLastEpoch();
     hasLeaderYielded = snapshot.getHasLeaderYielded();
+    peakWorkerBytes =
+        Stream.concat(workers.values().stream(), lostWorkers.values().stream())
+            .mapToLong(WorkerInfo::getMemoryBytes)
+            .reduce(snapshot.getPeakWorkerBytes(), Math::max);
     peakPartitionBytes = snapshot.getPeakPartitionBytes();
     if (peakPartitionBytes == 0) {
       // The jobs of an earlier release's snapshot may be waiting for the lost workers.
@@ -69,6 +75,7 @@ final class ClusterState {
         .setLastEpoch(lastEpoch)
         .setHasLeaderYielded(hasLeaderYielded)
         .setPeakPartitionBytes(peakPartitionBytes)
+        .setPeakWorkerBytes(peakWorkerBytes)
         .setActiveJobId(activeJob == null ? "" : activeJob.getData().getId())
         .build();
   }
@@ -90,6 +97,11 @@ final class ClusterState {
   /** Returns the most memory for partitions that the workers have had at one time. */
   long getPeakPartitionBytes() {
     return peakPartitionBytes;
+  }
+
+  /** Returns the memory of the largest worker that has joined. */
+  long getPeakWorkerBytes() {
+    return peakWorkerBytes;
   }
 
   /** Returns the memory for partitions of those of {@code members} that are not draining. */
@@ -189,6 +201,7 @@ final class ClusterState {
       case ADD_WORKER -> {
         workers.put(command.getAddWorker().getIncarnation(), command.getAddWorker());
         lostWorkers.remove(command.getAddWorker().getId());
+        peakWorkerBytes = Math.max(peakWorkerBytes, command.getAddWorker().getMemoryBytes());
         peakPartitionBytes = Math.max(peakPartitionBytes, sumPartitionBytes(workers.values()));
       }
       case REMOVE_WORKER -> removeWorker(command);

@@ -201,7 +201,7 @@ final class EpochDriver {
       memory.limitReplay();
     }
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
-        && failure.getRefusedBytes() > memory.getPeakClusterBytes()) {
+        && failure.getRefusedBytes() > cluster.getPeakWorkerBytes()) {
       job.failJob(failure.getMessage());
     } else if (suspectsReplay && failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
       barrier = null;

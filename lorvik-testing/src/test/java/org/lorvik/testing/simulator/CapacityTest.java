@@ -7,6 +7,8 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.lorvik.engine.job.MemoryLimitException;
+import org.lorvik.engine.memory.NativeAllocator;
+import org.lorvik.engine.memory.NativeBuffer;
 
 /** A job waits for memory that the cluster has had, and optional work takes none that it needs. */
 class CapacityTest {
@@ -67,6 +69,32 @@ class CapacityTest {
   }
 
   @Test
+  void overdraftDuringReplayRevokesNothing() {
+    String fault = Fault.FAIL_ALLOCATION.name();
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster ->
+                SecondFaultTest.runWhen(
+                    cluster,
+                    status -> status.getSuperstep() >= 8,
+                    () -> {
+                      cluster.workers.getLast().killProcess();
+                      cluster.computeListener =
+                          call -> {
+                            if (call.superstep() == 2 && cluster.getEventCount(fault) == 0) {
+                              cluster.countEvent(fault);
+                              NativeAllocator.setLimitBytes(NativeAllocator.getAllocatedBytes());
+                              NativeBuffer.allocate(1).close();
+                            }
+                          };
+                    }));
+    assertThat(result.eventCounts)
+        .containsKeys(fault, "COMPLETED")
+        .doesNotContainKeys("revoked shard", "PAUSED without memory");
+  }
+
+  @Test
   void allocationBeyondPeakMemoryFailsJobWithoutEviction() {
     Cluster result =
         runScript(
@@ -76,7 +104,8 @@ class CapacityTest {
               cluster.computeListener =
                   call -> {
                     if (call.superstep() == 12) {
-                      throw new MemoryLimitException("oversized array", Long.MAX_VALUE);
+                      throw new MemoryLimitException(
+                          "oversized array", cluster.workerMemoryBytes / 2 * 3);
                     }
                   };
               scheduleWorkerLoss(cluster);
