@@ -37,6 +37,7 @@ final class ClusterState {
   private long lastEpoch;
   private boolean hasLeaderYielded;
   private long peakPartitionBytes;
+  private long peakWorkerBytes;
 
   ClusterState(ClusterSnapshot snapshot) {
     clusterName = snapshot.getClusterName();
@@ -50,6 +51,10 @@ final class ClusterState {
     lastJobNumber = snapshot.getLastJobNumber();
     lastEpoch = snapshot.getLastEpoch();
     hasLeaderYielded = snapshot.getHasLeaderYielded();
+    peakWorkerBytes =
+        Stream.concat(workers.values().stream(), lostWorkers.values().stream())
+            .mapToLong(WorkerInfo::getMemoryBytes)
+            .reduce(snapshot.getPeakWorkerBytes(), Math::max);
     peakPartitionBytes = snapshot.getPeakPartitionBytes();
     if (peakPartitionBytes == 0) {
       // The jobs of an earlier release's snapshot may be waiting for the lost workers.
@@ -74,6 +79,7 @@ final class ClusterState {
         .setLastEpoch(lastEpoch)
         .setHasLeaderYielded(hasLeaderYielded)
         .setPeakPartitionBytes(peakPartitionBytes)
+        .setPeakWorkerBytes(peakWorkerBytes)
         .setActiveJobId(activeJob == null ? "" : activeJob.getData().getId())
         .build();
   }
@@ -95,6 +101,11 @@ final class ClusterState {
   /** Returns the most memory for partitions that the workers have had at one time. */
   long getPeakPartitionBytes() {
     return peakPartitionBytes;
+  }
+
+  /** Returns the memory of the largest worker that has joined. */
+  long getPeakWorkerBytes() {
+    return peakWorkerBytes;
   }
 
   /** Returns the memory for partitions of those of {@code members} that are not draining. */
@@ -223,6 +234,7 @@ final class ClusterState {
         if (command.getIsWorkerDrained()) {
           drainingIncarnations.add(command.getAddWorker().getIncarnation());
         }
+        peakWorkerBytes = Math.max(peakWorkerBytes, command.getAddWorker().getMemoryBytes());
         peakPartitionBytes = Math.max(peakPartitionBytes, sumPartitionBytes(workers.values()));
       }
       case REMOVE_WORKER -> removeWorker(command);
