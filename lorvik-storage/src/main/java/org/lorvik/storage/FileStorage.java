@@ -23,6 +23,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,23 @@ public final class FileStorage implements Storage {
       return Optional.of(new FileStatus(location, size, false, version, defect));
     } catch (NoSuchFileException exception) {
       return Optional.empty();
+    } catch (IOException exception) {
+      throw wrapException("access", location, exception);
+    }
+  }
+
+  /**
+   * Returns whether {@code location} was created before {@code timeMillis} and modified since. That
+   * is false on a file system without creation times.
+   */
+  public static boolean wasModifiedInPlaceSince(String location, long timeMillis)
+      throws IOException {
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
+      var attributes = Files.readAttributes(toPath(location), BasicFileAttributes.class);
+      long creationMillis = attributes.creationTime().toMillis();
+      return creationMillis > 0
+          && creationMillis < timeMillis
+          && attributes.lastModifiedTime().toMillis() >= timeMillis;
     } catch (IOException exception) {
       throw wrapException("access", location, exception);
     }

@@ -144,6 +144,7 @@ final class OutputClaimer {
     String output = spec.getOutputLocation();
     // Only a job of release 0.1.0 reads its input before it has a claim.
     boolean hasReadInput = job.getData().hasGraph() || job.getData().hasOutcome();
+    boolean hasStarted = hasReadInput || job.getData().hasStage();
     OutputAccess access =
         new OutputAccess(context.getStorage(), output, job.getLocations().jobDirectory());
     context
@@ -153,7 +154,7 @@ final class OutputClaimer {
             () -> {
               boolean isNewDirectory =
                   access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty());
-              presence.checkUnclaimedOutput();
+              presence.checkUnclaimedOutput(hasStarted);
               if (!hasReadInput) {
                 NestedLocations.checkOutput(
                     context.getStorage(), spec, context.getConfig().storageLocation());

@@ -8,6 +8,7 @@ import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.storage.AbsentStorageException;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.FileStorage;
 import org.lorvik.storage.MountPoint;
 import org.lorvik.storage.Storage;
 
@@ -16,9 +17,14 @@ import org.lorvik.storage.Storage;
  *
  * @param hasMountRecords false for a job of an earlier release, which recorded no mount points
  */
-record OutputPresence(Storage storage, String output, boolean hasMountRecords) {
+record OutputPresence(
+    Storage storage, String output, boolean hasMountRecords, long submitTimeMillis) {
   OutputPresence(Storage storage, JobDataOrBuilder job) {
-    this(storage, job.getSpec().getOutputLocation(), job.getHasMountRecords());
+    this(
+        storage,
+        job.getSpec().getOutputLocation(),
+        job.getHasMountRecords(),
+        job.getSubmitTimeMs());
   }
 
   /**
@@ -39,16 +45,27 @@ record OutputPresence(Storage storage, String output, boolean hasMountRecords) {
     }
   }
 
-  /** Throws AbsentStorageException if a new claim might be written to a bare mount point. */
-  void checkUnclaimedOutput() throws IOException {
+  /**
+   * Throws AbsentStorageException if a new claim might be written to a bare mount point.
+   *
+   * @param hasStarted whether an earlier release has planned the job, and so has created and
+   *     deleted a file in the output's innermost existing directory
+   */
+  void checkUnclaimedOutput(boolean hasStarted) throws IOException {
     if (!hasMountRecords && storage.getStatus(output).isEmpty()) {
       Optional<String> mountPoint = findPossibleMountPoint(/* trustsAncestors= */ true);
-      if (mountPoint.isPresent()) {
+      if (mountPoint.isPresent() && !(hasStarted && wasProbed(mountPoint.get()))) {
         throw createException(
             "an earlier release recorded no mount point for the output " + output,
             mountPoint.get());
       }
     }
+  }
+
+  /** A mount hides its mount point from writes, and a newer directory may be a new mount point. */
+  private boolean wasProbed(String directory) throws IOException {
+    return directory.startsWith("file:")
+        && FileStorage.wasModifiedInPlaceSince(directory, submitTimeMillis);
   }
 
   /**
