@@ -6,4 +6,4 @@
 
 **Fix.** The job continues while the spill file is within the log budget. Beyond that it still fails.
 
-**Cost.** Such a job depends on the disk's speed. A leader that takes over after a recovery revokes the adopted partitions instead. **Tests.** `resources/known_06_louvain_memory`, `MemoryOverdraftTest`.
+**Cost.** Such a job depends on the disk's speed. **Tests.** `resources/known_06_louvain_memory`, `MemoryOverdraftTest`.

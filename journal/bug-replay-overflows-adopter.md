@@ -6,4 +6,4 @@
 
 **Fix.** After such an overdraft, a new epoch replays one superstep at a time, and the worker drops its retained chunks. Only a further overdraft revokes.
 
-**Cost.** That job's later recoveries under the same leader have a barrier per superstep. **Test.** `resources/replay_overflows_adopter`, also with `--hub`.
+**Cost.** That job's later recoveries have a barrier per superstep. **Test.** `resources/replay_overflows_adopter`, also with `--hub`.

@@ -20,6 +20,7 @@ final class ActiveJob {
   private StateChanged requestedState;
   private String stallReason = "";
   private boolean isOutcomeProposed;
+  private boolean isStateFixed;
 
   ActiveJob(LeaderContext context, ReplicatedJob replicated) {
     this.context = context;
@@ -62,8 +63,20 @@ final class ActiveJob {
 
   /** Proposes the state that clients see, unless it equals the last proposed one. */
   void proposeState(JobState state, String reason) {
-    requestedState = StateChanged.newBuilder().setState(state).setReason(reason).build();
-    proposeVisibleState();
+    if (!isStateFixed) {
+      requestedState = StateChanged.newBuilder().setState(state).setReason(reason).build();
+      proposeVisibleState();
+    }
+  }
+
+  /** Runs {@code action}, and ignores its calls of {@link #proposeState}. */
+  void runWithoutStateChange(Runnable action) {
+    isStateFixed = true;
+    try {
+      action.run();
+    } finally {
+      isStateFixed = false;
+    }
   }
 
   /** Shows the job as paused while {@code reason} is not empty, unless it has another reason. */

@@ -89,6 +89,10 @@ final class EpochBarrier {
     return !(phase instanceof Syncing);
   }
 
+  boolean isWritingOutput() {
+    return phase instanceof WritingOutput;
+  }
+
   boolean isRecovering() {
     return recovery.isRunning();
   }
@@ -160,35 +164,46 @@ final class EpochBarrier {
     }
   }
 
-  void advanceSupersteps() {
+  void releaseFormerOwners() {
     owners.releaseFormerOwners();
+  }
+
+  /**
+   * Starts what can run now.
+   *
+   * @param isPaused whether the shards stay at their next barrier, for checkpoints and moves only
+   */
+  void advanceSupersteps(boolean isPaused) {
+    releaseFormerOwners();
     switch (phase) {
       case Syncing syncing -> {
         if (syncing.isComplete()) {
           finishSync(syncing);
-          runSupersteps();
+          runSupersteps(isPaused);
         }
       }
-      case Supersteps _ -> runSupersteps();
+      case Supersteps _ -> runSupersteps(isPaused);
       case WritingOutput writing -> {
         // With nothing to redo, the output starts while the adopters still load.
         completeRecoveryIfDone();
-        if (writing.isComplete()) {
+        if (writing.isComplete() && !isPaused) {
           job.decideOutcome(JobState.COMPLETED, "", writing.buildManifest());
         }
       }
     }
   }
 
-  private void runSupersteps() {
+  private void runSupersteps(boolean isPaused) {
     if (!completeSupersteps()) {
       return;
     }
     completeRecoveryIfDone();
     records.checkSuperstepLimit();
-    startSupersteps();
+    startSupersteps(isPaused);
     if (records.hasHalted() && progress.getMinSuperstep() == records.getCount() - 1) {
-      if (checkpoints.passLastBarrier(progress.getMinSuperstep())) {
+      if (isPaused) {
+        passBarrier(progress.getMinSuperstep(), /* isPaused= */ true);
+      } else if (checkpoints.passLastBarrier(progress.getMinSuperstep())) {
         startOutput();
       } else {
         phase = Supersteps.BLOCKED;
@@ -277,7 +292,7 @@ final class EpochBarrier {
     return true;
   }
 
-  private void startSupersteps() {
+  private void startSupersteps(boolean isPaused) {
     int minSuperstep = progress.getMinSuperstep();
     int lastSuperstep = records.getCount() - (records.hasHalted() ? 1 : 0);
     if (nextSuperstep == lastSuperstep
@@ -288,12 +303,14 @@ final class EpochBarrier {
         checkpoints.observeSuperstep(records.getLastRecord());
       }
       // Every shard waits at the same superstep, which is the only time to take a checkpoint.
-      if (!checkpoints.passBarrier(minSuperstep)) {
-        phase = moves.awaitHandover(minSuperstep) ? Supersteps.HANDING_OVER : Supersteps.BLOCKED;
+      if (!passBarrier(minSuperstep, isPaused)) {
         return;
       }
-      phase = Supersteps.RUNNING;
       checkpoints.leaveBarrier(minSuperstep);
+    }
+    // No checkpoint, and so no move, precedes superstep 0.
+    if (isPaused && lastSuperstep > 0 && !progress.hasStarted(records.getCount())) {
+      lastSuperstep = records.getCount() - 1;
     }
     while (nextSuperstep <= Math.min(lastSuperstep, minSuperstep + windowLength)) {
       SuperstepRecord previous = nextSuperstep == 0 ? null : records.findRecord(nextSuperstep - 1);
@@ -302,6 +319,16 @@ final class EpochBarrier {
       }
       startSuperstep(nextSuperstep++, previous);
     }
+  }
+
+  /** Returns whether the superstep after {@code superstep} may start. */
+  private boolean passBarrier(int superstep, boolean isPaused) {
+    if (!checkpoints.passBarrier(superstep)) {
+      phase = moves.awaitHandover(superstep) ? Supersteps.HANDING_OVER : Supersteps.BLOCKED;
+    } else {
+      phase = isPaused && superstep >= 0 ? Supersteps.BLOCKED : Supersteps.RUNNING;
+    }
+    return phase == Supersteps.RUNNING;
   }
 
   private void startSuperstep(int superstep, @Nullable SuperstepRecord previous) {

@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.JobFailedException;
@@ -39,10 +40,6 @@ final class EpochDriver {
   private final ShardExits exits;
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
-  // At the first placement.
-  private boolean wasCapacityReduced;
-  // The partitions exceeded a worker's memory in a first placement, so a revocation cannot help.
-  private boolean needsSpillFiles;
   private String damagedCheckpoint = "";
   private String peerCheckpointError = "";
   private String recoveryReason = "";
@@ -77,12 +74,34 @@ final class EpochDriver {
   }
 
   void advanceEpochs() {
+    advanceEpochs(/* isPaused= */ false);
+  }
+
+  /** Moves the partitions of a paused job from its draining workers, if it has any. */
+  void advanceDrain(BooleanSupplier isGraphPinned) {
+    boolean needsMove =
+        job.getData().getShardsList().stream()
+                .map(ShardAssignment::getIncarnation)
+                .anyMatch(owner -> cluster.isDraining(owner) && membership.isLive(owner))
+            && !membership.getUsableWorkers().isEmpty();
+    if (needsMove && isGraphPinned.getAsBoolean()) {
+      // A move starts only at a barrier, to which a new epoch returns.
+      if (barrier != null && barrier.isWritingOutput() && canEndEpoch()) {
+        barrier = null;
+      }
+      advanceEpochs(/* isPaused= */ true);
+    } else if (barrier != null) {
+      barrier.releaseFormerOwners();
+    }
+  }
+
+  private void advanceEpochs(boolean isPaused) {
     if (barrier != null && !barrier.areOwnersConnected()) {
       barrier = null;
     }
     if (barrier != null) {
       speculativeLoads.requestLoads();
-      advanceBarrier(barrier);
+      advanceBarrier(barrier, isPaused);
     } else if (!isEpochProposed) {
       planEpoch();
     }
@@ -210,18 +229,18 @@ final class EpochDriver {
     boolean hadAllMemory =
         job.getData().getNextShardId() == job.getData().getShardsCount()
             && !moves.hasPreloads()
-            && !wasCapacityReduced
+            && !memory.getFlags().getWasCapacityReduced()
             && !memory.isCapacityReduced();
     boolean suspectsReplay = current.isReplayingAhead() && !failure.getFitsSpillFile();
     if (suspectsReplay) {
-      memory.limitReplay();
+      memory.updateFlags(flags -> flags.setIsReplayLimited(true));
     }
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
         && failure.getRefusedBytes() > cluster.getPeakWorkerBytes()) {
       job.failJob(failure.getMessage());
     } else if (suspectsReplay && failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
       barrier = null;
-    } else if (needsSpillFiles && failure.getFitsSpillFile()) {
+    } else if (memory.getFlags().getNeedsSpillFiles() && failure.getFitsSpillFile()) {
       barrier = failure.getBlocksSuperstep() ? null : barrier;
     } else if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
       barrier = null;
@@ -234,7 +253,7 @@ final class EpochDriver {
       // The next epoch drops the uncommitted copies.
       barrier = null;
     } else if (hadAllMemory && failure.getFitsSpillFile()) {
-      needsSpillFiles = true;
+      memory.updateFlags(flags -> flags.setNeedsSpillFiles(true));
       barrier = failure.getBlocksSuperstep() ? null : barrier;
     } else if (hadAllMemory) {
       job.failJob(failure.getMessage());
@@ -254,9 +273,9 @@ final class EpochDriver {
     }
   }
 
-  private void advanceBarrier(EpochBarrier current) {
+  private void advanceBarrier(EpochBarrier current, boolean isPaused) {
     try {
-      current.advanceSupersteps();
+      current.advanceSupersteps(isPaused);
     } catch (JobFailedException exception) {
       job.failJob(String.valueOf(exception.getMessage()));
     }
@@ -312,7 +331,7 @@ final class EpochDriver {
       return;
     }
     if (shards.isEmpty()) {
-      wasCapacityReduced = memory.isCapacityReduced();
+      memory.updateFlags(flags -> flags.setWasCapacityReduced(memory.isCapacityReduced()));
     }
     boolean revokesAdoption =
         job.getData().getRecoveringShardsList().stream().anyMatch(revocations::isRevoked);

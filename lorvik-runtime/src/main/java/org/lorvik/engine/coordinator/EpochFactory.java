@@ -90,7 +90,9 @@ final class EpochFactory {
         owners,
         moves,
         checkpoints,
-        memory.isReplayLimited() ? 1 : EpochBarrier.computeWindowLength(job.getData()),
+        memory.getFlags().getIsReplayLimited()
+            ? 1
+            : EpochBarrier.computeWindowLength(job.getData()),
         startNanos);
   }
 }

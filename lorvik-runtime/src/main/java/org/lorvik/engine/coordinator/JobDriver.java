@@ -101,11 +101,10 @@ final class JobDriver {
       int liveCount = membership.getLiveCount();
       int minWorkers = job.getReplicated().getMinWorkerCount();
       if (liveCount < minWorkers) {
-        job.proposeState(
-            JobState.PAUSED,
+        pauseJob(
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
       } else if (!claimer.getAbsenceReason().isEmpty()) {
-        job.proposeState(JobState.PAUSED, claimer.getAbsenceReason());
+        pauseJob(claimer.getAbsenceReason());
       } else if (!isActive()) {
         String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
@@ -123,6 +122,14 @@ final class JobDriver {
     }
     if (isActive() && !isBlocked()) {
       lastUnblockedMillis = context.getNowMillis();
+    }
+  }
+
+  private void pauseJob(String reason) {
+    job.proposeState(JobState.PAUSED, reason);
+    EpochDriver current = epochs;
+    if (current != null && isActive() && job.getData().getShardsCount() > 0) {
+      job.runWithoutStateChange(() -> current.advanceDrain(pinner::advancePinning));
     }
   }
 

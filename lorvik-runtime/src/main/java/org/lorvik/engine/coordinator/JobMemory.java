@@ -3,11 +3,14 @@ package org.lorvik.engine.coordinator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
+import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.MemoryFlags;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -22,12 +25,13 @@ final class JobMemory {
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
   private @Nullable PartitionCosts partitionCosts;
   private long memoryShortageVersion = -1;
-  private boolean isReplayLimited;
+  private MemoryFlags flags;
 
   JobMemory(ActiveJob job, ClusterState cluster, Membership membership) {
     this.job = job;
     this.cluster = cluster;
     this.membership = membership;
+    this.flags = job.getData().getMemoryFlags();
   }
 
   /** Returns the costs of the prepared graph's partitions. */
@@ -111,13 +115,17 @@ final class JobMemory {
     memoryLimits.put(getWorkerSize(worker), Math.max(usedBytes - revokedBytes, usedBytes * 3 / 4));
   }
 
-  /** Makes later epochs replay one superstep at a time, which needs the memory of a normal one. */
-  void limitReplay() {
-    isReplayLimited = true;
+  MemoryFlags getFlags() {
+    return flags;
   }
 
-  boolean isReplayLimited() {
-    return isReplayLimited;
+  /** Takes effect at once, and commits before any epoch that is proposed later. */
+  void updateFlags(UnaryOperator<MemoryFlags.Builder> update) {
+    MemoryFlags newFlags = update.apply(flags.toBuilder()).build();
+    if (!newFlags.equals(flags)) {
+      flags = newFlags;
+      job.proposeCommand(Command.newBuilder().setSetMemoryFlags(flags), () -> {});
+    }
   }
 
   boolean hasLoweredMemoryLimit(WorkerInfo worker) {

@@ -130,6 +130,7 @@ final class ReplicatedJob {
       case SET_STATE -> changeState(command.getSetState(), timeMs);
       case START_STAGE -> data.setStage(command.getStartStage());
       case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
+      case SET_MEMORY_FLAGS -> data.setMemoryFlags(command.getSetMemoryFlags());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
       case ARCHIVE_RECORDS -> history.archiveRecordsBefore(command.getArchiveRecords());

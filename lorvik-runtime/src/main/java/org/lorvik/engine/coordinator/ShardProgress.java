@@ -57,6 +57,11 @@ final class ShardProgress {
     return Math.max(maxSuperstep, maxSuspendedSuperstep) == minSuperstep;
   }
 
+  /** Returns whether a shard has reported {@code superstep} as completed or suspended. */
+  boolean hasStarted(int superstep) {
+    return Math.max(maxSuperstep, maxSuspendedSuperstep) >= superstep;
+  }
+
   /** Returns the last superstep that {@link #completeNextSuperstep} has completed. */
   int getMinSuperstep() {
     return minSuperstep;

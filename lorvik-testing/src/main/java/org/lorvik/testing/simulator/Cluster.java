@@ -38,6 +38,9 @@ final class Cluster {
   /** The incarnations that the committed commands have added and not removed. */
   final Set<Long> members = new HashSet<>();
 
+  /** The incarnations that a committed command has drained. */
+  final Set<Long> drainedMembers = new HashSet<>();
+
   /** Whether the jobs are submitted in their order, instead of at random times. */
   boolean submitsInOrder;
 
@@ -148,6 +151,8 @@ final class Cluster {
     if (command.hasAddWorker()) {
       members.add(command.getAddWorker().getIncarnation());
       peakMemberCount = Math.max(peakMemberCount, members.size());
+    } else if (command.hasDrainWorker()) {
+      drainedMembers.add(command.getDrainWorker());
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
       checkEviction(command.getRemoveWorker());

@@ -54,6 +54,8 @@ final class ComputeHistory {
   private List<ShardAssignment> shards = List.of();
   private @Nullable Violation violation;
   private int committedSuperstep = -1;
+  // The last superstep that a leader has started while the job had its minimum of workers.
+  private int startedSuperstep;
   private long callCount;
   private String stateReason = "";
   private boolean isRecovering;
@@ -112,6 +114,20 @@ final class ComputeHistory {
     }
   }
 
+  /** A deposed leader does not know the number of workers. */
+  void observeSuperstepStart(int superstep, boolean isSenderDeposed) {
+    if (isSenderDeposed || cluster.members.size() >= plan.minWorkers()) {
+      startedSuperstep = Math.max(startedSuperstep, superstep);
+    }
+  }
+
+  /** A paused job completes its running superstep, or superstep 0, to reach a move's barrier. */
+  private boolean isNeededForDrain(int superstep) {
+    return superstep <= startedSuperstep
+        && shards.stream()
+            .anyMatch(shard -> cluster.drainedMembers.contains(shard.getIncarnation()));
+  }
+
   void observeCommand(Command command) {
     if (hasOutcome) {
       return;
@@ -121,7 +137,7 @@ final class ComputeHistory {
     if (command.hasAppendRecord()) {
       committedSuperstep = Math.max(committedSuperstep, command.getAppendRecord().getSuperstep());
       checkThat(
-          cluster.members.size() >= plan.minWorkers(),
+          cluster.members.size() >= plan.minWorkers() || isNeededForDrain(committedSuperstep),
           Invariant.COMPLETE_OUTPUT,
           () ->
               "superstep "

@@ -88,6 +88,10 @@ final class CoordinatorNode implements CoordinatorNetwork {
 
   @Override
   public void sendToWorker(long connectionId, CoordinatorMessage message) {
+    if (message.hasRunSuperstep()) {
+      boolean isDeposed = !equals(cluster.log.findLeader());
+      cluster.jobs.forEach(job -> job.observeSuperstepStart(message, isDeposed));
+    }
     ControlConnection connection = connections.get(connectionId);
     if (connection != null) {
       connection.sendToWorker(message);

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.DeliveryTiming;
 import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobEvent;
@@ -107,6 +108,12 @@ final class ObservedJob {
     if (leader != null && !id.isEmpty()) {
       isCancellationRequested = true;
       var _ = leader.coordinator.cancelJob(id);
+    }
+  }
+
+  void observeSuperstepStart(CoordinatorMessage message, boolean isSenderDeposed) {
+    if (id.startsWith("job-" + message.getJobNumber() + "-")) {
+      history.observeSuperstepStart(message.getRunSuperstep().getSuperstep(), isSenderDeposed);
     }
   }
 

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.WorkerMessage;
 
 /** A job waits for memory that the cluster has had, and optional work takes none that it needs. */
 class CapacityTest {
@@ -95,6 +97,23 @@ class CapacityTest {
   }
 
   @Test
+  void jobKeepsItsSpillFilesAfterRecoveryAndLeaderChange() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB).withCoordinatorCount(3),
+            cluster -> {
+              runAtSuperstep(cluster, 1, () -> reportSpilledPartitions(cluster));
+              runAtSuperstep(cluster, 4, cluster.workers.getLast()::killProcess);
+              runAtSuperstep(cluster, 7, cluster.log::electLeader);
+              runAtSuperstep(cluster, 10, () -> reportSpilledPartitions(cluster));
+            });
+    assertThat(result.eventCounts)
+        .containsEntry("spill report", 2)
+        .containsKeys("recovery", "leader change", "COMPLETED")
+        .doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
   void allocationBeyondPeakMemoryFailsJobWithoutEviction() {
     Cluster result =
         runScript(
@@ -158,6 +177,23 @@ class CapacityTest {
         cluster,
         status -> status.getSuperstep() >= 1,
         () -> cluster.faults.restartWorker(cluster.workers.getLast(), 60 * SECOND));
+  }
+
+  private static void runAtSuperstep(Cluster cluster, int superstep, Runnable action) {
+    SecondFaultTest.runWhen(cluster, status -> status.getSuperstep() >= superstep, action);
+  }
+
+  /** A simulated worker has no spill file, so its report is injected. */
+  private static void reportSpilledPartitions(Cluster cluster) {
+    cluster.countEvent("spill report");
+    WorkerNode worker = cluster.workers.getFirst();
+    worker.sendToCoordinator(
+        WorkerMessage.newBuilder()
+            .setJobNumber(1)
+            .setEpoch(worker.process.epoch)
+            .setFailure(
+                Failure.newBuilder().setKind(Failure.Kind.MEMORY_OVERDRAFT).setFitsSpillFile(true))
+            .build());
   }
 
   private static void refuseAllocation(Cluster cluster) {

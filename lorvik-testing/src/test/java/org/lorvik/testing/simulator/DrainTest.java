@@ -13,14 +13,16 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.job.CheckpointIntervals;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.WorkerStatus;
 
-/** Drains workers of overtaken and unlogged jobs, and workers that then rejoin. */
+/** Drains workers of paused, overtaken and unlogged jobs, and workers that then rejoin. */
 class DrainTest {
   private static final int WORKER_COUNT = 3;
 
@@ -79,6 +81,62 @@ class DrainTest {
     Scenario.JobPlan job = createJob(Workload.Program.PAGERANK, CheckpointIntervals.AUTOMATIC);
     assertThat(runJobs(script, job.withMinWorkers(WORKER_COUNT), job)).containsKey("move");
     assertThat(statuses.getFirst().getShardsList()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "5, false", "5, true", "100, false", "100, true"})
+  void drainMovesPartitionsOfPausedJob(int checkpointInterval, boolean isPausedByCrash) {
+    Consumer<Cluster> script =
+        cluster -> {
+          if (isPausedByCrash) {
+            cluster.workers.getFirst().killProcess();
+            drainPausedJob(cluster);
+          } else {
+            stopWorker(cluster, 0, () -> drainPausedJob(cluster));
+          }
+        };
+    Scenario.JobPlan job = createJob(Workload.Program.PAGERANK, checkpointInterval);
+    assertThat(runJobs(script, job.withMinWorkers(WORKER_COUNT)))
+        .containsKeys("left while paused", "checked pause");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Workload.Program.class)
+  void drainMovesPartitionsOfJobThatPausedDuringOutput(Workload.Program program) {
+    Scenario.JobPlan job = createJob(program, 20).withMinWorkers(WORKER_COUNT);
+    Consumer<Cluster> script =
+        cluster ->
+            SecondFaultTest.runWhen(
+                cluster,
+                status -> status.getState() == JobState.WRITING_OUTPUT,
+                () -> {
+                  cluster.workers.getFirst().killProcess();
+                  drainPausedJob(cluster);
+                });
+    assertThat(runJobs(script, job)).containsKeys("left while paused", "checked pause");
+  }
+
+  /** Stops the second worker once the job is paused, and adds two workers 30 s later. */
+  private static void drainPausedJob(Cluster cluster) {
+    SecondFaultTest.runWhen(
+        cluster,
+        status -> status.getState() == JobState.PAUSED,
+        () -> {
+          stopWorker(cluster, 1, () -> {});
+          cluster.queue.scheduleEvent(
+              30 * SECOND,
+              () -> {
+                cluster.checkPause("1 workers are alive");
+                if (getLeader(cluster).listWorkers().stream()
+                    .noneMatch(
+                        status ->
+                            status.getInfo().getId().equals(cluster.workers.get(1).getId()))) {
+                  cluster.countEvent("left while paused");
+                }
+                cluster.addWorker();
+                cluster.addWorker();
+              });
+        });
   }
 
   private static Coordinator getLeader(Cluster cluster) {
