@@ -6,4 +6,4 @@ Found by a model tester, with the script `operator/refused_start_rebinds_directo
 - **Cause.** The identity was written before the log was compared with the high-water marks.
 - **Fix.** The only coordinator compares its log first.
 - **Test.** The script.
-- **Cost.** One more read of the marks at its start. A directory of an earlier release has no id, so a foreign one that shares the storage and has a longer log is still accepted at the first start.
+- **Cost.** One more read of the marks at its start. A longer log [has its own check](bug-longer-foreign-log-accepted.md).

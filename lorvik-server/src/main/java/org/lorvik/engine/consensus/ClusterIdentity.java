@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
 
 /**
@@ -35,6 +36,7 @@ final class ClusterIdentity {
   private final String markerLocation;
   private volatile boolean hasId;
   private volatile String clusterName = "";
+  private volatile long lastBatchIndex;
 
   ClusterIdentity(ConsensusOptions options, Storage storage) {
     this.options = options;
@@ -56,8 +58,9 @@ final class ClusterIdentity {
     }
   }
 
-  void setClusterName(String storedName) {
-    clusterName = storedName;
+  void setContent(RaftDirectory.Content content) {
+    clusterName = content.clusterName();
+    lastBatchIndex = content.lastBatchIndex();
   }
 
   /** Returns whether the directory shows that the cluster has run before. */
@@ -100,13 +103,59 @@ final class ClusterIdentity {
           storage.getStatus(markerLocation).isEmpty()
               ? ""
               : new String(storage.readFile(markerLocation), UTF_8);
-      if (!expectedName.isEmpty() && !expectedName.equals(clusterName)) {
+      if (expectedName.isEmpty()) {
+        checkOtherMarks();
+      } else if (!expectedName.equals(clusterName)) {
         throw new ForeignDirectoryException(
             ("%s belongs to %s, which is not the cluster in %s; use this cluster's directory or an"
                     + " empty one")
                 .formatted(options.directory(), clusterName, markerLocation));
       }
     }
+  }
+
+  /**
+   * Throws if the log is closer to the high-water mark of another cluster in the storage. A mark
+   * trails its own log by at most a second.
+   */
+  private void checkOtherMarks() throws IOException {
+    long ownIndex = readMarkIndex(options.getMarkLocation());
+    // The marks may have been deleted on purpose, or be under the id of a former secret.
+    if (ownIndex == HighWaterMarks.NO_ENTRY.getIndex() || ownIndex >= lastBatchIndex) {
+      return;
+    }
+    for (FileStatus other : storage.listDirectory(options.getMarkRoot())) {
+      long index = readOtherMarkIndex(other);
+      if (ownIndex < index && index <= lastBatchIndex) {
+        throw new ForeignDirectoryException(
+            ("%s probably belongs to the cluster with the id %s: its log ends at entry %d, that"
+                    + " cluster has committed entry %d, and this one only entry %d. Use this"
+                    + " cluster's directory. If it is this one, write %s to %s, without a newline")
+                .formatted(
+                    options.directory(),
+                    other.getName(),
+                    lastBatchIndex,
+                    index,
+                    ownIndex,
+                    clusterName,
+                    markerLocation));
+      }
+    }
+  }
+
+  private long readOtherMarkIndex(FileStatus directory) {
+    try {
+      return readMarkIndex(directory.location());
+    } catch (IOException _) {
+      // Another user's marks must not block this cluster.
+      return HighWaterMarks.NO_ENTRY.getIndex();
+    }
+  }
+
+  private long readMarkIndex(String directory) throws IOException {
+    return HighWaterMarks.readHighestMark(
+            storage, directory, options.addressesById().keySet(), _ -> {})
+        .getIndex();
   }
 
   /** Throws if the storage was unmounted after {@link #checkStorage}. */

@@ -27,7 +27,12 @@ public record ConsensusOptions(
 
   /** Returns the directory in storage for this cluster's high-water marks. */
   String getMarkLocation() {
-    return storageLocation + "/consensus/" + clusterId;
+    return getMarkRoot() + "/" + clusterId;
+  }
+
+  /** Returns the directory with the high-water marks of every cluster in the storage. */
+  String getMarkRoot() {
+    return storageLocation + "/consensus";
   }
 
   int getMemberCount() {

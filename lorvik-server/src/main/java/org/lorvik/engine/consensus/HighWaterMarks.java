@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedRunnable;
@@ -71,15 +72,26 @@ final class HighWaterMarks implements AutoCloseable {
    */
   TermIndex readHighestMark(Consumer<CorruptFileException> onDamaged) throws IOException {
     mountCheck.run();
+    TermIndex highestMark =
+        readHighestMark(storage, directory, options.addressesById().keySet(), onDamaged);
+    mountCheck.run();
+    return highestMark;
+  }
+
+  static TermIndex readHighestMark(
+      Storage storage,
+      String directory,
+      Set<String> memberIds,
+      Consumer<CorruptFileException> onDamaged)
+      throws IOException {
     TermIndex highestMark = NO_ENTRY;
-    for (String memberId : options.addressesById().keySet()) {
+    for (String memberId : memberIds) {
       try {
-        highestMark = selectLater(highestMark, readMark(getLocation(memberId)));
+        highestMark = selectLater(highestMark, readMark(storage, getLocation(directory, memberId)));
       } catch (CorruptFileException exception) {
         onDamaged.accept(exception);
       }
     }
-    mountCheck.run();
     return highestMark;
   }
 
@@ -124,7 +136,7 @@ final class HighWaterMarks implements AutoCloseable {
     writer.interrupt();
   }
 
-  private TermIndex readMark(String location) throws IOException {
+  private static TermIndex readMark(Storage storage, String location) throws IOException {
     try {
       return ConsensusFile.decodeFile(
               location, ConsensusFile.MARK_MAGIC, storage.readFile(location))
@@ -175,7 +187,7 @@ final class HighWaterMarks implements AutoCloseable {
     try {
       fenceEarlierWrites();
       storage.replaceFile(
-          getLocation(options.memberId()),
+          getLocation(directory, options.memberId()),
           new ConsensusFile(mark, new byte[0]).encodeFile(ConsensusFile.MARK_MAGIC));
       mountCheck.run();
       // A copy that takes the lock after this check reads the mark.
@@ -199,7 +211,7 @@ final class HighWaterMarks implements AutoCloseable {
     mountCheck.run();
     lockCheck.run();
     if (!isFenced) {
-      storage.deleteUncommittedFiles(getMemberDirectory(options.memberId()));
+      storage.deleteUncommittedFiles(getMemberDirectory(directory, options.memberId()));
       isFenced = true;
     }
   }
@@ -208,12 +220,12 @@ final class HighWaterMarks implements AutoCloseable {
     return first.compareTo(second) >= 0 ? first : second;
   }
 
-  private String getLocation(String memberId) {
-    return getMemberDirectory(memberId) + "/mark";
+  private static String getLocation(String directory, String memberId) {
+    return getMemberDirectory(directory, memberId) + "/mark";
   }
 
   /** In a shared directory, two members could fence each other's slow writes without end. */
-  private String getMemberDirectory(String memberId) {
+  private static String getMemberDirectory(String directory, String memberId) {
     return directory + "/" + memberId;
   }
 }

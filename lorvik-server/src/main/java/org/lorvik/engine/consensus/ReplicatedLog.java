@@ -118,7 +118,7 @@ public final class ReplicatedLog implements AutoCloseable {
     onLeadershipChanged = leadershipListener;
     identity.checkDirectory();
     RaftDirectory.Content content = new RaftDirectory(options).recoverFiles();
-    identity.setClusterName(content.clusterName());
+    identity.setContent(content);
     boolean isOnlyMember = options.getMemberCount() == 1;
     if (isOnlyMember) {
       // A directory that is refused must not be tied to this cluster.
