@@ -46,6 +46,10 @@ public record ClusterDirectory(Path root) {
     return getRunDirectory().resolve("settings.json");
   }
 
+  Path getAddedWorkersFile() {
+    return getRunDirectory().resolve("added-workers.json");
+  }
+
   Path getRunDirectory() {
     return root.resolve("run");
   }

@@ -59,8 +59,13 @@ final class ClusterLaunch implements AutoCloseable {
 
   /**
    * Starts the workers, and waits for them, for {@code runningWorkers} and for the coordinators.
+   *
+   * @param resourcesById overrides the settings for some of {@code ids}
    */
-  void startWorkers(List<String> ids, Map<String, ProcessIdentity> runningWorkers)
+  void startWorkers(
+      List<String> ids,
+      Map<String, WorkerResources> resourcesById,
+      Map<String, ProcessIdentity> runningWorkers)
       throws IOException, InterruptedException {
     LorvikClient client = new LorvikClient(cluster, Duration.ZERO);
     Deque<String> unstartedIds = new ArrayDeque<>(ids);
@@ -74,7 +79,8 @@ final class ClusterLaunch implements AutoCloseable {
           && pendingPids.keySet().stream().filter(ClusterDirectory::isWorker).count()
               < MAX_STARTING_WORKER_COUNT) {
         String id = unstartedIds.remove();
-        pendingPids.put(id, startWorker(id).pid());
+        pendingPids.put(
+            id, startWorker(id, resourcesById.getOrDefault(id, settings.resources())).pid());
       }
       Thread.sleep(10 + startedProcesses.size() / 5);
       checkProcessesAlive();
@@ -158,8 +164,7 @@ final class ClusterLaunch implements AutoCloseable {
             .formatted(message, directory.getLogFile(id), directory.readLogTail(id)));
   }
 
-  private Process startWorker(String id) throws IOException {
-    WorkerResources resources = settings.resources();
+  private Process startWorker(String id, WorkerResources resources) throws IOException {
     Path optionsFile = directory.getRunDirectory().resolve(id + ".properties");
     new WorkerOptions(
             id,
@@ -174,7 +179,11 @@ final class ClusterLaunch implements AutoCloseable {
             cluster.secret())
         .writeFile(optionsFile);
     return startProcess(
-        id, JavaCommands.createWorkerProcess(directory.root(), optionsFile, settings));
+        id,
+        JavaCommands.createWorkerProcess(
+            directory.root(),
+            optionsFile,
+            ClusterSettings.forWorkers(0, resources).withFallback(settings)));
   }
 
   private Process startProcess(String id, ProcessBuilder builder) throws IOException {

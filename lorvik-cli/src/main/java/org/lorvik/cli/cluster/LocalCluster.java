@@ -3,7 +3,7 @@ package org.lorvik.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,10 +42,21 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     try (var _ = directory.acquireLock()) {
       ClusterSettings settings = updateSettings(requested);
+      AddedWorkers added =
+          storeAddedWorkers(
+              requested.workerCount() > 0 ? AddedWorkers.NONE : readAddedWorkers(),
+              directory.findLiveProcesses().keySet());
+      Map<String, WorkerResources> addedResources = new LinkedHashMap<>();
+      added
+          .workers()
+          .forEach(
+              worker ->
+                  addedResources.put(
+                      worker.id(), requested.resources().withFallback(worker.resources())));
       for (int attempt = 1; ; attempt++) {
         ClusterFile cluster = assignPorts(settings);
         try {
-          return launchMissingProcesses(cluster, settings);
+          return launchMissingProcesses(cluster, settings, addedResources);
         } catch (LorvikException exception) {
           // Another process may have bound a port between its choice and the coordinator's bind.
           if (attempt == MAX_PORT_ATTEMPT_COUNT || !hasPortConflict(cluster)) {
@@ -73,8 +84,11 @@ public final class LocalCluster {
           resolveResources(ClusterSettings.forWorkers(0, requested).withFallback(readSettings()));
       try (var launch =
           new ClusterLaunch(directory, ClusterFile.readFile(directory.root()), settings)) {
-        launch.startWorkers(ids, Map.of());
+        launch.startWorkers(ids, Map.of(), Map.of());
       }
+      storeAddedWorkers(
+          readAddedWorkers().addWorkers(ids, settings.resources()),
+          directory.findLiveProcesses().keySet());
       return ids;
     }
   }
@@ -85,10 +99,24 @@ public final class LocalCluster {
    */
   public int stopCluster() throws IOException, InterruptedException {
     try (var _ = directory.acquireLock()) {
-      Collection<ProcessIdentity> processes = directory.findLiveProcesses().values();
-      ProcessIdentity.killProcesses(processes);
+      Map<String, ProcessIdentity> processes = directory.findLiveProcesses();
+      ProcessIdentity.killProcesses(processes.values());
+      if (Files.exists(directory.getAddedWorkersFile())) {
+        storeAddedWorkers(readAddedWorkers(), processes.keySet());
+      }
       return processes.size();
     }
+  }
+
+  private AddedWorkers readAddedWorkers() throws IOException {
+    return AddedWorkers.readFile(directory.getAddedWorkersFile());
+  }
+
+  private AddedWorkers storeAddedWorkers(AddedWorkers candidates, Set<String> liveProcessIds)
+      throws IOException {
+    AddedWorkers added = candidates.retainSurplus(liveProcessIds, readSettings().workerCount());
+    added.writeFile(directory.getAddedWorkersFile());
+    return added;
   }
 
   /** Stores the explicit settings, and returns them with the defaults filled in. */
@@ -185,16 +213,19 @@ public final class LocalCluster {
                 !liveIds.contains(coordinator.id()) && !LoopbackPorts.hasFreePorts(coordinator));
   }
 
-  private Map<String, Process> launchMissingProcesses(ClusterFile cluster, ClusterSettings settings)
+  private Map<String, Process> launchMissingProcesses(
+      ClusterFile cluster, ClusterSettings settings, Map<String, WorkerResources> addedResources)
       throws IOException, InterruptedException {
     Map<String, ProcessIdentity> liveProcesses = directory.findLiveProcesses();
     Map<String, ProcessIdentity> liveWorkers = new TreeMap<>(liveProcesses);
     liveWorkers.keySet().removeIf(id -> !ClusterDirectory.isWorker(id));
     List<String> missingWorkerIds =
-        Stream.iterate(0, index -> index + 1)
-            .map(index -> "w" + index)
+        Stream.concat(
+                addedResources.keySet().stream(),
+                Stream.iterate(0, index -> index + 1).map(index -> "w" + index))
+            .distinct()
             .filter(id -> !liveWorkers.containsKey(id))
-            .limit(Math.max(0, settings.workerCount() - liveWorkers.size()))
+            .limit(Math.max(0, settings.workerCount() + addedResources.size() - liveWorkers.size()))
             .toList();
     try (var launch = new ClusterLaunch(directory, cluster, settings)) {
       for (Coordinator coordinator : cluster.coordinators()) {
@@ -202,7 +233,7 @@ public final class LocalCluster {
           launch.startCoordinator(coordinator.id());
         }
       }
-      launch.startWorkers(missingWorkerIds, liveWorkers);
+      launch.startWorkers(missingWorkerIds, addedResources, liveWorkers);
       return launch.getStartedProcesses();
     }
   }
