@@ -2,5 +2,5 @@
 
 Since cebe86d, a temporary cluster's processes unpack native libraries into its directory under `TMPDIR`. On a `noexec` mount they could not load them.
 
-`JavaCommands` now leaves `java.io.tmpdir` at its default there, so on such a mount the libraries still remain in `/tmp` after the run.
-The fix costs one empty file per process start. Test: `coordinators/noexec_tmpdir_fails_run`.
+`JavaCommands` now leaves `java.io.tmpdir` at its default there. The libraries then remained in `/tmp` after the run, until the build [shipped them unpacked](bug-full-disk-breaks-zstd.md).
+The fix costs one empty file per process start. Tests: `coordinators/noexec_tmpdir_fails_run`, and `operator/noexec_tmpdir_leaks_libraries`, which fails at 3c55dde.

@@ -69,5 +69,18 @@ def check_container(directory):
                 return "the original and its copy both lead"
 
 
+def check_paused_original(directory):
+    with Cluster(directory, worker_count=1) as cluster:
+        cluster.start_cluster()
+        copy_directory(cluster)
+        job_id = cluster.submit_job(create_run_spec(write_edges(directory / "edges.txt"), directory / "ranks"))
+        cluster.wait_for_job(job_id)
+        if IS_CONTROL:
+            copy_directory(cluster)
+        cluster.pause_processes("c0")
+        if start_copy(cluster) and not cluster.list_jobs():
+            return f"the copy of a paused coordinator leads without {job_id}"
+
+
 enter_namespaces()
-run_cases(check_storage_outage, check_container)
+run_cases(check_storage_outage, check_container, check_paused_original)
