@@ -1,152 +1,214 @@
 package org.lorvik.formats.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
- * Tests the guessed delimiter of an adjacency list with string ids. Any delimiter reads any such
- * line, so the guess must split more lines than each other one that occurs inside the ids, unless
- * such an id is both a source and a target. A tab that only ever follows the source, as in Hadoop's
- * text output, is no evidence for the delimiter between the targets.
+ * Tests the guessed delimiter of adjacency lists with string ids, against every line of the input.
+ * Any delimiter reads any such line, so only one candidate may occur outside quotes, unless a line
+ * confirms that the others are part of the ids. docs/input-and-output.md lists the confirmations.
  */
 final class AdjacencyDelimiterCheck {
+  // The keys of a ReadingEvidence. Each value is a set of characters.
+  private static final String SEPARATORS = "adjacency_separators";
+  private static final String ID_CHARACTERS = "adjacency_id_characters";
+  private static final String CONFIRMED_CHARACTERS = "adjacency_confirmed_characters";
+
+  // Exceeding these limits can only cause a refusal.
   private static final int MAX_RECORDED_ID_COUNT = 1 << 14;
   private static final int MAX_RECORDED_ID_LENGTH = 128;
 
-  private final InputFile file;
+  private static final boolean[] IS_CANDIDATE = new boolean[256];
+
+  static {
+    Delimiters.CANDIDATES.chars().forEach(candidate -> IS_CANDIDATE[candidate] = true);
+  }
+
   private final char delimiter;
   private final boolean isEnabled;
-  private final Set<String> sampledLines;
+  private final boolean isIdTypeDetected;
+  private final BitSet separators = new BitSet();
 
-  /** The number of lines with each other delimiter inside an id. */
-  private final Map<Character, Integer> lineCountsByDelimiter = new TreeMap<>();
+  /** The candidates inside unquoted ids, and a colon that may end a source. */
+  private final BitSet idCharacters = new BitSet();
 
-  /** The other delimiters in the only target of a line with a tab. */
-  private final Set<Character> targetListDelimiters = new TreeSet<>();
+  /** The characters that are known not to separate ids. */
+  private final BitSet confirmedCharacters = new BitSet();
 
-  /** The other delimiters inside ids that are both a source and a target. */
-  private final Set<Character> confirmedIdCharacters = new HashSet<>();
+  private final Set<String> sourcesWithSpaces = new HashSet<>();
+  private final Set<String> targetsWithSpaces = new HashSet<>();
+  private boolean isDelimiterConfirmed;
 
-  private final Set<String> ambiguousSources = new HashSet<>();
-  private final Set<String> ambiguousTargets = new HashSet<>();
-
-  private boolean hasLineWithSeveralTargets;
-  private int lineCount;
-  private int splitLineCount;
+  // These describe the ids of the current line so far.
+  private int targetCount;
+  private String sourceWithSpace = "";
+  private boolean sourceHasColon;
+  private boolean hasOnlyTabs;
+  private boolean hasOnlyPlainUrls;
 
   AdjacencyDelimiterCheck(InputFile file, TextLayout layout) {
-    this.file = file;
     delimiter = layout.delimiter;
-    sampledLines = Set.copyOf(layout.delimiterSample);
+    isIdTypeDetected = file.options.isTrue(InputOptions.ID_TYPE_DETECTED);
     isEnabled =
         file.isAdjacency() && file.options.hasStringIds() && !layout.delimiterSample.isEmpty();
     if (isEnabled) {
-      layout.delimiterSample.forEach(this::countDelimiters);
-    }
-  }
-
-  void addLine(LineBuffer lines) {
-    boolean isTabConfirmed = delimiter == '\t' && hasLineWithSeveralTargets;
-    if (isEnabled && !isTabConfirmed && lineCount < DelimiterCheck.MAX_LINE_COUNT) {
-      String line = lines.getLineText();
-      if (!sampledLines.contains(line)) {
-        countDelimiters(line);
+      for (String line : layout.delimiterSample) {
+        List<String> ids = Delimiters.splitLine(line, delimiter);
+        ids.stream()
+            .skip(1)
+            .filter(id -> !id.isEmpty())
+            .forEach(target -> recordEdge(ids.getFirst(), target));
       }
     }
   }
 
-  void checkCounts() {
-    for (char other : targetListDelimiters) {
-      // Punctuation may both separate URLs and occur in some of them.
-      boolean isPartOfIds =
-          other == FieldScanner.WHITESPACE && confirmedIdCharacters.contains(other);
-      if (!hasLineWithSeveralTargets && !isPartOfIds) {
-        throw createTargetListError(other);
+  /** Refuses {@code part} if all {@code readings} of its input leave its delimiter in doubt. */
+  static void checkEvidence(InputReading part, List<InputReading> readings) {
+    String separators = collectCharacters(readings, SEPARATORS);
+    if (separators.length() > 1 && !ReadingEvidence.getValue(part, SEPARATORS).isEmpty()) {
+      throw createError(part, separators.charAt(0), separators.charAt(1));
+    }
+    String confirmed = collectCharacters(readings, CONFIRMED_CHARACTERS);
+    String others = ReadingEvidence.getValue(part, ID_CHARACTERS);
+    for (int index = 0; index < others.length(); index++) {
+      char other = others.charAt(index);
+      if (confirmed.indexOf(other) < 0 || separators.indexOf(other) >= 0) {
+        throw createError(
+            part,
+            separators.isEmpty() || separators.charAt(0) == other ? '\t' : separators.charAt(0),
+            other);
       }
     }
-    lineCountsByDelimiter.forEach(
-        (other, count) -> {
-          if (delimiter != '\t'
-              && count >= splitLineCount
-              && !confirmedIdCharacters.contains(other)) {
-            throw createError(other);
-          }
-        });
   }
 
-  private void countDelimiters(String line) {
-    String text = line;
-    if (file.options.allowsComments()) {
-      if (line.matches("(?s)\\s*+[#%].*")) {
-        return;
-      }
-      int commentIndex = delimiter == FieldScanner.WHITESPACE ? line.indexOf(" #") : -1;
-      text = commentIndex < 0 ? line : line.substring(0, commentIndex);
+  /** Records a non-empty field that {@link FieldScanner} found. */
+  void addId(byte[] bytes, int start, int end, boolean isSource) {
+    if (!isEnabled) {
+      return;
     }
-    if (delimiter == FieldScanner.WHITESPACE
-        && text.contains("\t")
-        && text.codePoints().anyMatch(Character::isLetter)
-        && containsCharacter(Delimiters.splitLine(text, '\t'), ' ')) {
-      throw createError('\t');
-    }
-    List<String> ids = Delimiters.splitLine(text, delimiter);
-    lineCount++;
-    splitLineCount += ids.size() > 1 ? 1 : 0;
-    for (int index = 0; index < Delimiters.CANDIDATES.length(); index++) {
-      char other = Delimiters.CANDIDATES.charAt(index);
-      if (containsCharacter(ids, other)) {
-        lineCountsByDelimiter.merge(other, 1, Integer::sum);
+    boolean isQuoted = TextIds.getStyle(bytes, start, end) == TextIds.QUOTED;
+    boolean hasCandidate = false;
+    boolean hasSpace = false;
+    boolean hasColon = false;
+    boolean isUrl = false;
+    for (int index = start; index < end && !isQuoted; index++) {
+      if (IS_CANDIDATE[bytes[index] & 0xff]) {
+        idCharacters.set(bytes[index]);
+        hasCandidate = true;
+        hasSpace |= bytes[index] == ' ';
+      } else if (bytes[index] == ':') {
+        isUrl |= bytes[index + 1] == '/';
+        hasColon |= bytes[index + 1] != '/';
       }
     }
-    recordIds(ids.stream().filter(id -> !id.isEmpty()).toList(), text.trim().contains("\t"));
+    if (idCharacters.get('\t')) {
+      throw InvalidValueException.createAmbiguityError(describeDoubt('\t', delimiter));
+    }
+    String idWithSpace =
+        hasSpace && end - start <= MAX_RECORDED_ID_LENGTH && !confirmedCharacters.get(' ')
+            ? new String(bytes, start, end - start, UTF_8)
+            : "";
+    hasOnlyPlainUrls = (isSource || hasOnlyPlainUrls) && isUrl && !hasCandidate;
+    if (isSource) {
+      startLine(idWithSpace, hasColon);
+      return;
+    }
+    addSeparator(bytes, isQuoted ? start - 1 : start, end);
+    if (hasColon || !sourceHasColon) {
+      confirmedCharacters.set(':');
+    }
+    recordEdge(sourceWithSpace, idWithSpace);
   }
 
-  private void recordIds(List<String> ids, boolean hasTab) {
-    hasLineWithSeveralTargets |= ids.size() > 2;
-    if (hasTab && ids.size() == 2) {
-      targetListDelimiters.addAll(listDelimiters(ids.getLast()));
+  void addEvidence(Map<String, String> evidence) {
+    if (isEnabled) {
+      evidence.put(SEPARATORS, formatCharacters(separators));
+      evidence.put(ID_CHARACTERS, formatCharacters(idCharacters));
+      evidence.put(
+          CONFIRMED_CHARACTERS,
+          formatCharacters(confirmedCharacters)
+              + (isDelimiterConfirmed ? Delimiters.CANDIDATES : ""));
     }
-    if (!ids.isEmpty()) {
-      recordId(ids.getFirst(), ambiguousSources, ambiguousTargets);
-      ids.stream().skip(1).forEach(id -> recordId(id, ambiguousTargets, ambiguousSources));
+  }
+
+  private void startLine(String idWithSpace, boolean hasColon) {
+    targetCount = 0;
+    hasOnlyTabs = true;
+    sourceWithSpace = idWithSpace;
+    sourceHasColon = hasColon;
+    if (hasColon && isIdTypeDetected) {
+      idCharacters.set(':');
     }
+  }
+
+  /** Records the separator before the target from {@code start} to {@code end}. */
+  private void addSeparator(byte[] bytes, int start, int end) {
+    boolean isWhitespace = delimiter == FieldScanner.WHITESPACE;
+    int index = start - 1;
+    while (bytes[index] == ' ') {
+      index--;
+    }
+    char separator = isWhitespace && bytes[index] == '\t' ? '\t' : delimiter;
+    // Tabs and spaces may both pad numbers that id_type=string makes strings.
+    if (!isWhitespace
+        || isIdTypeDetected
+        || !TextSample.isNumber(new String(bytes, start, end - start, UTF_8))) {
+      separators.set(separator);
+    }
+    hasOnlyTabs &= separator == '\t';
+    targetCount++;
+    isDelimiterConfirmed |= targetCount > 1 && (hasOnlyTabs || hasOnlyPlainUrls);
+  }
+
+  /** A line without targets may be a list that another delimiter splits, so only edges count. */
+  private void recordEdge(String source, String target) {
+    recordId(source, sourcesWithSpaces, targetsWithSpaces);
+    recordId(target, targetsWithSpaces, sourcesWithSpaces);
   }
 
   private void recordId(String id, Set<String> sameRoleIds, Set<String> oppositeRoleIds) {
+    if (!id.contains(" ")) {
+      return;
+    }
     if (oppositeRoleIds.contains(id)) {
-      confirmedIdCharacters.addAll(listDelimiters(id));
-    } else if (sameRoleIds.size() < MAX_RECORDED_ID_COUNT
-        && id.length() <= MAX_RECORDED_ID_LENGTH
-        && !listDelimiters(id).isEmpty()) {
+      confirmedCharacters.set(' ');
+    } else if (sameRoleIds.size() < MAX_RECORDED_ID_COUNT) {
       sameRoleIds.add(id);
     }
   }
 
-  private List<Character> listDelimiters(String id) {
-    return lineCountsByDelimiter.keySet().stream().filter(other -> id.indexOf(other) >= 0).toList();
+  private static String collectCharacters(List<InputReading> readings, String key) {
+    BitSet characters = new BitSet();
+    readings.forEach(part -> ReadingEvidence.getValue(part, key).chars().forEach(characters::set));
+    return formatCharacters(characters);
   }
 
-  private static boolean containsCharacter(List<String> ids, char character) {
-    return ids.stream().anyMatch(id -> id.indexOf(character) >= 0);
+  private static String formatCharacters(BitSet characters) {
+    return characters.stream().mapToObj(Character::toString).collect(Collectors.joining());
   }
 
-  private InvalidInputException createTargetListError(char other) {
-    String advice =
-        other == FieldScanner.WHITESPACE
-            ? "set the option delimiter=whitespace"
-            : "replace each '%c' with a tab".formatted(other);
-    return file.createError(
-        "the text after a tab contains '%s'; if it lists several neighbours, %s; if it is one id, set the option delimiter=tab"
-            .formatted(Delimiters.getName(other), advice));
+  private static InvalidInputException createError(InputReading part, char delimiter, char other) {
+    return new InvalidInputException(part.location() + ": " + describeDoubt(delimiter, other));
   }
 
-  private InvalidInputException createError(char other) {
-    return file.createError(
-        "the delimiter may be '%s' or '%s'; set the option delimiter"
-            .formatted(Delimiters.getName(delimiter), Delimiters.getName(other)));
+  private static String describeDoubt(char delimiter, char other) {
+    if (other == ':') {
+      return "a colon may end each line's vertex; replace it with the delimiter, or set the option"
+          + " id_type=string if it is part of the ids";
+    }
+    return "the delimiter may be '%s' or '%s'; set the option delimiter to the one that separates all ids of the input; if both separate ids, %s"
+        .formatted(
+            Delimiters.getName(delimiter),
+            Delimiters.getName(other),
+            delimiter == '\t' && other == FieldScanner.WHITESPACE
+                ? "set delimiter=whitespace"
+                : "replace each '%c' with %s"
+                    .formatted(other, delimiter == '\t' ? "a tab" : "'" + delimiter + "'"));
   }
 }

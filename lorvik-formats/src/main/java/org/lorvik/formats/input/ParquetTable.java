@@ -1,5 +1,6 @@
 package org.lorvik.formats.input;
 
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.schema.ColumnSchema;
 import java.util.ArrayList;
@@ -69,7 +70,11 @@ final class ParquetTable {
         checkType(selectedIndexes[position], position < 2);
       }
     }
-    filter.terms().forEach(term -> checkFilterType(term.index()));
+    for (RowFilter.Term term : filter.terms()) {
+      checkFilterType(term.index());
+      term.condition().hasBooleanType =
+          storedColumns.get(term.index()).type() == PhysicalType.BOOLEAN;
+    }
   }
 
   /** Refuses an ambiguous key of a link's target as an id, and makes it a problem as a weight. */

@@ -72,6 +72,7 @@ public record ReadingEvidence(Map<String, String> values, long integerRowCount, 
       throw new InvalidInputException(
           part.location() + ": " + describeDelimiters(part, getValue(part, OTHER_DELIMITERS), ""));
     }
+    AdjacencyDelimiterCheck.checkEvidence(part, readings);
     checkNullWords(part, readings);
     String maxBadRows = getValue(part, MAX_BAD_ROWS);
     long integerCount =
@@ -137,7 +138,7 @@ public record ReadingEvidence(Map<String, String> values, long integerRowCount, 
         && !getValue(first, key).equals(getValue(second, key));
   }
 
-  private static String getValue(InputReading reading, String key) {
+  static String getValue(InputReading reading, String key) {
     return reading.evidence().values.getOrDefault(key, "");
   }
 }

@@ -30,6 +30,8 @@ final class RowCondition {
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d{1,8})?");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
+  private static final Pattern TIMESTAMP = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d");
+  private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
 
@@ -42,6 +44,9 @@ final class RowCondition {
 
   /** Whether the column holds string ids, which equal only their own spelling. */
   boolean hasStringIds;
+
+  /** Whether the column's type is boolean, so that its values have no spelling. */
+  boolean hasBooleanType;
 
   private RowCondition(String columnName, String operator, String literals, InputOptions options) {
     decimalSeparator = options.getValue("decimal_separator");
@@ -108,7 +113,11 @@ final class RowCondition {
       return RowCondition::isNull;
     }
     Predicate<String> isEqual = createEqualityPredicate(literal);
-    return value -> hasStringIds ? value.equals(text) : isEqual.test(value);
+    String booleanText = String.valueOf(parseBoolean(text));
+    return value ->
+        hasStringIds || hasBooleanType
+            ? value.equals(hasStringIds ? text : booleanText)
+            : isEqual.test(value);
   }
 
   private Predicate<String> createEqualityPredicate(String literal) {
@@ -130,9 +139,10 @@ final class RowCondition {
           "true or false",
           value -> Objects.equals(parseBoolean(value), parseBoolean(literal)));
     }
+    String text = normalizeTimestamp(removeQuotes(literal));
     return getInfinitySign(literal) != 0
         ? value -> getInfinitySign(value) == getInfinitySign(literal)
-        : removeQuotes(literal)::equals;
+        : value -> normalizeTimestamp(value).equals(text);
   }
 
   /** A {@code literal} such as NO or 007 may be a code, so another spelling is ambiguous. */
@@ -167,7 +177,7 @@ final class RowCondition {
     if (getInfinitySign(literal) != 0) {
       return value -> !isNull(value) && acceptsOrder.test(compareInfinity(value, literal));
     }
-    String text = removeQuotes(literal);
+    String text = normalizeTimestamp(removeQuotes(literal));
     boolean resemblesNumber = NUMERIC_PREFIX.matcher(literal).lookingAt();
     // Among words, NA is one too.
     boolean isWord = !text.isEmpty() && Character.isLetter(text.codePointAt(0));
@@ -177,8 +187,15 @@ final class RowCondition {
       }
       boolean isMissing =
           isWord ? value.isEmpty() || value.equals(TextIds.DATABASE_NULL) : isNull(value);
-      return !isMissing && acceptsOrder.test(value.compareTo(text));
+      return !isMissing && acceptsOrder.test(normalizeTimestamp(value).compareTo(text));
     };
+  }
+
+  /** Replaces a space between a date and a time with T, so that both spellings compare equal. */
+  private static String normalizeTimestamp(String text) {
+    return text.startsWith(" ", DATE_LENGTH) && TIMESTAMP.matcher(text).lookingAt()
+        ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
+        : text;
   }
 
   private static boolean isNumber(String value) {

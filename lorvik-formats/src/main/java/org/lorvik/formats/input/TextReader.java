@@ -16,6 +16,7 @@ final class TextReader {
   private final FieldScanner fields;
   private final NumberParser numbers;
   private final DelimiterCheck delimiterCheck;
+  private final AdjacencyDelimiterCheck adjacencyCheck;
   private final SplitOutput output;
   private final TextEdgeSink edges;
   private final TextIds sourceIds;
@@ -43,6 +44,7 @@ final class TextReader {
     this.hasStringIds = file.options.hasStringIds();
     this.fields = new FieldScanner(lines, layout, file.options);
     this.delimiterCheck = new DelimiterCheck(file, layout);
+    this.adjacencyCheck = new AdjacencyDelimiterCheck(file, layout);
     InputOptions options =
         layout.hasDecimalComma ? file.options.withValue("decimal_separator", ",") : file.options;
     this.numbers = new NumberParser(lines, options, layout.delimiter);
@@ -67,7 +69,8 @@ final class TextReader {
     }
     TextLayout layout = Preamble.detectLayout(file);
     HivePartitions.checkTextFile(file, layout.header);
-    output.invalidWeightMessage = layout.columns.weightProblem();
+    output.invalidWeightMessage =
+        layout.sampledIdType.isPresent() ? layout.columns.weightProblem() : "";
     output.declaredEdgeCount = layout.declaredEdgeCount;
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextReader reader = new TextReader(file, layout, lines, output);
@@ -89,6 +92,7 @@ final class TextReader {
     Map<String, String> values =
         rejectsFile ? new HashMap<>() : layout.collectEvidence(file.options, delimiterCheck);
     if (hasStringIds && !rejectsFile) {
+      adjacencyCheck.addEvidence(values);
       sourceIds.addEvidence(values, "source");
       targetIds.addEvidence(values, "target");
     }
@@ -157,7 +161,6 @@ final class TextReader {
             && layout.minFieldCount <= 2
             && layout.tabSeparatedFieldCount <= 2;
     boolean checksDelimiter = !rejectsFile && delimiterCheck.needsLines();
-    AdjacencyDelimiterCheck adjacencyCheck = new AdjacencyDelimiterCheck(file, layout);
     while (lines.startLine()) {
       try {
         if (checksDelimiter) {
@@ -165,7 +168,6 @@ final class TextReader {
           checksDelimiter = delimiterCheck.needsLines();
         }
         if (isAdjacency) {
-          adjacencyCheck.addLine(lines);
           readAdjacencyList();
         } else if (mayHavePlainLines && readPlainLine(firstColumn)) {
           continue;
@@ -181,7 +183,6 @@ final class TextReader {
       }
       lines.skipLine();
     }
-    adjacencyCheck.checkCounts();
   }
 
   private void addBadRow(InvalidValueException cause) throws IOException {
@@ -451,6 +452,7 @@ final class TextReader {
       if (fields.start == fields.end) {
         continue;
       }
+      adjacencyCheck.addId(lines.bytes, fields.start, fields.end, column == 0);
       if (column == 0) {
         hasSource = true;
         source = addVertex(fields.start, fields.end);

@@ -72,6 +72,9 @@ class DroppedRowsTest {
           c<2026-02-01     | ""                | false
           c!~nofollow,ugc  | noopener nofollow | false
           c!~nofollow      | ""                | true
+          c>=2026-01-15T09:00 | 2026-01-15 10:00:00 | true
+          c>'2026-01-15 11' | 2026-01-15T10:00:00 | false
+          c=2026-01-15T09:00 | 2026-01-15 09:00 | true
           c='true'         | TRUE              | false
           """)
   void evaluatesConditions(String filter, String value, boolean expected) {
@@ -93,6 +96,24 @@ class DroppedRowsTest {
     RecordedGraph graph =
         readText("src,dst\n007,a\n7,a\nno,a\nfalse,a", "id_type=string filter=src=" + id, 99);
     assertThat(graph.edges).containsExactly(id + ">a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c!='True'", "c='FALSE'", "c=0"})
+  void comparesParquetBooleanWithAnySpelling(String filter) throws IOException {
+    byte[] content =
+        ParquetFiles.writeBatch(
+            FileSchema.builder("edges")
+                .primitive("src", INT64, REQUIRED)
+                .primitive("dst", INT64, REQUIRED)
+                .primitive("c", BOOLEAN, REQUIRED),
+            batch -> {
+              batch.longs(0, new long[] {1, 2});
+              batch.longs(1, new long[] {2, 3});
+              batch.booleans(2, new boolean[] {true, false});
+            });
+    assertThat(RecordedGraph.readBytes(content, "filter=" + filter, 9999).edges)
+        .containsExactly("2>3");
   }
 
   @Property(tries = 200, seed = "1")

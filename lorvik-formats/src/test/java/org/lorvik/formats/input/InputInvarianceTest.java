@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.lorvik.storage.InMemoryStorage;
@@ -51,6 +53,66 @@ class InputInvarianceTest {
     assertThat(graph.edges.stream().sorted())
         .isEqualTo(crawl.expected.edges.stream().sorted().toList());
     assertThat(graph.badCount).isEqualTo(crawl.badRowCount);
+  }
+
+  @Property(tries = 2000, seed = "2")
+  void readsAdjacencyListsExactlyOrRefuses(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    String first = String.valueOf("\t;,| ".charAt(random.nextInt(5)));
+    String second =
+        random.nextInt(3) > 0 ? first : String.valueOf(";,| ".charAt(random.nextInt(4)));
+    List<String> prefixes =
+        Stream.of("v", "https://a.example/", "https://a.example/1,2;", "Salt Lake ", "a|b|")
+            .filter(prefix -> !prefix.contains(first) && !prefix.contains(second))
+            .toList();
+    String commonPrefix = prefixes.get(random.nextInt(prefixes.size()));
+    Supplier<String> ids =
+        () ->
+            (random.nextInt(9) > 0 ? commonPrefix : prefixes.get(random.nextInt(prefixes.size())))
+                + "n"
+                + random.nextInt(9);
+    RecordedGraph expected = new RecordedGraph();
+    List<String> lines = new ArrayList<>();
+    int degreeBound = 1 + random.nextInt(4);
+    for (int index = random.nextInt(150); index >= 0; index--) {
+      String source = ids.get();
+      // Without any edge, the same bytes may be another graph.
+      List<String> targets =
+          Stream.generate(ids).limit(index == 0 ? 2 : random.nextInt(degreeBound)).toList();
+      expected.ids.add(source);
+      targets.forEach(target -> expected.recordEdge(source, target, 1));
+      lines.add(source + (targets.isEmpty() ? "" : first + String.join(second, targets)));
+    }
+    Collections.shuffle(lines, random);
+    Storage storage = writeShards(lines, "", ".adj", random);
+    RecordedGraph graph;
+    try {
+      graph = RecordedGraph.readInput(storage, "file:/in", "", 100L + random.nextInt(5000));
+    } catch (InvalidInputException exception) {
+      assertThat(exception).hasMessageStartingWith("file:/in/part-");
+      if (!first.equals(second)) {
+        return;
+      }
+      assertThat(exception).hasMessageContaining("option delimiter");
+      graph =
+          RecordedGraph.readInput(
+              storage, "file:/in", "delimiter=" + Delimiters.getName(first.charAt(0)), 999);
+    }
+    assertThat(graph.edges).containsExactlyInAnyOrderElementsOf(expected.edges);
+    assertThat(graph.ids).isEqualTo(expected.ids);
+  }
+
+  private static Storage writeShards(
+      List<String> lines, String header, String extension, Random random) throws IOException {
+    Storage storage = new InMemoryStorage();
+    for (int start = 0, part = 0; start < lines.size(); part++) {
+      int end = Math.min(lines.size(), start + random.nextInt(2 << random.nextInt(9)));
+      storage.writeFile(
+          "file:/in/part-" + part + extension,
+          (header + String.join("\n", lines.subList(start, end))).getBytes(UTF_8));
+      start = end;
+    }
+    return storage;
   }
 
   private static final class Crawl {
@@ -115,17 +177,9 @@ class InputInvarianceTest {
         Collections.shuffle(lines, random);
       }
       Collections.rotate(lines, random.nextInt(lines.size()));
-      Storage storage = new InMemoryStorage();
       String header = hasHeader ? joinFields("source_url", "target_url", "cost") + "\n" : "";
       String extension = random.nextBoolean() ? ".csv" : "";
-      for (int start = 0, part = 0; start < lines.size(); part++) {
-        int end = Math.min(lines.size(), start + random.nextInt(2 << random.nextInt(9)));
-        storage.writeFile(
-            "file:/in/part-" + part + extension,
-            (header + String.join("\n", lines.subList(start, end))).getBytes(UTF_8));
-        start = end;
-      }
-      return storage;
+      return writeShards(lines, header, extension, random);
     }
   }
 }

@@ -111,8 +111,8 @@ class TextEvidenceTest {
           source,target / [deleted],ann / [deleted],bob ! [deleted]>ann [deleted]>bob
           src,dst / a.org,NULL ++ src,dst / ann,bob ! a.org>NULL ann>bob
           src,dst / a.org,null ! a.org>null
-          a.adj=>a b / b c,d / c,d / e a ! a>b b>c,d e>a
-          a.adj=>a,b / b,c d / c d / e,a ! a>b b>c d e>a
+          a.adj=>s://a s://b,c / s://e / s://f ++ b.adj=>s://d s://a s://e ! s://a>s://b,c s://d>s://a s://d>s://e
+          a.adj=>u:1 u:2 u:3 ! u:1>u:2 u:1>u:3
           a.adj=>a b,c d / c d,e f,g ! a b>c d c d>e f c d>g
           a.adj=>a b\tc d / c d\te f ! a b>c d c d>e f
           a.adj=>a\tb c / d\te,f\tg ! a>b c d>e,f d>g
@@ -169,6 +169,9 @@ class TextEvidenceTest {
           src\tdst\tanchor / 1\t2\t"Best / 2\t3\t27" ! multiline=false ! multiline=false ! 1>2 2>3
           source,targets / a.org,"[b.org, c.org]" ! id_type=string ! id_type=string ! a.org>[b.org, c.org]
           source,targets / ann,[bob] / bob,[cy] ! id_type=string ! id_type=string ! ann>[bob] bob>[cy]
+          a.adj=>a b / b c,d / c,d / e a ! option delimiter ! delimiter=whitespace ! a>b b>c,d e>a
+          a.adj=>a,b / b,c d / c d / e,a ! option delimiter ! delimiter=, ! a>b b>c d e>a
+          a.adj=>a:b c / b:a ! colon ! id_type=string ! a:b>c
           a.adj=>a b,c / d a ! option delimiter ! delimiter=whitespace ! a>b,c d>a
           a.adj=>a b,c / b,c a ! option delimiter ! delimiter=whitespace ! a>b,c b,c>a
           a.adj=>a\tb c / b\ta / c\t ! delimiter=whitespace ! delimiter=whitespace ! a>b a>c b>a
@@ -271,6 +274,20 @@ class TextEvidenceTest {
         .isEmpty();
     assertError(
         "src,dst,cost / " + "1,2,x / ".repeat(70) + "2,3,5", "max_bad_rows=99", "weight_column");
+  }
+
+  @Test
+  void reportsNoWeightProblemForFileWithoutRows() throws IOException {
+    assertThat(readFiles("src,dst,anchor / 1,2,x ++ src,dst,anchor", "", 99).invalidWeightMessage)
+        .isEmpty();
+  }
+
+  @Test
+  void checksDelimiterOfEveryAdjacencyLine() {
+    assertError(
+        "a.adj=>" + "a\tb / ".repeat(70) + "b\ta / ".repeat(20_000) + "c\ta b",
+        "",
+        "delimiter=whitespace");
   }
 
   @Test
