@@ -22,6 +22,7 @@ import org.lorvik.engine.proto.SectionKind;
 final class ClusteringFiles implements ImportTask, AutoCloseable {
   private final PreparationTask task;
   private final SectionTable table;
+  private final EdgeFilter filter;
   private long @Nullable [] cachedFirstRanks;
   private final SectionBuilder section = new SectionBuilder();
   private @Nullable SectionWriter writer;
@@ -29,6 +30,17 @@ final class ClusteringFiles implements ImportTask, AutoCloseable {
   ClusteringFiles(PreparationTask task) {
     this.task = task;
     table = task.getUnfinishedTable();
+    filter = new EdgeFilter(InputStage.getOptions(task.getContext()));
+  }
+
+  @Override
+  public boolean dropsSelfLoops() {
+    return filter.dropsSelfLoops;
+  }
+
+  @Override
+  public boolean dropsDuplicates() {
+    return filter.dropsDuplicates;
   }
 
   @Override
@@ -53,7 +65,8 @@ final class ClusteringFiles implements ImportTask, AutoCloseable {
   @Override
   public void scanEdges(int chunk, NativeBuffer values, BatchSink sink) throws IOException {
     new ChunkReader(task, task.getState(), chunk)
-        .scanEdges(values, batch -> ShuffleSink.addDirections(task, batch, sink));
+        .scanEdges(
+            values, filter.omitSelfLoops(batch -> ShuffleSink.addDirections(task, batch, sink)));
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.lorvik.engine.preparation.order.LocalitySample;
 import org.lorvik.engine.proto.ClusteringResult;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.ClusteringStep;
+import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
@@ -149,13 +150,23 @@ final class ClusteringStage implements PreparationStage {
   private static boolean shouldCluster(
       PreparationTask planner, PreparationResult results, PreparationState.Builder next)
       throws IOException {
-    long minEdgeCount = InputStage.getInput(planner.getContext().spec()).getMinClusteredEdgeCount();
-    return isOrderAutomatic(planner.getContext())
-        ? countPartitions(next) > 1
-            && next.getEdgeCount() >= (minEdgeCount > 0 ? minEdgeCount : MIN_EDGE_COUNT)
-            && LocalitySample.shouldCluster(
-                planner, results.getLocalitySampleRunsList(), next.getEdgeCount())
-        : isClusteringForced(planner.getContext());
+    TaskContext context = planner.getContext();
+    if (!isOrderAutomatic(context)) {
+      return isClusteringForced(context);
+    }
+    InputSpec input = InputStage.getInput(context.spec());
+    long edgeCount;
+    try (PartitionSampler sampler = new PartitionSampler(planner, input.getPartitionCount())) {
+      edgeCount = sampler.estimateEdgeCount(results);
+    }
+    long minEdgeCount = input.getMinClusteredEdgeCount();
+    return countPartitions(next) > 1
+        && edgeCount >= (minEdgeCount > 0 ? minEdgeCount : MIN_EDGE_COUNT)
+        && LocalitySample.shouldCluster(
+            planner,
+            results.getLocalitySampleRunsList(),
+            edgeCount,
+            new EdgeFilter(input.getOptionsMap()).dropsDuplicates);
   }
 
   /** Turns {@code state}, which has chunks and the positions of their ids, into the first step. */

@@ -43,6 +43,22 @@ final class EdgeFilter {
     }
   }
 
+  /** Returns a sink for unsorted edges that passes on all but the dropped self-loops. */
+  BatchSink omitSelfLoops(BatchSink sink) {
+    if (!dropsSelfLoops) {
+      return sink;
+    }
+    RecordBatch others = new RecordBatch();
+    return batch -> {
+      for (int index = 0; index < batch.count; index++) {
+        if (batch.keys[index] != batch.values[index]) {
+          others.addRecord(batch.keys[index], batch.values[index], batch.weights[index], sink);
+        }
+      }
+      others.flushRecords(sink);
+    };
+  }
+
   DroppedInput getCounts() {
     return DroppedInput.newBuilder()
         .setSelfLoopCount(selfLoopCount)

@@ -121,7 +121,7 @@ final class InputStage implements PreparationStage {
                     || new EdgeFilter(input.getOptionsMap()).sumsWeights
                     || results.getEdgeRunsList().stream().anyMatch(SortedRun::getWeighted));
     try (PartitionSampler sampler = new PartitionSampler(planner, input.getPartitionCount())) {
-      properties.addAllFirstVertexIds(sampler.chooseBounds(results, edgeCount));
+      properties.addAllFirstVertexIds(sampler.chooseBounds(results));
     }
     PreparationState.Builder state =
         planner.createNextState(phase, results.getEdgeRunsList()).setEdgeCount(edgeCount);

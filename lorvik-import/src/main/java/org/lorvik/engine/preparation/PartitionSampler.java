@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.lorvik.engine.preparation.order.LocalitySample;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
 import org.lorvik.engine.preparation.sort.RecordSink;
@@ -45,7 +46,12 @@ final class PartitionSampler implements AutoCloseable {
   /** Replaces the edge count if duplicates are dropped, so that they do not change the bounds. */
   private final DistinctEdgeCounter distinctEdges = new DistinctEdgeCounter(EDGE_HASH_RANGE);
 
+  private final BatchSink keptEdgeSink;
+  private long inputEdgeCount;
+
+  /** Excludes dropped self-loops. */
   private long edgeCount;
+
   private long maxVertexHash = Long.MAX_VALUE;
 
   /** Creates a sampler for {@code requestedCount} partitions, or 0 for the default count. */
@@ -53,6 +59,7 @@ final class PartitionSampler implements AutoCloseable {
     this.task = task;
     this.requestedCount = requestedCount;
     filter = new EdgeFilter(InputStage.getOptions(task.getContext()));
+    keptEdgeSink = filter.omitSelfLoops(this::sampleEdges);
     edgeSample = new RecordSorter(task, 1);
     localitySample = new LocalitySample(task);
     vertexSample = new RecordBuffer(false, Long.MAX_VALUE);
@@ -68,23 +75,22 @@ final class PartitionSampler implements AutoCloseable {
   /** Samples records (source, target), which it leaves unchanged. */
   void addEdges(RecordBatch edges) throws IOException {
     task.checkCancellation();
+    inputEdgeCount += edges.count;
+    keptEdgeSink.addBatch(edges);
+  }
+
+  private void sampleEdges(RecordBatch edges) throws IOException {
     edgeCount += edges.count;
+    long minEdgeCount = filter.dropsDuplicates ? distinctEdges.estimateCount() : edgeCount;
     if (ClusteringStage.isOrderAutomatic(task.getContext())) {
-      localitySample.addEdges(edges, edgeCount);
+      localitySample.addEdges(edges, minEdgeCount);
     }
     long generatedEdgeCount = task.getContext().spec().getGenerate().getEdgeCount();
-    long hashLimit =
-        getEdgeHashLimit(
-            filter.dropsDuplicates
-                ? distinctEdges.estimateCount()
-                : Math.max(edgeCount, generatedEdgeCount));
+    long hashLimit = getEdgeHashLimit(Math.max(minEdgeCount, generatedEdgeCount));
     for (int index = findSample(edges, 0, hashLimit);
         index < edges.count;
         index = findSample(edges, index + 1, hashLimit)) {
       if (filter.dropsDuplicates) {
-        if (filter.dropsSelfLoops && edges.keys[index] == edges.values[index]) {
-          continue;
-        }
         distinctEdges.addHash(hashEdge(edges, index));
       }
       edgeSample.addRecord(hashEdge(edges, index), edges.keys[index], RecordSink.UNIT_WEIGHT);
@@ -122,7 +128,8 @@ final class PartitionSampler implements AutoCloseable {
 
   /** Writes the task's samples and edge count to {@code result}. */
   void finishSamples(PreparationResult.Builder result) throws IOException {
-    result.addEdgeCounts(edgeCount).addAllEdgeSampleRuns(edgeSample.finishRuns());
+    result.addEdgeCounts(inputEdgeCount).addSelfLoopCounts(inputEdgeCount - edgeCount);
+    result.addAllEdgeSampleRuns(edgeSample.finishRuns());
     result.addAllLocalitySampleRuns(localitySample.finishRuns());
     compactVertexSample();
     try (RecordSorter sorter = new RecordSorter(task, 1)) {
@@ -132,9 +139,8 @@ final class PartitionSampler implements AutoCloseable {
   }
 
   /** Returns the partitions' lower bounds, balanced on out-edges plus vertices. */
-  List<Long> chooseBounds(PreparationResult results, long inputEdgeCount) throws IOException {
-    long totalEdgeCount =
-        filter.dropsDuplicates ? estimateDistinctCount(results, inputEdgeCount) : inputEdgeCount;
+  List<Long> chooseBounds(PreparationResult results) throws IOException {
+    long totalEdgeCount = estimateEdgeCount(results);
     int partitionCount =
         requestedCount != 0
             ? requestedCount
@@ -180,10 +186,16 @@ final class PartitionSampler implements AutoCloseable {
     vertexSample.close();
   }
 
-  private long estimateDistinctCount(PreparationResult results, long inputEdgeCount)
-      throws IOException {
+  /** Returns the number of kept edges, as an estimate if duplicates are dropped. */
+  long estimateEdgeCount(PreparationResult results) throws IOException {
+    long maxCount =
+        results.getEdgeCountsList().stream().mapToLong(Long::longValue).sum()
+            - results.getSelfLoopCountsList().stream().mapToLong(Long::longValue).sum();
+    if (!filter.dropsDuplicates) {
+      return maxCount;
+    }
     long hashLimit = 0;
-    for (long count = inputEdgeCount;
+    for (long count = maxCount;
         !distinctEdges.isFull() && hashLimit < (long) EDGE_HASH_RANGE;
         count /= 8) {
       hashLimit = getEdgeHashLimit(count);

@@ -145,6 +145,22 @@ class ClusteringTest {
   }
 
   @Test
+  void automaticOrderIgnoresDroppedEdges() throws IOException {
+    TestCluster cluster = new TestCluster();
+    InputSpec.Builder input =
+        generateText(cluster, "grid", "hashed", 4).putOptions("drop_duplicate_edges", "true");
+    cluster.files.writeFile(
+        "mem:/hashed/zz", ByteString.copyFromUtf8("1\t2\n".repeat(500_000)).toByteArray());
+    for (int minEdgeCount : new int[] {800_000, 1_400_000}) {
+      PreparedGraph graph =
+          prepareGraph(
+              cluster, input.setMinClusteredEdgeCount(minEdgeCount).build(), VERTEX_ORDER_AUTO);
+      assertThat(cluster.openGraph(graph).getIdMap().isClustered())
+          .isEqualTo(minEdgeCount == 800_000);
+    }
+  }
+
+  @Test
   void oneClusterIsDividedIntoBalancedPartitions() throws IOException {
     TestCluster cluster = new TestCluster();
     String star =

@@ -104,8 +104,12 @@ class DroppedInputTest {
         .isEqualTo(dropsSelfLoops ? Integer.toString(totalCount - remaining.size()) : null);
   }
 
-  @Property(tries = 8, seed = "2")
-  void droppedEdgesDoNotChangePartitionsInIdOrder(@ForAll long seed, @ForAll IdKind kind)
+  @Property(tries = 24, seed = "2")
+  void droppedEdgesDoNotChangePartitions(
+      @ForAll long seed,
+      @ForAll IdKind kind,
+      @ForAll boolean isClustered,
+      @ForAll boolean dropsDuplicates)
       throws IOException {
     Random random = new Random(PartitionSampler.mixBits(seed + kind.name().hashCode()));
     List<String> rows = new ArrayList<>();
@@ -114,9 +118,11 @@ class DroppedInputTest {
     }
     InputSpec input =
         TestCluster.createInput("mem:/edges.txt")
-            .setVertexOrder(VertexOrder.VERTEX_ORDER_ID)
+            .setVertexOrder(
+                isClustered ? VertexOrder.VERTEX_ORDER_CLUSTERED : VertexOrder.VERTEX_ORDER_ID)
+            .setUndirected(random.nextInt(3) == 0)
             .putOptions("drop_self_loops", "true")
-            .putOptions("drop_duplicate_edges", "true")
+            .putOptions("drop_duplicate_edges", Boolean.toString(dropsDuplicates))
             .build();
     TestCluster reference = new TestCluster();
     reference.writeInput(HEADER + String.join("", rows));
@@ -124,8 +130,8 @@ class DroppedInputTest {
     String selfLoop = formatId(kind, 1) + "," + formatId(kind, 1) + "\n";
     cluster.writeInput(
         HEADER
-            + selfLoop
-            + String.join("", rows.subList(0, 30)).repeat(200)
+            + selfLoop.repeat(900)
+            + String.join("", rows.subList(0, 30)).repeat(dropsDuplicates ? 200 : 0)
             + String.join("", rows));
 
     assertThat(cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS)))

@@ -74,7 +74,7 @@ public final class Clustering {
           NeighborSampling.countDegrees(task, input, chunk);
         }
       }
-      case FIND_SINKS -> NeighborSampling.findSinks(task);
+      case FIND_SINKS -> NeighborSampling.findSinks(task, input.dropsDuplicates());
       case SAMPLE_NEIGHBORS -> {
         for (int chunk : input.getChunks()) {
           NeighborSampling.sampleNeighbors(task, input, chunk);
@@ -118,6 +118,9 @@ public final class Clustering {
             .filter(set -> set.getKind() == kind)
             .forEach(next::addRunSets);
       }
+    }
+    if (results.getDegreeSumsCount() == getRangeCount(state)) {
+      next.setEdgeCount(results.getDegreeSumsList().stream().mapToLong(Long::longValue).sum());
     }
     if (state.getStep() == ClusteringStep.CHOOSE_PARENTS) {
       long mergedCount =

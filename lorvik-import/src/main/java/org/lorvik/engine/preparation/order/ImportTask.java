@@ -15,6 +15,12 @@ public interface ImportTask {
 
   int getIdCount(int chunk);
 
+  /** Returns whether {@link #scanEdges} omits the self-loops, unlike {@link #scanDegrees}. */
+  boolean dropsSelfLoops();
+
+  /** Returns whether the graph drops duplicate edges. The scans still include them. */
+  boolean dropsDuplicates();
+
   /** Returns the ascending int64 ranks of a chunk's ids. */
   NativeBuffer readRanks(int chunk) throws IOException;
 

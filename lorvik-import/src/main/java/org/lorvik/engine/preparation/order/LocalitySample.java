@@ -87,21 +87,23 @@ public final class LocalitySample implements AutoCloseable {
   }
 
   /** Returns whether the id order lacks locality although adjacent vertices share neighbors. */
-  public static boolean shouldCluster(SortContext planner, List<SortedRun> runs, long edgeCount)
+  public static boolean shouldCluster(
+      SortContext planner, List<SortedRun> runs, long edgeCount, boolean dropsDuplicates)
       throws IOException {
     long hashLimit = getHashLimit(edgeCount);
     long[] firstHashes = {0, hashLimit / LOCALITY_SAMPLE_DIVISOR, hashLimit};
     try (RecordSorter sample = new RecordSorter(planner, 8)) {
+      RecordSource keptEdges = dropsDuplicates ? sample.omitDuplicates() : sample;
       try (ShuffleReader reader = new ShuffleReader(planner, runs, firstHashes, 0, 1)) {
         reader.readBatches(0, sample);
       }
-      if (measureLocalFraction(sample) > MAX_LOCAL_FRACTION) {
+      if (measureLocalFraction(keptEdges) > MAX_LOCAL_FRACTION) {
         return false;
       }
       try (ShuffleReader reader = new ShuffleReader(planner, runs, firstHashes, 1, 2)) {
         reader.readBatches(1, sample);
       }
-      return hasClusters(listPairs(sample));
+      return hasClusters(listPairs(keptEdges));
     }
   }
 

@@ -3,6 +3,9 @@ package org.lorvik.engine.preparation.order;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RecordSource;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.RunKind;
 import org.lorvik.engine.proto.SortedRun;
@@ -16,18 +19,26 @@ final class NeighborSampling {
 
   private NeighborSampling() {}
 
-  /** Writes a chunk's requests, and the out-degrees of its sources within the chunk. */
+  /**
+   * Writes a chunk's requests, and the out-degrees of its sources within the chunk. If edges are
+   * dropped, it shuffles the edges instead, since other chunks may have duplicates.
+   */
   static void countDegrees(ClusteringTask task, ImportTask input, int chunk) throws IOException {
     try (LongArray ranks = new LongArray(input.readRanks(chunk))) {
-      task.writeRun(
-          RunKind.OUT_DEGREES,
-          sink ->
-              input.scanDegrees(
-                  chunk,
-                  batch -> {
-                    ranks.gatherValues(batch.keys, batch.count);
-                    sink.addBatch(batch);
-                  }));
+      if (input.dropsSelfLoops() || input.dropsDuplicates()) {
+        task.shuffleRecords(
+            RunKind.SHUFFLE, sorter -> input.scanEdges(chunk, ranks.getBuffer(), sorter));
+      } else {
+        task.writeRun(
+            RunKind.OUT_DEGREES,
+            sink ->
+                input.scanDegrees(
+                    chunk,
+                    batch -> {
+                      ranks.gatherValues(batch.keys, batch.count);
+                      sink.addBatch(batch);
+                    }));
+      }
       task.writeRun(
           RunKind.CHUNK_REQUESTS,
           sink ->
@@ -42,7 +53,7 @@ final class NeighborSampling {
   }
 
   /** Adds up the chunks' out-degrees, and responds to the chunks with 1 for each sink. */
-  static void findSinks(ClusteringTask task) throws IOException {
+  static void findSinks(ClusteringTask task, boolean dropsDuplicates) throws IOException {
     long firstRank = task.getFirstRank();
     try (LongArray degrees = new LongArray(task.getRankCount(), 0)) {
       task.readRecords(
@@ -53,11 +64,32 @@ final class NeighborSampling {
               degrees.setValue(vertex, degrees.getValue(vertex) + batch.values[index]);
             }
           });
+      countShuffledEdges(task, dropsDuplicates, degrees);
+      task.getResult()
+          .addDegreeSums(
+              IntStream.range(0, degrees.getLength()).mapToLong(degrees::getValue).sum());
       task.writeArray(RunKind.OUT_DEGREES, degrees);
       for (int vertex = 0; vertex < degrees.getLength(); vertex++) {
         degrees.setValue(vertex, degrees.getValue(vertex) == 0 ? 1 : 0);
       }
       RankLookup.writeResponses(task, RunKind.CHUNK_REQUESTS, firstRank, degrees);
+    }
+  }
+
+  private static void countShuffledEdges(
+      ClusteringTask task, boolean dropsDuplicates, LongArray degrees) throws IOException {
+    long firstRank = task.getFirstRank();
+    try (RecordSorter sorter = new RecordSorter(task.getContext(), 8)) {
+      RecordSource edges = sink -> task.readRecords(RunKind.SHUFFLE, sink);
+      if (dropsDuplicates) {
+        edges.scanBatches(sorter);
+        edges = sorter.omitDuplicates();
+      }
+      edges.scanRecords(
+          (source, _, _) -> {
+            int vertex = (int) (source - firstRank);
+            degrees.setValue(vertex, degrees.getValue(vertex) + 1);
+          });
     }
   }
 
