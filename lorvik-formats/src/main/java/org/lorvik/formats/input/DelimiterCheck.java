@@ -1,5 +1,7 @@
 package org.lorvik.formats.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +19,14 @@ final class DelimiterCheck {
   private static final List<Pattern> ID_FORMS =
       Stream.of("-?\\d++", "\\w++://.*", "[-\\w@]++\\.[-\\w@.]++").map(Pattern::compile).toList();
 
+  private static final Pattern URL_LIST = Pattern.compile("\\w++://\\S++ ++\\w++://");
+
   private final InputOptions options;
   private final TextLayout layout;
   private final List<Integer> idColumns;
   private final boolean isCsv;
   private final boolean isEnabled;
+  private final boolean mayHaveUrlLists;
   private String otherDelimiters = "";
   private int validLineCount;
 
@@ -36,6 +41,7 @@ final class DelimiterCheck {
     this.layout = layout;
     idColumns = layout.columns.listIdColumns();
     isCsv = options.getValue("format").equals("csv") || file.hasExtension("csv");
+    mayHaveUrlLists = layout.delimiter == '\t' && options.hasStringIds();
     isEnabled =
         !layout.delimiterSample.isEmpty()
             && layout.header.isEmpty()
@@ -70,6 +76,19 @@ final class DelimiterCheck {
       }
     }
     eliminateDelimiters(line);
+  }
+
+  /** Refuses a target that lists URLs after a tab, as in Hadoop's adjacency lists. */
+  void checkTarget(byte[] bytes, int start, int end) {
+    if (isEnabled
+        && mayHaveUrlLists
+        && TextIds.getStyle(bytes, start, end) != TextIds.QUOTED
+        && ByteWords.findCharacterOrControl(bytes, start, ' ') < end
+        && URL_LIST.matcher(new String(bytes, start, end - start, UTF_8)).lookingAt()) {
+      throw InvalidValueException.createAmbiguityError(
+          "the target has several URLs; set the options format=adjacency and delimiter=whitespace"
+              + " if they are neighbours, or the option delimiter=tab if they are one id");
+    }
   }
 
   /** Refuses the current line, which seems malformed, if another delimiter may apply to it. */

@@ -348,6 +348,7 @@ final class TextReader {
       addVertex(sourceStart, sourceEnd);
       endsWithTotalLabel = hasStringIds && TotalRow.isLabel(sourceId);
     } else {
+      delimiterCheck.checkTarget(lines.bytes, targetStart, targetEnd);
       addEdge(
           sourceStart,
           sourceEnd,
