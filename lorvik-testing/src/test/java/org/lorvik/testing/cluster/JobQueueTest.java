@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,7 +14,7 @@ import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.Json;
 
-/** A cluster runs a queue of jobs, and keeps nothing of them. */
+/** A cluster runs a queue of jobs, and keeps only the outcomes of completed ones. */
 final class JobQueueTest {
   @TempDir private Path directory;
 
@@ -23,9 +24,13 @@ final class JobQueueTest {
     try (TestCluster cluster =
         TestCluster.startCluster(directory.resolve("cluster"), 3, "--threads", 2)) {
       List<Path> initialFiles = listJobFiles(cluster);
+      // With automatic intervals, the first storage checkpoint can take five minutes.
       String endlessId =
           cluster.submitJob(
-              input, directory.resolve("cancelled"), TestGraphs.getEndlessArguments());
+              input,
+              directory.resolve("cancelled"),
+              TestGraphs.getEndlessArguments(),
+              List.of("--checkpoint-interval", 10, "--peer-checkpoint-interval", 3));
       List<String> jobIds = new ArrayList<>(List.of(endlessId));
       jobIds.add(cluster.submitJob(input, directory.resolve("failed"), "bfs", "--source", 5));
       for (String algorithm : TestGraphs.ALGORITHMS) {
@@ -54,8 +59,13 @@ final class JobQueueTest {
       Polling.waitUntil(
           "the native memory is released", () -> sumMetric(cluster, "native_memory_bytes") == 0);
       Polling.waitUntil("the logs are released", () -> sumMetric(cluster, "log_bytes") == 0);
+      List<String> outcomeFiles =
+          IntStream.rangeClosed(3, jobs.size())
+              .mapToObj(number -> "events/" + number + "/outcome")
+              .toList();
       Polling.waitUntil(
-          "the jobs' files are deleted", () -> initialFiles.containsAll(listJobFiles(cluster)));
+          "only the completed jobs' outcomes remain",
+          () -> listNewFiles(cluster, initialFiles).equals(outcomeFiles));
       for (String algorithm : TestGraphs.ALGORITHMS) {
         Path output = directory.resolve(algorithm);
         assertThat(output.toFile().list())
@@ -67,6 +77,19 @@ final class JobQueueTest {
 
   private static long sumMetric(TestCluster cluster, String name) throws InterruptedException {
     return cluster.listLiveWorkers().stream().mapToLong(worker -> worker.metrics().get(name)).sum();
+  }
+
+  /**
+   * Returns the sorted paths, with an outcome's shortened to {@code events/NUMBER/outcome}. Omits
+   * the archived events of the first job, whose number depends on when it was cancelled.
+   */
+  private static List<String> listNewFiles(TestCluster cluster, List<Path> initialFiles) {
+    return listJobFiles(cluster).stream()
+        .filter(file -> !initialFiles.contains(file))
+        .filter(file -> !file.toString().matches(".*/events/1/from-\\d+"))
+        .map(file -> file.toString().replaceAll(".*/(events/\\d+/outcome)-\\d+$", "$1"))
+        .sorted()
+        .toList();
   }
 
   private static List<Path> listJobFiles(TestCluster cluster) {
