@@ -5,11 +5,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lorvik.storage.MountTable.Mount;
@@ -27,14 +28,15 @@ final class MountGuard implements StorageGuard {
   private final Path mountTable;
   private final Set<MountPoint> observedMountPoints = ConcurrentHashMap.newKeySet();
   private final Set<MountPoint> reportedMountPoints = ConcurrentHashMap.newKeySet();
+  // The lower mounts of a stack, which show the bare mount point once the share is unmounted.
+  private final Set<MountPoint> coveredMountPoints = ConcurrentHashMap.newKeySet();
   private volatile long lastReadNanos;
 
   /** {@code mountTable} has the format of {@code /proc/self/mountinfo}. */
   MountGuard(Path mountTable, Path fstab) {
     this.mountTable = mountTable;
-    observeMounts();
     try {
-      reportedMountPoints.addAll(MountTable.readConfiguredShares(fstab));
+      reportedMountPoints.addAll(readMounts().readConfiguredShares(fstab));
     } catch (IOException _) {
       // A process needs no permission to read fstab.
     }
@@ -60,31 +62,51 @@ final class MountGuard implements StorageGuard {
 
   @Override
   public void checkPresence(String location) throws IOException {
+    MountTable table = readMounts();
     Set<MountPoint> mounts =
-        readMounts().mounts().stream().map(Mount::getMountPoint).collect(Collectors.toSet());
+        table.mounts().stream().map(Mount::getMountPoint).collect(Collectors.toSet());
     if (mounts.containsAll(observedMountPoints) && mounts.containsAll(reportedMountPoints)) {
       return;
     }
-    Path path = SymbolicLinks.resolvePath(Path.of(location.substring(PREFIX.length())));
-    Optional<String> mountPoint =
-        streamMountPoints(PREFIX + path)
-            .map(MountPoint::location)
-            .max(Comparator.comparingInt(String::length));
-    if (mountPoint.isPresent()) {
-      checkMountPoint(mountPoint.get());
+    try (var _ = BlockingCall.startCall(BlockingCall.Operation.READ, location, 0)) {
+      Path path = SymbolicLinks.resolvePath(Path.of(location.substring(PREFIX.length())));
+      Optional<String> mountPoint =
+          streamMountPoints(PREFIX + path)
+              .map(MountPoint::location)
+              .max(Comparator.comparingInt(String::length));
+      if (mountPoint.isPresent() && !listMissingMounts(table, mountPoint.get()).isEmpty()) {
+        checkMountPoint(mountPoint.get());
+      }
     }
+  }
+
+  /** Returns the mounts that are known at {@code location}, or none if one of them is there. */
+  private List<MountPoint> listMissingMounts(MountTable table, String location) {
+    Optional<MountPoint> bareMount =
+        table
+            .findMount(location)
+            .filter(mount -> mount.location().equals(location))
+            .filter(
+                mount ->
+                    coveredMountPoints.contains(mount.getMountPoint()) || table.isSelfBind(mount))
+            .map(Mount::getMountPoint);
+    List<MountPoint> expectedMounts =
+        streamMountPoints(location)
+            .filter(known -> known.location().equals(location))
+            .filter(known -> !bareMount.equals(Optional.of(known)))
+            .toList();
+    return bareMount.isEmpty() && expectedMounts.stream().anyMatch(table::providesMountPoint)
+        ? List.of()
+        : expectedMounts;
   }
 
   private void checkMountPoint(String mountPoint) throws IOException {
     String directory = mountPoint.substring(PREFIX.length());
-    // The listing precedes the table, because it makes an automounter mount the directory again.
-    String[] names = new File(directory).list();
-    MountTable table = readMounts();
-    Predicate<MountPoint> hasLocation = known -> known.location().equals(mountPoint);
-    boolean isObserved = observedMountPoints.stream().anyMatch(hasLocation);
-    boolean isLocal = names != null && List.of(names).contains(Storage.LOCAL_MARKER_NAME);
-    if ((isObserved || !isLocal)
-        && streamMountPoints(mountPoint).filter(hasLocation).noneMatch(table::providesMountPoint)) {
+    // This access precedes the table, because it makes an automounter mount the directory again.
+    boolean isLocal = new File(directory, Storage.LOCAL_MARKER_NAME).exists();
+    List<MountPoint> missingMounts = listMissingMounts(readMounts(), mountPoint);
+    boolean isObserved = missingMounts.stream().anyMatch(observedMountPoints::contains);
+    if (!missingMounts.isEmpty() && (isObserved || !isLocal)) {
       throw new AbsentStorageException(
           mountPoint,
           "%s is not mounted; mount it, or, if it is now a local directory, %s"
@@ -114,7 +136,19 @@ final class MountGuard implements StorageGuard {
   private MountTable readMounts() throws IOException {
     lastReadNanos = System.nanoTime();
     MountTable table = MountTable.readTable(mountTable);
-    table.mounts().forEach(mount -> observedMountPoints.add(mount.getMountPoint()));
+    Map<String, Mount> visibleMounts = new HashMap<>();
+    table.mounts().forEach(mount -> visibleMounts.put(mount.location(), mount));
+    for (Mount mount : table.mounts()) {
+      Mount visible = visibleMounts.getOrDefault(mount.location(), mount);
+      MountPoint mountPoint = mount.getMountPoint();
+      // A share stays valid if something else is mounted on it for a while.
+      if (!visible.getMountPoint().equals(mountPoint)
+          && (!observedMountPoints.contains(mountPoint)
+              || (visible.isNetwork() && !mount.isNetwork()))) {
+        coveredMountPoints.add(mountPoint);
+      }
+      observedMountPoints.add(mountPoint);
+    }
     return table;
   }
 }

@@ -11,20 +11,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The mounts of this process, in the order of {@code /proc/self/mountinfo}. */
 record MountTable(List<Mount> mounts) {
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-3][0-7]{2}");
-  private static final Set<String> NETWORK_TYPES =
-      Set.of("nfs", "nfs4", "cifs", "smb3", "ceph", "glusterfs", "lustre", "efs");
+  // Those that systemd mounts after the network, and other cluster file systems.
+  private static final Pattern NETWORK_TYPE =
+      Pattern.compile(
+          "(fuse\\.)?(afs|beegfs|ceph|ceph-fuse|cifs|davfs|efs|gfs2?|glusterfs|gpfs|lustre|ncp|ncpfs"
+              + "|nfs4?|ocfs2|orangefs|pvfs2|s3fs|smb3|smbfs|sshfs)");
 
   /**
    * The directory {@code root} of {@code device} appears at {@code location}. No path ends in /.
    */
-  record Mount(String device, String root, String location, String source) {
+  record Mount(String device, String root, String location, String source, boolean isNetwork) {
     MountPoint getMountPoint() {
       return new MountPoint(location, source);
     }
@@ -35,19 +37,41 @@ record MountTable(List<Mount> mounts) {
   }
 
   /** Returns the network file systems that {@code fstab} mounts at boot. */
-  static List<MountPoint> readConfiguredShares(Path fstab) throws IOException {
+  List<MountPoint> readConfiguredShares(Path fstab) throws IOException {
     List<MountPoint> shares = new ArrayList<>();
     for (String line : readLines(fstab)) {
       String[] fields = line.strip().split("[ \t]+", -1);
       if (fields.length >= 3 && !fields[0].startsWith("#") && fields[1].startsWith("/")) {
         List<String> options = fields.length > 3 ? List.of(fields[3].split(",", -1)) : List.of();
-        if ((NETWORK_TYPES.contains(fields[2]) || options.contains("_netdev"))
+        if ((NETWORK_TYPE.matcher(fields[2]).matches() || options.contains("_netdev"))
             && !options.contains("noauto")) {
-          shares.add(new MountPoint("file:" + parsePath(fields[1]), ""));
+          shares.add(new MountPoint(resolveMountPoint(parsePath(fields[1])), ""));
         }
       }
     }
     return shares;
+  }
+
+  /** Follows links as mount does, but does not access a mounted share, which may hang. */
+  private String resolveMountPoint(String path) throws IOException {
+    if (hasMountAt("file:" + path) || path.isEmpty()) {
+      return "file:" + path;
+    }
+    Path child = Path.of(path);
+    child = SymbolicLinks.resolvePath(child.resolveSibling(".")).resolve(child.getFileName());
+    return "file:" + (hasMountAt("file:" + child) ? child : SymbolicLinks.resolvePath(child));
+  }
+
+  private boolean hasMountAt(String location) {
+    return mounts.stream().anyMatch(mount -> mount.location.equals(location));
+  }
+
+  /** Returns whether {@code mount} only binds its mount point onto itself. */
+  boolean isSelfBind(Mount mount) {
+    return findMount(mount.location.substring(0, mount.location.lastIndexOf('/')))
+        .filter(parent -> parent.device.equals(mount.device))
+        .map(parent -> parent.root + mount.location.substring(parent.location.length()))
+        .equals(Optional.of(mount.root));
   }
 
   /** Of several mounts on one directory, the last is visible. */
@@ -79,7 +103,8 @@ record MountTable(List<Mount> mounts) {
         fields.get(2),
         root,
         "file:" + parsePath(fields.get(4)),
-        parsePath(source) + (isNfs ? "" : root));
+        parsePath(source) + (isNfs ? "" : root),
+        NETWORK_TYPE.matcher(fields.get(typeIndex)).matches());
   }
 
   private static String parsePath(String field) {

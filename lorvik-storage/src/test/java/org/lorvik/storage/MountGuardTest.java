@@ -104,6 +104,8 @@ class MountGuardTest {
   @ParameterizedTest
   @CsvSource({
     "server:/ %s nfs4, true",
+    "server:/ %s fuse.glusterfs, true",
+    "server:/ %s/../link nfs4, true",
     "'bucket\t%s/  fuse.s3fs rw,_netdev 0 0', true",
     "'server:/ %s nfs4 rw,noauto 0 0', false",
     "'#server:/ %s nfs4 rw', false",
@@ -121,6 +123,35 @@ class MountGuardTest {
           .isInstanceOf(AbsentStorageException.class);
       setMounted(true);
     }
+    assertThat(storage.getStatus(output)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8:1 %s, true", "8:1 %s, false", "8:2 /host/share, true", "8:2 /host/share, false"})
+  void mountBelowShareDoesNotReplaceIt(String root, boolean isMountedAtStart) throws IOException {
+    String output = "file:" + share + "/output";
+    String lowerEntry =
+        "3 1 %s %s rw - ext4 /dev/sda1 rw\n"
+            .formatted(root.replace("%s", escapePath(share)), escapePath(share));
+    String stack = lowerEntry + formatEntry(share, "server:/export");
+    writeTable(isMountedAtStart ? stack : lowerEntry);
+    startProcess();
+    assertThat(storage.getStatus(output)).isEmpty();
+    writeTable(stack);
+    assertThat(storage.getStatus(output)).isEmpty();
+
+    writeTable(lowerEntry);
+    assertThatThrownBy(() -> storage.getStatus(output)).isInstanceOf(AbsentStorageException.class);
+  }
+
+  @Test
+  void shareIsPresentAfterTemporaryMountOnIt() throws IOException {
+    String output = "file:" + share + "/output";
+    writeTable(
+        formatEntry(share, "server:/export/a\\040share")
+            + "3 2 0:9 / %s rw - tmpfs tmpfs rw\n".formatted(escapePath(share)));
+    assertThat(storage.getStatus(output)).isEmpty();
+    setMounted(true);
     assertThat(storage.getStatus(output)).isEmpty();
   }
 
