@@ -8,6 +8,6 @@ Fix: the cluster file has an `id`, which each directory stores in `raft/cluster-
 its secret, so old files and old readers agree with it, and the format stays version 1.
 
 A directory of an earlier release is identified by the cluster's name in its log or snapshot. The first such member records that name in [the marker](bug-unmounted-storage-loses-jobs.md), and later ones must match it.
-If a foreign one starts first during the upgrade, on shared storage, the rightful members are refused instead and keep their directories. If an empty member starts first, the name is unknown and is not checked.
+That member's log must fit the cluster's high-water mark: [neither shorter](bug-foreign-directory-rebinds-three-coordinators.md), [nor closer to another cluster's](bug-longer-foreign-log-accepted.md).
 
 Tests: `ClusterIdentityTest`, and the script of this name, also with `--live`. Cost: a cluster file without `id` needs it before its secret changes.

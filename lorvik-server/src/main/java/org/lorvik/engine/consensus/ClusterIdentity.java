@@ -37,6 +37,7 @@ final class ClusterIdentity {
   private volatile boolean hasId;
   private volatile String clusterName = "";
   private volatile long lastBatchIndex;
+  private volatile long lastIndex;
 
   ClusterIdentity(ConsensusOptions options, Storage storage) {
     this.options = options;
@@ -61,6 +62,7 @@ final class ClusterIdentity {
   void setContent(RaftDirectory.Content content) {
     clusterName = content.clusterName();
     lastBatchIndex = content.lastBatchIndex();
+    lastIndex = content.lastIndex();
   }
 
   /** Returns whether the directory shows that the cluster has run before. */
@@ -85,6 +87,13 @@ final class ClusterIdentity {
             markerLocation
                 + " is missing: the storage is not mounted, or a new cluster waits for a majority"
                 + " of its coordinators");
+      }
+      // A shorter log may be another cluster's, and cannot win an election. The only member exits.
+      long markIndex = readMarkIndex(options.getMarkLocation());
+      if (options.getMemberCount() > 1 && lastIndex < markIndex) {
+        throw new IOException(
+            "waiting for a coordinator whose log reaches entry %d to write %s"
+                .formatted(markIndex, markerLocation));
       }
       storage.writeFile(
           markerLocation, (hasRun ? clusterName : NO_EARLIER_RELEASE).getBytes(UTF_8));

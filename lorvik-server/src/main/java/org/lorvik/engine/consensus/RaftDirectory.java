@@ -19,9 +19,10 @@ final class RaftDirectory {
    * What the directory holds at the start.
    *
    * @param lastBatchIndex the last entry that may have commands
+   * @param lastIndex the last entry of any kind
    * @param clusterName the name in the replicated state, or "" before there is one
    */
-  record Content(long lastBatchIndex, String clusterName) {}
+  record Content(long lastBatchIndex, long lastIndex, String clusterName) {}
 
   private final ConsensusOptions options;
   private final Path logDirectory;
@@ -43,6 +44,7 @@ final class RaftDirectory {
     String name = ClusterSnapshot.parseFrom(snapshot.payload()).getClusterName();
     return new Content(
         Math.max(log.getLastBatchIndex(), snapshot.entry().getIndex()),
+        Math.max(log.getLastEntry().getIndex(), snapshot.entry().getIndex()),
         name.isEmpty() ? log.getClusterName() : name);
   }
 
