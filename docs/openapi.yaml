@@ -64,6 +64,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/submissions/{id}:
+    get:
+      operationId: findSubmission
+      summary: Finds the job with this submission key, also if its submission was not confirmed
+      parameters: [$ref: "#/components/parameters/Id"]
+      responses:
+        "200":
+          description: The job's id, if there is such a job
+          content: {application/json: {schema: {type: object, properties: {id: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs:
     get:
       operationId: listJobs

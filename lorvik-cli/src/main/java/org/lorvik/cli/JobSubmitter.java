@@ -4,13 +4,16 @@ import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.cli.cluster.LocalCluster;
 import org.lorvik.cli.cluster.TemporaryCluster;
 import org.lorvik.cli.cluster.WorkerResources;
+import org.lorvik.client.ClusterUnavailableException;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikClient;
+import org.lorvik.client.LorvikException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -77,7 +80,7 @@ final class JobSubmitter {
       request.setJarLocation(client.uploadJar(jar));
     }
     if (isDetached) {
-      System.out.println(client.submitJob(request));
+      System.out.println(sendSubmission(client, request));
       return;
     }
     String jobId = submitForegroundJob(client, request);
@@ -97,12 +100,46 @@ final class JobSubmitter {
     // An interrupt while no leader answers leaves no job to cancel.
     client.getClusterStatus();
     try {
-      return client.submitJob(request);
+      return sendSubmission(client, request);
     } catch (InterruptedException exception) {
       System.err.println("Waiting for the submission, to cancel its job");
-      cancelJob(client, client.submitJob(request));
+      cancelJob(client, awaitJobId(client, request));
       throw exception;
     }
+  }
+
+  /** Names a job that is queued although its submission fails, as in a storage outage. */
+  private static String sendSubmission(LorvikClient client, JobRequest request)
+      throws InterruptedException {
+    try {
+      return client.submitJob(request);
+    } catch (ClusterUnavailableException exception) {
+      String jobId = findUnconfirmedJob(client, request, exception);
+      throw new LorvikException(
+          "job %s is queued, but not confirmed; use 'job wait' or 'job cancel'. The cause: %s"
+              .formatted(jobId, exception.getMessage()),
+          exception);
+    }
+  }
+
+  private static String awaitJobId(LorvikClient client, JobRequest request)
+      throws InterruptedException {
+    Optional<String> jobId = client.findSubmission(request);
+    try {
+      return jobId.isPresent() ? jobId.get() : client.submitJob(request);
+    } catch (ClusterUnavailableException exception) {
+      return findUnconfirmedJob(client, request, exception);
+    }
+  }
+
+  /** Throws {@code failure} unless the leader has the job. */
+  private static String findUnconfirmedJob(
+      LorvikClient client, JobRequest request, ClusterUnavailableException failure)
+      throws InterruptedException {
+    if (!failure.hasLeader()) {
+      throw failure;
+    }
+    return client.findSubmission(request).orElseThrow(() -> failure);
   }
 
   private static void cancelJob(LorvikClient client, String jobId) throws InterruptedException {

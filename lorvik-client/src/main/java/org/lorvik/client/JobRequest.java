@@ -97,4 +97,8 @@ public final class JobRequest {
   public String toJson() {
     return json.toString();
   }
+
+  String getSubmissionKey() {
+    return json.get("submission_key").getAsString();
+  }
 }

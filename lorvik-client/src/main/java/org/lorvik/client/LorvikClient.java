@@ -2,6 +2,7 @@ package org.lorvik.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.lorvik.client.LeaderConnection.Request;
 
@@ -57,6 +59,13 @@ public final class LorvikClient {
   public String submitJob(JobRequest job) throws InterruptedException {
     var request = new Request("POST", "jobs", job.toJson().getBytes(UTF_8), Duration.ZERO);
     return sendRequest(request, JsonObject.class).get("id").getAsString();
+  }
+
+  /** Returns the id of the job that {@code job} has created, also if its submission has failed. */
+  public Optional<String> findSubmission(JobRequest job) throws InterruptedException {
+    String path = "submissions/" + URLEncoder.encode(job.getSubmissionKey(), UTF_8);
+    JsonObject answer = sendRequest(Request.withoutBody("GET", path), JsonObject.class);
+    return Optional.ofNullable(answer.get("id")).map(JsonElement::getAsString);
   }
 
   /** Stores a jar in the cluster's storage, and returns its location. Submit it within an hour. */

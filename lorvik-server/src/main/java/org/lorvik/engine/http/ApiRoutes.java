@@ -87,6 +87,7 @@ final class ApiRoutes {
     addRoute("POST workers/{id}/drain", (_, id) -> drainWorker(id));
     addRoute("GET jobs", (_, _) -> listJobs());
     addRoute("POST jobs", (exchange, _) -> submitJob(exchange));
+    addRoute("GET submissions/{id}", (_, key) -> findSubmission(key));
     addRoute("GET jobs/{id}", this::getJob);
     addRoute("GET jobs/{id}/partition_ranges", (_, id) -> listPartitionRanges(id));
     addRoute("GET jobs/{id}/events", this::pollEvents);
@@ -209,11 +210,7 @@ final class ApiRoutes {
     JobSpec spec = parserExecutor.callStorage(() -> JobSpecParser.parseSpec(body));
     Optional<String> conflict = jobAdmission.findOutputConflict(spec.getOutputLocation());
     // A repeated submission finds its own job's files, so the jobs are read after the output.
-    Optional<JobSpec> existingSpec =
-        readLeader(ClientRequests::listJobs).stream()
-            .map(JobStatus::getSpec)
-            .filter(other -> other.getSubmissionKey().equals(spec.getSubmissionKey()))
-            .findAny();
+    Optional<JobSpec> existingSpec = findJobByKey(spec.getSubmissionKey()).map(JobStatus::getSpec);
     if (existingSpec.isEmpty()) {
       if (conflict.isPresent()) {
         throw new HttpStatusException(HTTP_CONFLICT, conflict.get());
@@ -235,6 +232,16 @@ final class ApiRoutes {
     } catch (SubmissionConflictException exception) {
       throw new HttpStatusException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
     }
+  }
+
+  private Object findSubmission(String key) throws InterruptedException {
+    return findJobByKey(key).map(job -> Map.of("id", job.getId())).orElse(Map.of());
+  }
+
+  private Optional<JobStatus> findJobByKey(String submissionKey) throws InterruptedException {
+    return readLeader(ClientRequests::listJobs).stream()
+        .filter(job -> job.getSpec().getSubmissionKey().equals(submissionKey))
+        .findAny();
   }
 
   private JobSpec reuseJarLocation(JobSpec spec, JobSpec existingSpec) {
