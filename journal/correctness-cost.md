@@ -14,4 +14,19 @@ The ratio of the medians of all four together is 1.00 in wall time and 0.97 in C
 
 The JVM flags and the check of output files alone (a21a01a) had a ratio of 0.99 in CPU time, for the first three jobs with automatic checkpoints. That host was busy, so the wall times say nothing: 31 to 39 s before, and 28 to 48 s after.
 
-Not measured: the stall of a crash, a join without the warm-up, Parquet input, and outputs on S3 or HDFS, where the check downloads each file.
+## With replicas, frame checksums and moves through storage
+
+The same jobs and hardware. The last two rows are `scripts/measure-local-cluster` with 16 workers, 100 PageRank iterations and `KILL:1:50`. All outputs had the same bytes.
+
+| Job | 594b93c | 5e852fa |
+|---|---|---|
+| `pagerank`, in seconds | 11.8, 9.7, 9.8 | 10.3, 10.9, 10.1 |
+| `cdlp` | 9.4, 8.6, 8.5 | 9.2, 9.4, 9.1 |
+| `sssp` | 7.3, 7.0, 6.8 | 7.2, 7.4, 7.2 |
+| `pagerank` on URLs | 7.2, 7.0, 6.7 | 7.0, 7.1, 7.1 |
+| Mean of supersteps 1 to 40, in ms | 28, 32, 29 | 29, 30, 28 |
+| A crash's stall, reload and redo, in ms | 364, 165, 264 | 254, 269, 489 |
+
+The ratio of the medians of the whole runs is 1.03 in wall time and 1.02 in CPU time, within the range of 594b93c. Storage was a local disk, so the second write of a checkpoint and a recovery's wait for storage cost less than on S3 or HDFS.
+
+Not measured: a join without the warm-up, Parquet input, and outputs on S3 or HDFS, where the check downloads each file.

@@ -13,13 +13,13 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lorvik.engine.master.MasterMain;
+import org.lorvik.formats.input.SnappyLibrary;
 
 /** Builds the command lines of a local cluster's JVMs, from the same option files as bin/lorvik. */
 public final class JavaCommands {
   /** The system property that gives a local cluster's coordinator its default heartbeat timeout. */
   public static final String LOCAL_TIMEOUT_PROPERTY = "lorvik.local.heartbeatTimeoutMillis";
 
-  private static final String SNAPPY_PATH_PROPERTY = "org.xerial.snappy.lib.path";
   private static final String MAIN_CLASS = "org.lorvik.cli.Main";
   private static final String WORKER_MAIN_CLASS = "org.lorvik.engine.process.WorkerMain";
 
@@ -68,6 +68,8 @@ public final class JavaCommands {
   /** Returns the command, without a main class, of the JVM that runs a jar's master computation. */
   public static List<String> createMasterCommand(Path dataDirectory) {
     List<String> command = createBaseCommand();
+    // A jar's own snappy-java needs the native library of its version.
+    command.removeIf(option -> option.startsWith("-D" + SnappyLibrary.PATH_PROPERTY));
     command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
     command.add("-D" + MasterMain.JAR_DIRECTORY_PROPERTY + "=" + dataDirectory);
     command.add(
@@ -196,9 +198,9 @@ public final class JavaCommands {
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator)));
-    String snappyPath = System.getProperty(SNAPPY_PATH_PROPERTY);
+    String snappyPath = System.getProperty(SnappyLibrary.PATH_PROPERTY);
     if (snappyPath != null) {
-      command.add("-D" + SNAPPY_PATH_PROPERTY + "=" + snappyPath);
+      command.add("-D" + SnappyLibrary.PATH_PROPERTY + "=" + snappyPath);
     }
     String aotCache = System.getProperty("lorvik.aot.cache");
     if (aotCache != null) {

@@ -24,6 +24,7 @@ final class AdjacencyDelimiterCheck {
   private static final int MAX_RECORDED_ID_COUNT = 1 << 14;
   private static final int MAX_RECORDED_ID_LENGTH = 128;
 
+  private static final char NO_BREAK_SPACE = 0xa0;
   private static final boolean[] IS_CANDIDATE = new boolean[256];
 
   static {
@@ -105,6 +106,9 @@ final class AdjacencyDelimiterCheck {
       } else if (bytes[index] == ':') {
         isUrl |= bytes[index + 1] == '/';
         hasColon |= bytes[index + 1] != '/';
+      } else if (bytes[index] == (byte) 0xc2 && bytes[index + 1] == (byte) NO_BREAK_SPACE) {
+        idCharacters.set(NO_BREAK_SPACE);
+        hasCandidate = true;
       }
     }
     if (idCharacters.get('\t')) {
@@ -133,7 +137,7 @@ final class AdjacencyDelimiterCheck {
       evidence.put(
           CONFIRMED_CHARACTERS,
           formatCharacters(confirmedCharacters)
-              + (isDelimiterConfirmed ? Delimiters.CANDIDATES : ""));
+              + (isDelimiterConfirmed ? Delimiters.CANDIDATES + NO_BREAK_SPACE : ""));
     }
   }
 
@@ -198,6 +202,10 @@ final class AdjacencyDelimiterCheck {
   }
 
   private static String describeDoubt(char delimiter, char other) {
+    if (other == NO_BREAK_SPACE) {
+      return "a no-break space (U+00A0) may separate ids; replace each with the delimiter, or set"
+          + " the option delimiter if they are part of the ids";
+    }
     if (other == ':') {
       return "a colon may end each line's vertex; replace it with the delimiter, or set the option"
           + " id_type=string if it is part of the ids";

@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Examines text eight bytes at a time. */
 final class ByteWords {
@@ -16,6 +17,19 @@ final class ByteWords {
 
   static long getWord(byte[] bytes, int index) {
     return (long) LONGS.get(bytes, index);
+  }
+
+  /** Returns the word at {@code index}, with zeros for the bytes from {@code end}. */
+  static long getPaddedWord(byte[] bytes, int index, int end) {
+    return index + Long.BYTES <= end
+        ? getWord(bytes, index)
+        : getWord(Arrays.copyOf(Arrays.copyOfRange(bytes, index, end), Long.BYTES), 0);
+  }
+
+  /** Returns the sign bit of each byte of {@code word} that is the ASCII {@code character}. */
+  static long markCharacter(long word, char character) {
+    long difference = word ^ character * ONES;
+    return ~(((difference & ~SIGN_BITS) + ~SIGN_BITS) | difference) & SIGN_BITS;
   }
 
   /**

@@ -43,6 +43,11 @@ final class InputFile {
     return compression != Compression.NONE;
   }
 
+  /** Returns whether a second reader could wait for the {@link ZstdWindowBudget} of the first. */
+  boolean allowsOnlyOneReader() {
+    return compression == Compression.ZSTD;
+  }
+
   boolean isParquet() {
     // "PAR1" and the first byte of a Thrift struct, which text that starts with PAR1 lacks.
     return options.getValue("format").equals("parquet")

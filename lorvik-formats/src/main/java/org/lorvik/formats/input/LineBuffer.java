@@ -37,10 +37,13 @@ final class LineBuffer implements Closeable {
   private long endOffset;
   private final int maxLineBytes;
   private long bufferOffset;
+  // Counts the text before bufferOffset, unless the file can be read again for that.
+  private final @Nullable LineCounter discardedLines;
   private int completeEnd;
   private int filledEnd;
   private int lineStart;
   private boolean isEndOfFile;
+  private boolean isClosed;
 
   LineBuffer(InputFile file, long startOffset, long endOffset) throws IOException {
     this.file = file;
@@ -48,6 +51,7 @@ final class LineBuffer implements Closeable {
     this.endOffset = endOffset;
     this.maxLineBytes = file.isAdjacency() ? MAX_ADJACENCY_LINE_BYTES : MAX_LINE_BYTES;
     this.bufferOffset = Math.max(0, startOffset - 1);
+    this.discardedLines = file.allowsOnlyOneReader() ? new LineCounter() : null;
     this.input = file.openText(bufferOffset);
   }
 
@@ -129,6 +133,9 @@ final class LineBuffer implements Closeable {
       return false;
     }
     boolean isFirstFill = filledEnd == 0 && !isEndOfFile;
+    if (discardedLines != null) {
+      discardedLines.addText(bytes, completeEnd);
+    }
     filledEnd -= completeEnd;
     System.arraycopy(bytes, completeEnd, bytes, 0, filledEnd);
     bufferOffset += completeEnd;
@@ -210,23 +217,21 @@ final class LineBuffer implements Closeable {
     return file.location + ", line at byte offset " + (bufferOffset + lineStart);
   }
 
-  /** Returns the file and the current line's number. Reads the file again up to that line. */
+  /** Returns the file and the current line's number. May read the file again up to that line. */
   String describeLine() throws IOException {
-    long lineNumber = 1;
-    byte previous = 0;
+    LineCounter counter = discardedLines != null ? discardedLines : countDiscardedLines();
+    return file.location + ", line " + counter.getLineNumberAfter(bytes, lineStart);
+  }
+
+  private LineCounter countDiscardedLines() throws IOException {
+    LineCounter counter = new LineCounter();
     byte[] block = new byte[BLOCK_BYTES];
     try (InputStream text = file.openText(0)) {
-      for (long remaining = bufferOffset + lineStart; remaining > 0; remaining -= block.length) {
-        int count = text.readNBytes(block, 0, (int) Math.min(remaining, block.length));
-        for (int index = 0; index < count; index++) {
-          if (block[index] == '\r' || (block[index] == '\n' && previous != '\r')) {
-            lineNumber++;
-          }
-          previous = block[index];
-        }
+      for (long remaining = bufferOffset; remaining > 0; remaining -= block.length) {
+        counter.addText(block, text.readNBytes(block, 0, (int) Math.min(remaining, block.length)));
       }
     }
-    return file.location + ", line " + lineNumber;
+    return counter;
   }
 
   /**
@@ -239,6 +244,9 @@ final class LineBuffer implements Closeable {
 
   @Override
   public void close() throws IOException {
-    input.close();
+    if (!isClosed) {
+      isClosed = true;
+      input.close();
+    }
   }
 }

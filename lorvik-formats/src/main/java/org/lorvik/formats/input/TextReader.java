@@ -76,7 +76,7 @@ final class TextReader {
       TextReader reader = new TextReader(file, layout, lines, output);
       reader.readLines();
       if (reader.endsWithTotalLabel) {
-        TotalRow.checkLastRow(file, layout);
+        TotalRow.checkLastRow(file, layout, lines);
       }
       output.reading =
           layout.sampledIdType.isPresent()

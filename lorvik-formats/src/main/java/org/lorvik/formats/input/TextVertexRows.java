@@ -60,7 +60,7 @@ final class TextVertexRows {
         return null;
       }
       if (table.idType() == IdType.STRING && TotalRow.isLabel(rows.stringId)) {
-        TotalRow.checkLastRow(file, layout);
+        TotalRow.checkLastRow(file, layout, lines);
       }
       Map<String, String> evidence = layout.collectEvidence(file.options, rows.delimiterCheck);
       rows.ids.addEvidence(evidence, "source");

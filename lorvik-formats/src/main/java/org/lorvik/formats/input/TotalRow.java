@@ -31,11 +31,14 @@ final class TotalRow {
 
   /**
    * Reads the whole file again, since "Total" is a valid id unless its row aggregates the others.
+   * Closes {@code endedLines} first, which may hold the memory that the second reader needs.
    */
-  static void checkLastRow(InputFile file, TextLayout layout) throws IOException {
+  static void checkLastRow(InputFile file, TextLayout layout, LineBuffer endedLines)
+      throws IOException {
     if (file.options.isTrue(JobOutputFiles.OPTION)) {
       return;
     }
+    endedLines.close();
     Map<Integer, Double> sumsByColumn = new HashMap<>();
     List<String> lastRow = List.of();
     long precedingRowCount = -1;

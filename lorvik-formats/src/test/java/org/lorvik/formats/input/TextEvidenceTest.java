@@ -172,6 +172,7 @@ class TextEvidenceTest {
           a.adj=>a b / b c,d / c,d / e a ! option delimiter ! delimiter=whitespace ! a>b b>c,d e>a
           a.adj=>a,b / b,c d / c d / e,a ! option delimiter ! delimiter=, ! a>b b>c d e>a
           s://a\ts://b s://c ! format=adjacency ! format=adjacency delimiter=whitespace ! s://a>s://b s://a>s://c
+          a.adj=>a\u00a0b c / b\u00a0a ! no-break space ! delimiter=whitespace ! a\u00a0b>c
           a.adj=>a:b c / b:a ! colon ! id_type=string ! a:b>c
           a.adj=>a b,c / d a ! option delimiter ! delimiter=whitespace ! a>b,c d>a
           a.adj=>a b,c / b,c a ! option delimiter ! delimiter=whitespace ! a>b,c b,c>a

@@ -1,5 +1,6 @@
 package org.lorvik.formats.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ZstdStreamTest {
   private static final int MIB = 1 << 20;
@@ -81,6 +84,23 @@ class ZstdStreamTest {
           .isInstanceOf(TimeoutException.class);
     }
     assertThat(second).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(8L * MIB);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1 2, 3, line 1000001:", "vertices, http://a.example/page, Total, the last row"})
+  void refusesLastRowWithoutSecondWindow(
+      String options, String row, String lastRow, String expectedMessage) throws IOException {
+    String text = (row + "0".repeat(15) + "\r\n").repeat(1_000_000) + lastRow;
+    byte[] content = compressFrame(text.getBytes(UTF_8), 24);
+    ZstdWindowBudget initialBudget = ZstdWindowBudget.getProcessBudget();
+    ZstdWindowBudget.setProcessBudget(budget);
+    try {
+      var read = new FutureTask<>(() -> RecordedGraph.readBytes(content, options, MIB));
+      Thread.ofPlatform().daemon().start(read);
+      assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasMessageContaining(expectedMessage);
+    } finally {
+      ZstdWindowBudget.setProcessBudget(initialBudget);
+    }
   }
 
   private long measureReservation(int windowLog) throws IOException {

@@ -186,8 +186,7 @@ final class WorkerJob {
                       standbyCopies.close();
                       peerBlocks.close();
                       taskExecutor.deleteAllFiles();
-                      resources.logDisk().deleteUnusedFiles();
-                      resources.replicaLogDisk().deleteUnusedFiles();
+                      resources.deleteUnusedLogFiles();
                       resources.pool().freeUnusedBuffers();
                       return true;
                     },
@@ -304,7 +303,7 @@ final class WorkerJob {
     // The shards release their segments first, on the compute executor.
     executor.runOnShards(
         () -> true,
-        _ -> runOnLogExecutor(resources.logDisk()::deleteUnusedFiles),
+        _ -> runOnLogExecutor(resources::deleteUnusedLogFiles),
         JobChannel::rethrowFailure);
   }
 

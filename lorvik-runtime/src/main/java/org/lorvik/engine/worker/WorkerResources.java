@@ -34,4 +34,9 @@ public record WorkerResources(
         garbageCollector,
         programLoader);
   }
+
+  void deleteUnusedLogFiles() {
+    logDisk.deleteUnusedFiles();
+    replicaLogDisk.deleteUnusedFiles();
+  }
 }

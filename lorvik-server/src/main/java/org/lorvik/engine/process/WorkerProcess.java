@@ -22,6 +22,7 @@ import org.lorvik.engine.transport.WorkerEndpoint;
 import org.lorvik.engine.worker.Worker;
 import org.lorvik.engine.worker.WorkerConfig;
 import org.lorvik.engine.worker.WorkerResources;
+import org.lorvik.formats.input.SnappyLibrary;
 import org.lorvik.formats.input.ZstdWindowBudget;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.RoutingStorage;
@@ -93,6 +94,7 @@ public final class WorkerProcess implements AutoCloseable {
     BufferPool bufferPool = new BufferPool(workerDirectory.getSpillPath(), logBudgetBytes);
     resources.addResource(bufferPool::freeUnusedBuffers);
     BufferPool.setProcessPool(bufferPool);
+    SnappyLibrary.loadLibrary();
     ZstdWindowBudget.setProcessBudget(
         new ZstdWindowBudget(options.memoryBytes(), NativeAllocator::reserveBytes));
     Storage storage = resources.addResource(new RoutingStorage());

@@ -2,7 +2,6 @@ package org.lorvik.engine.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.util.zip.CRC32C;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.protocol.Frame;
@@ -15,8 +14,7 @@ import org.lorvik.engine.protocol.Frame;
  */
 final class FrameHeader {
   static final int SIZE_BYTES = 9 * Integer.BYTES + 4 * Long.BYTES;
-  private static final int HEADER_CHECKSUM_OFFSET = SIZE_BYTES - Integer.BYTES;
-  private static final int PAYLOAD_CHECKSUM_OFFSET = HEADER_CHECKSUM_OFFSET - Integer.BYTES;
+  private static final int PAYLOAD_CHECKSUM_OFFSET = SIZE_BYTES - 2 * Integer.BYTES;
   private static final Frame.Kind[] KINDS = Frame.Kind.values();
 
   private FrameHeader() {}
@@ -37,7 +35,7 @@ final class FrameHeader {
         .writeInt(frame.chunkIndex())
         .writeInt(frame.shardCount())
         .writeInt(NativeMemory.computeChecksum(frame.payload().getSegment()));
-    return output.writeInt(computeHeaderChecksum(output, startIndex));
+    return TrailingChecksum.appendChecksum(output, startIndex);
   }
 
   /** Throws unless the filled payload of {@code frame} has the checksum in {@code header}. */
@@ -48,13 +46,10 @@ final class FrameHeader {
     }
   }
 
-  private static int computeHeaderChecksum(ByteBuf bytes, int startIndex) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.nioBuffer(startIndex, HEADER_CHECKSUM_OFFSET));
-    return (int) checksum.getValue();
-  }
-
-  /** Returns a frame whose payload is allocated but not yet filled. {@code input} is one header. */
+  /**
+   * Returns a frame whose payload is allocated but not yet filled. {@code input} is one verified
+   * header.
+   */
   static Frame readHeader(ByteBuf input, BufferPool bufferPool) {
     int payloadBytes = input.readInt();
     int kindIndex = input.readInt();
@@ -64,9 +59,6 @@ final class FrameHeader {
         || kindIndex >= KINDS.length) {
       throw new CorruptedFrameException(
           "invalid frame of kind " + kindIndex + " with " + payloadBytes + " payload bytes");
-    }
-    if (input.getInt(HEADER_CHECKSUM_OFFSET) != computeHeaderChecksum(input, 0)) {
-      throw new CorruptedFrameException("wrong checksum of a frame's header");
     }
     return new Frame(
         KINDS[kindIndex],

@@ -108,6 +108,7 @@ final class FrameReceiver extends ChannelInboundHandlerAdapter {
         if (header.isWritable()) {
           return;
         }
+        TrailingChecksum.verifyChecksum(header, "a frame's header or a command");
         if (connection.executeCommand(header)) {
           header.clear();
           continue;

@@ -155,10 +155,10 @@ final class InboundLinks {
 
     private void sendAcknowledgement() {
       acknowledgedOffset = receivedOffset;
-      ByteBuf message = channel.alloc().ioBuffer(LinkProtocol.ACKNOWLEDGEMENT_BYTES);
       channel
           .writeAndFlush(
-              message.writeLong(receivedOffset).writeLong(window.getGrantedOffset(credit)))
+              LinkProtocol.encodeAcknowledgement(
+                  channel.alloc(), receivedOffset, window.getGrantedOffset(credit)))
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
   }

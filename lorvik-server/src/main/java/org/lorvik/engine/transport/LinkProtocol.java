@@ -9,7 +9,8 @@ import org.lorvik.engine.protocol.Frame;
  *
  * <p>An offset counts the link's header and payload bytes, across reconnections. Between frames,
  * the sender may write a command as long as a frame header: a type, a link id and an offset. The
- * receiver writes acknowledgements: the received offset, then the granted offset.
+ * receiver writes acknowledgements: the received offset, then the granted offset. Both end with a
+ * {@link TrailingChecksum}.
  */
 final class LinkProtocol {
   /** Starts a connection of a link that retransmits, with the offset of its first frame. */
@@ -24,7 +25,7 @@ final class LinkProtocol {
    */
   static final int PROBE_COMMAND = 0x50524f42;
 
-  static final int ACKNOWLEDGEMENT_BYTES = 2 * Long.BYTES;
+  static final int ACKNOWLEDGEMENT_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   /** The received bytes after which an acknowledgement does not wait for the next tick. */
   static final int ACKNOWLEDGEMENT_INTERVAL_BYTES = 512 << 10;
@@ -40,7 +41,22 @@ final class LinkProtocol {
   static ByteBuf encodeCommand(ByteBufAllocator allocator, int type, long linkId, long offset) {
     ByteBuf command = allocator.ioBuffer(FrameHeader.SIZE_BYTES);
     command.writeInt(type).writeLong(linkId).writeLong(offset);
-    return command.writeZero(FrameHeader.SIZE_BYTES - command.readableBytes());
+    command.writeZero(FrameHeader.SIZE_BYTES - Integer.BYTES - command.readableBytes());
+    return TrailingChecksum.appendChecksum(command, 0);
+  }
+
+  static ByteBuf encodeAcknowledgement(
+      ByteBufAllocator allocator, long receivedOffset, long grantedOffset) {
+    ByteBuf message = allocator.ioBuffer(ACKNOWLEDGEMENT_BYTES);
+    message.writeLong(receivedOffset).writeLong(grantedOffset);
+    return TrailingChecksum.appendChecksum(message, 0);
+  }
+
+  /** Consumes and verifies an acknowledgement, and returns it for reading its offsets. */
+  static ByteBuf readAcknowledgement(ByteBuf input) {
+    ByteBuf message = input.readSlice(ACKNOWLEDGEMENT_BYTES);
+    TrailingChecksum.verifyChecksum(message, "an acknowledgement");
+    return message;
   }
 
   static long getEncodedBytes(Frame frame) {

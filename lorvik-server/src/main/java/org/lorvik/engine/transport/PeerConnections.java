@@ -277,8 +277,9 @@ final class PeerConnections {
         if (!context.channel().isActive()) {
           input.skipBytes(input.readableBytes());
         } else if (input.isReadable(LinkProtocol.ACKNOWLEDGEMENT_BYTES)) {
+          ByteBuf message = LinkProtocol.readAcknowledgement(input);
           synchronized (Link.this) {
-            if (queue.applyAcknowledgement(input.readLong(), input.readLong())) {
+            if (queue.applyAcknowledgement(message.readLong(), message.readLong())) {
               stalledTickCount = 0;
             }
             if (!queue.isIdle()) {

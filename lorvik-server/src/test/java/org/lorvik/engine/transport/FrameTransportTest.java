@@ -1,15 +1,18 @@
 package org.lorvik.engine.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lorvik.engine.process.RuntimeFixtures.SECRET;
 import static org.lorvik.engine.process.RuntimeFixtures.findFreeAddress;
 import static org.lorvik.engine.process.RuntimeFixtures.takeNext;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +28,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.Frame;
@@ -85,6 +89,33 @@ class FrameTransportTest {
           int index = stream.writerIndex() - bytesFromEnd;
           stream.setByte(index, stream.getByte(index) ^ (1 << bit));
         });
+  }
+
+  @Property(tries = 100, seed = "1")
+  void refusesCommandWithFlippedBit(
+      @ForAll @IntRange(max = Byte.SIZE * FrameHeader.SIZE_BYTES - 1) int bitIndex) {
+    var channel = new EmbeddedChannel();
+    var connection = new InboundLinks(() -> 1000, () -> 0).addConnection(channel);
+    channel.pipeline().addLast(new FrameReceiver(connection, new BufferPool(), _ -> {}, _ -> {}));
+    ByteBuf command = LinkProtocol.encodeCommand(channel.alloc(), LinkProtocol.OPEN_COMMAND, 7, 0);
+    channel.writeInbound(command.copy());
+    assertThatThrownBy(() -> channel.writeInbound(flipBit(command, bitIndex)))
+        .isInstanceOf(CorruptedFrameException.class);
+  }
+
+  @Property(seed = "1")
+  void refusesAcknowledgementWithFlippedBit(
+      @ForAll @IntRange(max = Byte.SIZE * LinkProtocol.ACKNOWLEDGEMENT_BYTES - 1) int bitIndex) {
+    ByteBuf message = LinkProtocol.encodeAcknowledgement(new UnpooledByteBufAllocator(false), 3, 4);
+    assertThat(LinkProtocol.readAcknowledgement(message.duplicate()).readLong()).isEqualTo(3);
+    assertThatThrownBy(() -> LinkProtocol.readAcknowledgement(flipBit(message, bitIndex)))
+        .isInstanceOf(CorruptedFrameException.class);
+    message.release();
+  }
+
+  private static ByteBuf flipBit(ByteBuf bytes, int bitIndex) {
+    int index = bitIndex / Byte.SIZE;
+    return bytes.setByte(index, bytes.getByte(index) ^ (1 << (bitIndex % Byte.SIZE)));
   }
 
   private void checkLastFrameIsDropped(int chunkBytes, Consumer<ByteBuf> damage) throws Exception {

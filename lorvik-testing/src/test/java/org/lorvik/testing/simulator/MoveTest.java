@@ -93,7 +93,7 @@ class MoveTest {
     Consumer<Cluster> faults =
         cluster -> {
           WorkerNode worker = cluster.workers.getFirst();
-          fileCounts.add(worker.disk.getFileCount());
+          fileCounts.add(worker.disk.getFileCount() + worker.replicaDisk.getFileCount());
           var _ =
               Objects.requireNonNull(cluster.log.findLeader())
                   .coordinator
@@ -102,7 +102,9 @@ class MoveTest {
             runAfterEvent(cluster, MOVE, () -> cluster.faults.injectFault(Fault.CHANGE_LEADER));
           }
           runAfterEvent(
-              cluster, "WRITING_OUTPUT", () -> fileCounts.add(worker.disk.getFileCount()));
+              cluster,
+              "WRITING_OUTPUT",
+              () -> fileCounts.add(worker.disk.getFileCount() + worker.replicaDisk.getFileCount()));
         };
     runJob(0, WORKER_COUNT, faults);
     assertThat(fileCounts.getFirst()).isPositive();
