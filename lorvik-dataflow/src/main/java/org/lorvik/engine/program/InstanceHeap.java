@@ -1,5 +1,7 @@
 package org.lorvik.engine.program;
 
+import java.lang.management.MemoryType;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -15,15 +17,19 @@ public final class InstanceHeap {
   private static final long MIN_MEASURED_BYTES = 1 << 20;
   private static final int MAX_HEAP_PERCENT = 85;
 
+  // The engine's own objects need the rest of a space.
+  private static final int MAX_SPACE_PERCENT = 92;
+
   private InstanceHeap() {}
 
   /**
    * Creates an instance. Unless that allocates little, passes its retained size to {@code
-   * listener}.
+   * listener}. Runs {@code onConstruction} before each call of the constructor.
    */
   public static ProgramClass.Instance createMeasuredInstance(
-      ProgramClass program, Consumer<ProgramHeap> listener) {
+      ProgramClass program, Runnable onConstruction, Consumer<ProgramHeap> listener) {
     long initialBytes = measureLiveBytes();
+    onConstruction.run();
     ProgramClass.Instance instance = program.createInstance();
     long firstBytes = measureLiveBytes() - initialBytes;
     if (firstBytes < MIN_MEASURED_BYTES) {
@@ -31,6 +37,7 @@ public final class InstanceHeap {
     }
     // Only a second instance shows how much of the first belongs to static fields.
     long instanceBytes;
+    onConstruction.run();
     try {
       ProgramClass.Instance second = program.createInstance();
       try {
@@ -59,7 +66,7 @@ public final class InstanceHeap {
   /** Throws unless this process's heap suffices for {@code threadCount} instances. */
   public static void checkCapacity(ProgramSpec spec, ProgramHeap heap, int threadCount) {
     long requiredBytes = heap.getSharedBytes() + threadCount * heap.getInstanceBytes();
-    long availableBytes = Runtime.getRuntime().maxMemory() / 100 * MAX_HEAP_PERCENT;
+    long availableBytes = Math.min(Runtime.getRuntime().maxMemory() / 100 * MAX_HEAP_PERCENT, measureUsableBytes(heap));
     if (requiredBytes > availableBytes) {
       throw new MemoryLimitException(
           "not enough memory: %s retains %d bytes of heap per instance, so a worker with %d threads requires %d bytes, but %d bytes are available; use static fields for constants, lower --threads, or raise -Xmx in LORVIK_WORKER_JAVA_OPTIONS"
@@ -70,6 +77,31 @@ public final class InstanceHeap {
                   requiredBytes,
                   availableBytes));
     }
+  }
+
+  /** An instance may be one array, which cannot span two spaces of a generational heap. */
+  private static long measureUsableBytes(ProgramHeap heap) {
+    if (heap.getInstanceBytes() == 0) {
+      return Long.MAX_VALUE;
+    }
+    long[] spaceBytes =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP)
+            .mapToLong(pool -> pool.getUsage().getMax() / 100 * MAX_SPACE_PERCENT)
+            .sorted()
+            .toArray();
+    return sumWholeInstances(heap, spaceBytes);
+  }
+
+  /** The shared bytes are in the last, and largest, of {@code spaceBytes}. */
+  private static long sumWholeInstances(ProgramHeap heap, long[] spaceBytes) {
+    long usableBytes = heap.getSharedBytes();
+    for (int index = 0; index < spaceBytes.length; index++) {
+      long freeBytes =
+          spaceBytes[index] - (index == spaceBytes.length - 1 ? heap.getSharedBytes() : 0);
+      usableBytes += Math.max(0, freeBytes) / heap.getInstanceBytes() * heap.getInstanceBytes();
+    }
+    return usableBytes;
   }
 
   /** Returns whether an edge function may have scratch state. */

@@ -123,6 +123,10 @@ final class AdjacencyDelimiterCheck {
       startLine(idWithSpace, hasColon);
       return;
     }
+    if (targetCount == 0 && !isQuoted && end - start == 2 && (bytes[start] == '-' || bytes[start] == '=') && bytes[start + 1] == '>') {
+      throw InvalidValueException.createAmbiguityError(
+          "an arrow follows the vertex; remove it, or set the option delimiter if it is an id");
+    }
     addSeparator(bytes, isQuoted ? start - 1 : start, end);
     if (hasColon || !sourceHasColon) {
       confirmedCharacters.set(':');

@@ -19,7 +19,7 @@ final class DelimiterCheck {
   private static final List<Pattern> ID_FORMS =
       Stream.of("-?\\d++", "\\w++://.*", "[-\\w@]++\\.[-\\w@.]++").map(Pattern::compile).toList();
 
-  private static final Pattern URL_LIST = Pattern.compile("\\w++://\\S++ ++\\w++://");
+  private static final Pattern URL_LIST = Pattern.compile("\\w++://[^ |]++[ |]++\\w++://");
 
   private final InputOptions options;
   private final TextLayout layout;
@@ -41,7 +41,9 @@ final class DelimiterCheck {
     this.layout = layout;
     idColumns = layout.columns.listIdColumns();
     isCsv = options.getValue("format").equals("csv") || file.hasExtension("csv");
-    mayHaveUrlLists = layout.delimiter == '\t' && options.hasStringIds();
+    mayHaveUrlLists = options.hasStringIds() && !options.hasValue("delimiter") && !file.isAdjacency()
+ // A header's singular name confirms one id per row.
+ && (layout.header.isEmpty() || (layout.columns.target() != Columns.NONE && layout.header.get(layout.columns.target()).matches("(?i).*(s|list)")));
     isEnabled =
         !layout.delimiterSample.isEmpty()
             && layout.header.isEmpty()
@@ -78,16 +80,15 @@ final class DelimiterCheck {
     eliminateDelimiters(line);
   }
 
-  /** Refuses a target that lists URLs after a tab, as in Hadoop's adjacency lists. */
+  /** Refuses a target that lists URLs, as in Hadoop's adjacency lists. */
   void checkTarget(byte[] bytes, int start, int end) {
-    if (isEnabled
-        && mayHaveUrlLists
+    if (mayHaveUrlLists
         && TextIds.getStyle(bytes, start, end) != TextIds.QUOTED
-        && ByteWords.findCharacterOrControl(bytes, start, ' ') < end
+        && ByteWords.findPlainTextEnd(bytes, start, '|') < end
         && URL_LIST.matcher(new String(bytes, start, end - start, UTF_8)).lookingAt()) {
       throw InvalidValueException.createAmbiguityError(
-          "the target has several URLs; set the options format=adjacency and delimiter=whitespace"
-              + " if they are neighbours, or the option delimiter=tab if they are one id");
+          "the target has several URLs; if they are neighbours, separate all ids with tabs or spaces, remove any header, and set the options format=adjacency and delimiter=whitespace; if they are one id, set the option delimiter to '%s'"
+              .formatted(Delimiters.getName(layout.delimiter)));
     }
   }
 

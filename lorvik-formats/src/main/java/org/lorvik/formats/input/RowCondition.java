@@ -30,7 +30,7 @@ final class RowCondition {
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d{1,8})?");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
-  private static final Pattern TIMESTAMP = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d");
+  private static final Pattern TIMESTAMP = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))");
   private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
@@ -191,10 +191,16 @@ final class RowCondition {
     };
   }
 
-  /** Replaces a space between a date and a time with T, so that both spellings compare equal. */
+  /** Writes T and a two-digit hour after a date, so that all spellings compare equal. */
   private static String normalizeTimestamp(String text) {
-    return text.startsWith(" ", DATE_LENGTH) && TIMESTAMP.matcher(text).lookingAt()
-        ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
+    if (!text.startsWith(" ", DATE_LENGTH) && !text.startsWith("T", DATE_LENGTH)) {
+      return text;
+    }
+    Matcher timestamp = TIMESTAMP.matcher(text);
+    return timestamp.lookingAt()
+        ? text.substring(0, DATE_LENGTH)
+            + (timestamp.group(1).length() == 1 ? "T0" : "T")
+            + text.substring(DATE_LENGTH + 1)
         : text;
   }
 

@@ -173,6 +173,10 @@ class TextEvidenceTest {
           a.adj=>a,b / b,c d / c d / e,a ! option delimiter ! delimiter=, ! a>b b>c d e>a
           s://a\ts://b s://c ! format=adjacency ! format=adjacency delimiter=whitespace ! s://a>s://b s://a>s://c
           a.adj=>a\u00a0b c / b\u00a0a ! no-break space ! delimiter=whitespace ! a\u00a0b>c
+          s://a,s://b s://c / s://b,s://a ! several URLs ! delimiter=, ! s://a>s://b s://c s://b>s://a
+          s://a\ts://b|s://c ! several URLs ! delimiter=tab ! s://a>s://b|s://c
+          source\ttargets / s://a\ts://b s://c ! several URLs ! delimiter=tab ! s://a>s://b s://c
+          a.adj=>a -> b c ! an arrow ! delimiter=whitespace ! a>-> a>b a>c
           a.adj=>a:b c / b:a ! colon ! id_type=string ! a:b>c
           a.adj=>a b,c / d a ! option delimiter ! delimiter=whitespace ! a>b,c d>a
           a.adj=>a b,c / b,c a ! option delimiter ! delimiter=whitespace ! a>b,c b,c>a

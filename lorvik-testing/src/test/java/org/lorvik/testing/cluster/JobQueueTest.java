@@ -86,7 +86,7 @@ final class JobQueueTest {
   private static List<String> listNewFiles(TestCluster cluster, List<Path> initialFiles) {
     return listJobFiles(cluster).stream()
         .filter(file -> !initialFiles.contains(file))
-        .filter(file -> !file.toString().matches(".*/events/1/from-\\d+"))
+        .filter(file -> !file.toString().matches(".*/events/1/from-\\d+(-replica)?"))
         .map(file -> file.toString().replaceAll(".*/(events/\\d+/outcome)-\\d+$", "$1"))
         .sorted()
         .toList();

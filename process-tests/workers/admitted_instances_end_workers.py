@@ -1,0 +1,46 @@
+"""Checks that program instances just below the limit of 85% of the heap end no worker (API-10).
+
+Two workers have two threads and the heap of `cluster start --worker-memory 512M`, which is 512 MiB. Each instance of the
+program has one array of 200 MiB, or 100 MiB with --control.
+"""
+
+import os
+
+from fault_cluster import FINAL_STATES, Cluster, require_condition, run_script
+
+SOURCE = """
+import org.lorvik.api.*;
+
+public final class Buffered implements VertexProgram {
+  private final byte[] scratch = new byte[%d << 20];
+
+  public Buffered(Schema schema, Parameters parameters) {
+    schema.addLongProperty("value");
+  }
+
+  public void computeVertex(Vertex vertex) {
+    scratch[0] = (byte) vertex.getId();
+    vertex.voteToHalt();
+  }
+}
+"""
+
+
+def check_promise(is_control):
+    os.environ["LORVIK_WORKER_JAVA_OPTIONS"] = "-Xmx512m"
+    with Cluster(thread_count=2, worker_memory="512M") as cluster:
+        cluster.start_workers(["w0", "w1"])
+        graph = cluster.generate_graph(vertex_count=100, edge_count=300, partition_count=2)
+        program = cluster.upload_program("Buffered", SOURCE % (100 if is_control else 200))
+        job_id = cluster.submit_job("values", run={"input": {"location": graph}, "program": program})
+        require_condition(lambda: cluster.get_status(job_id)["state"] in ("PAUSED", *FINAL_STATES), 60, "the job's end")
+        status = cluster.get_status(job_id)
+        if losses := cluster.get_events(job_id, "worker_lost"):
+            last_line = (cluster.directory / f"logs/{losses[0]['worker']}.log").read_text().splitlines()[-1]
+            return [
+                f"{len(losses)} of 2 workers exited ({last_line}), and the job is {status['state']}: {status['reason']}"
+            ]
+        return []
+
+
+run_script(check_promise)
