@@ -130,9 +130,10 @@ final class ReplicatedJob {
       case SET_STATE -> changeState(command.getSetState(), timeMs);
       case START_STAGE -> data.setStage(command.getStartStage());
       case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
+      case SET_MEMORY_FLAGS -> data.setMemoryFlags(command.getSetMemoryFlags());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
-      case ARCHIVE_RECORDS -> history.dropRecordsBefore(command.getArchiveRecords());
+      case ARCHIVE_RECORDS -> history.archiveRecordsBefore(command.getArchiveRecords());
       case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint(), timeMs);
       case COMMIT_PEER_CHECKPOINT ->
           commitPeerCheckpoint(command.getCommitPeerCheckpoint(), timeMs);
@@ -199,6 +200,7 @@ final class ReplicatedJob {
         .clearStage()
         .clearPreviousCheckpoint()
         .clearAdopters()
+        .clearRecordSegmentEnds()
         .clearPeerCheckpoint();
     if (data.hasGraph()) {
       data.setGraph(
